@@ -1,0 +1,1 @@
+"""The state machine for the accounts of one shard."""

@@ -1,0 +1,1 @@
+"""Shard ownership, commit, restore and RPC."""

@@ -1,0 +1,1 @@
+"""Talking to remote servers: discovery, keys and signed requests."""

@@ -1,0 +1,1 @@
+"""A node's supervisor, its workers, and their wiring."""

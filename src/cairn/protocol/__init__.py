@@ -1,0 +1,1 @@
+"""The Matrix room protocol: pure functions with no I/O."""

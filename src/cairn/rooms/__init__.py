@@ -1,0 +1,1 @@
+"""The state machine for the rooms of one shard."""

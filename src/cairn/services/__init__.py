@@ -1,0 +1,1 @@
+"""Work that spans shards. It runs in front workers."""

@@ -1,0 +1,1 @@
+"""Engines, logs and the vault."""
