@@ -1,0 +1,51 @@
+"""Typed access to the settings file. Each package declares the sections that it reads."""
+
+from collections.abc import Mapping
+from typing import Any, ClassVar, TypeVar, cast
+
+import humanfriendly
+import msgspec
+
+
+class Size(int):
+    """A number of bytes, written as `600GB` or `1.5 GiB`."""
+
+
+class Seconds(float):
+    """A duration, written as `24h` or `90 days`."""
+
+
+class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """One table of the settings file. Every field has a safe default."""
+
+    table: ClassVar[str]
+
+
+SectionT = TypeVar("SectionT", bound=Section)
+
+
+class Settings:
+    def __init__(self, tables: Mapping[str, Any]) -> None:
+        self.tables = tables
+        self._sections: dict[type[Section], Section] = {}
+
+    def of(self, section: type[SectionT]) -> SectionT:
+        """Raises `msgspec.ValidationError`, naming the key, if the table is wrong."""
+        if section not in self._sections:
+            table = self.tables.get(section.table, {})
+            self._sections[section] = msgspec.convert(
+                table, section, strict=False, dec_hook=_parse_quantity
+            )
+        return cast(SectionT, self._sections[section])
+
+
+def _parse_quantity(kind: type, value: object) -> Size | Seconds:
+    try:
+        if kind is Size:
+            return Size(humanfriendly.parse_size(str(value)))
+        if kind is Seconds:
+            return Seconds(humanfriendly.parse_timespan(str(value)))
+    except (humanfriendly.InvalidSize, humanfriendly.InvalidTimespan) as error:
+        example = "a size such as 600GB" if kind is Size else "a duration such as 24h"
+        raise ValueError(f"Expected {example}, got {value!r}") from error
+    raise NotImplementedError(kind)

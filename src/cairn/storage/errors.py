@@ -1,0 +1,5 @@
+"""Passing faults."""
+
+
+class Unavailable(Exception):
+    """A part of the cluster did not answer. A write that fails this way may have happened."""
