@@ -1,0 +1,1 @@
+"""A scripted Matrix federation that drives a homeserver through its public APIs alone."""

@@ -1,0 +1,1 @@
+"""Real homeservers on loopback, started and measured from outside."""

@@ -1,0 +1,147 @@
+"""Child programs: starting them, measuring them from outside, and leaving none behind."""
+
+import atexit
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+
+import psutil
+
+
+class LaunchError(RuntimeError):
+    """A server or one of its commands failed."""
+
+
+class Programs:
+    """A set of programs with everything that they start.
+
+    Descendants are remembered whenever they are seen, so one that outlives its parent is still
+    counted and still stopped. psutil compares start times, so a reused pid is never signalled.
+    """
+
+    def __init__(self) -> None:
+        self._children: list[subprocess.Popen[bytes]] = []
+        self._cpu_seconds: dict[psutil.Process, float] = {}
+
+    def start(
+        self, command: Sequence[str | Path], log: Path, *, user: str | None = None
+    ) -> subprocess.Popen[bytes]:
+        """Run `command` as the leader of a new process group, appending its output to `log`."""
+        with log.open("ab") as output:
+            child = subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=subprocess.STDOUT,
+                env=environment(),
+                cwd="/" if user else None,
+                start_new_session=True,
+                user=user,
+            )
+        if not self._children:
+            atexit.register(self.stop)
+        self._children.append(child)
+        self._cpu_seconds[psutil.Process(child.pid)] = 0.0
+        return child
+
+    def living(self) -> list[psutil.Process]:
+        """Every running process of the set, after looking for new descendants."""
+        children: dict[int, list[psutil.Process]] = {}
+        for pid in psutil.pids():
+            with contextlib.suppress(psutil.Error):
+                process = psutil.Process(pid)
+                children.setdefault(process.ppid(), []).append(process)
+        found = {process for process in self._cpu_seconds if is_running(process)}
+        waiting = list(found)
+        while waiting:
+            for child in children.pop(waiting.pop().pid, ()):
+                self._cpu_seconds.setdefault(child, 0.0)
+                found.add(child)
+                waiting.append(child)
+        return list(found)
+
+    def cpu_seconds(self) -> float:
+        """User and system time so far. A process that has ended counts as last seen."""
+        for process in self.living():
+            with contextlib.suppress(psutil.Error):
+                times = process.cpu_times()
+                self._cpu_seconds[process] = times.user + times.system
+        return sum(self._cpu_seconds.values())
+
+    def memory_bytes(self) -> int:
+        """Resident memory; pages shared between processes count once for each."""
+        total = 0
+        for process in self.living():
+            with contextlib.suppress(psutil.Error):
+                total += process.memory_info().rss
+        return total
+
+    def stop(self, grace_seconds: float = 10.0, stop_signal: int = signal.SIGTERM) -> None:
+        """Ask the programs to end, then kill whatever is left."""
+        send_signal(self.living(), signal.SIGCONT)
+        for child in self._children:
+            child.send_signal(stop_signal)
+        deadline = time.monotonic() + grace_seconds
+        for child in self._children:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                child.wait(max(0.0, deadline - time.monotonic()))
+        while survivors := [process for process in self.living() if is_running(process)]:
+            send_signal(survivors, signal.SIGKILL)
+            time.sleep(0.05)
+        for child in self._children:
+            child.wait()
+        self._children.clear()
+        atexit.unregister(self.stop)
+
+
+def environment() -> dict[str, str]:
+    """Ours, with this interpreter's programs first on the PATH and no proxy."""
+    kept = {name: value for name, value in os.environ.items() if "_proxy" not in name.lower()}
+    kept["PATH"] = os.pathsep.join([str(Path(sys.executable).parent), kept.get("PATH", "")])
+    return kept
+
+
+def is_running(process: psutil.Process) -> bool:
+    try:
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    except psutil.Error:
+        return False
+
+
+def send_signal(processes: Iterable[psutil.Process], number: int) -> None:
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def wait_until(
+    ready: Callable[[], bool], child: subprocess.Popen[bytes], log: Path, timeout_seconds: float
+) -> None:
+    """Poll `ready`. If `child` ends or time runs out first, raise with the end of its log."""
+    deadline = time.monotonic() + timeout_seconds
+    while not ready():
+        if child.poll() is not None:
+            raise LaunchError(f"exited with {child.returncode}; {log} ends:\n{log_tail(log)}")
+        if time.monotonic() > deadline:
+            raise LaunchError(f"not ready in {timeout_seconds:g} s; {log} ends:\n{log_tail(log)}")
+        time.sleep(0.1)
+
+
+def log_tail(log: Path, size: int = 6000) -> str:
+    return log.read_bytes()[-size:].decode(errors="replace")
+
+
+def allocated_bytes(directory: Path) -> int:
+    """Disk blocks in use under `directory`, as `du` counts them, while files come and go."""
+    blocks: dict[int, int] = {}
+    for parent, _, files in os.walk(directory):
+        for name in (".", *files):
+            with contextlib.suppress(FileNotFoundError):
+                status = os.lstat(os.path.join(parent, name))
+                blocks[status.st_ino] = status.st_blocks
+    return 512 * sum(blocks.values())
