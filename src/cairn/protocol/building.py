@@ -1,0 +1,96 @@
+"""Making our own events. They are hashed and named here, and signed only after their commit."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from cairn.protocol import names
+from cairn.protocol.auth import select_auth_keys
+from cairn.protocol.canonical import MAX_INTEGER, JsonObject, encode_checked
+from cairn.protocol.errors import bad_json, too_large
+from cairn.protocol.events import Event
+from cairn.protocol.hashes import content_hash
+from cairn.protocol.identifiers import is_user_id, server_of
+from cairn.protocol.names import StateKey
+from cairn.protocol.parsing import MAX_EVENT_BYTES, check_pdu
+from cairn.protocol.signing import encode_base64
+from cairn.protocol.versions import EventIds, RoomVersion
+
+MAX_CITED_PARENTS = 10
+"""How many parents our own events cite: the most that stock servers fetch across a gap."""
+
+_SIGNATURE_ALLOWANCE_BYTES = 160
+"""A signature with its key ID and punctuation, but without the server's name."""
+
+
+def build_event(
+    version: RoomVersion,
+    *,
+    room_id: str | None,
+    sender: str,
+    type: str,
+    content: JsonObject,
+    state_key: str | None = None,
+    prev_events: Sequence[str],
+    depth: int,
+    origin_server_ts: int,
+    state_id: Callable[[StateKey], str | None],
+) -> Event:
+    """An unsigned event. It is valid in form, but the caller must still authorise it.
+
+    `state_id` gives event IDs in the state before the event. `room_id` is None only for a
+    create event that names its room. A redaction's target goes in `content["redacts"]` in every
+    room version. The event's `pdu()` also serves as the template for a remote join or leave.
+    """
+    keys = select_auth_keys(version, type, state_key, sender, content)
+    if version.hashed_room_ids:
+        keys = [key for key in keys if key != names.CREATE_KEY]
+    auth_events = [event_id for key in keys if (event_id := state_id(key)) is not None]
+    pdu: JsonObject = {
+        "auth_events": _references(auth_events, version),
+        "content": content,
+        "depth": min(depth, MAX_INTEGER),
+        "origin_server_ts": origin_server_ts,
+        "prev_events": _references(prev_events, version),
+        "sender": sender,
+        "type": type,
+    }
+    if room_id is not None and not (version.hashed_room_ids and type == names.CREATE):
+        pdu["room_id"] = room_id
+    if state_key is not None:
+        pdu["state_key"] = state_key
+    if type == names.REDACTION and not version.revised_redaction and "redacts" in content:
+        pdu["content"] = content.copy()
+        pdu["redacts"] = pdu["content"].pop("redacts")
+    return finish_event(pdu, version)
+
+
+def finish_event(template: JsonObject, version: RoomVersion) -> Event:
+    """Hash and name an event, replacing any ID, hashes and signatures that the template has.
+
+    For a remote server's template, the caller first checks that it says what was asked for.
+    """
+    pdu = {**template, "signatures": {}}
+    for field in ("event_id", "hashes", "unsigned"):
+        pdu.pop(field, None)
+    sender = pdu.get("sender")
+    if not is_user_id(sender):
+        raise bad_json("The sender is not a user ID")
+    encode_checked(pdu, strict=version.strict_json)
+    if version.event_ids is EventIds.CHOSEN:
+        unique = encode_base64(content_hash(pdu, version)[:18], url_safe=True)
+        pdu["event_id"] = f"${unique}:{server_of(sender)}"
+    pdu["hashes"] = {"sha256": encode_base64(content_hash(pdu, version))}
+    event, _ = check_pdu(pdu, version)
+    # A member event may be signed by a second server too.
+    signers = 2 if event.membership else 1
+    allowance = signers * _SIGNATURE_ALLOWANCE_BYTES + len(sender) + (signers - 1) * 255
+    if len(event.json) + allowance > MAX_EVENT_BYTES:
+        raise too_large(f"An event may be at most {MAX_EVENT_BYTES} bytes once it is signed")
+    return event
+
+
+def _references(event_ids: Sequence[str], version: RoomVersion) -> list[Any]:
+    if version.event_ids is EventIds.CHOSEN:
+        # The hashes are left out because a parent's body may have been compacted.
+        return [[event_id, {}] for event_id in event_ids]
+    return list(event_ids)

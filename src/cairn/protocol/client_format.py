@@ -1,0 +1,73 @@
+"""Events as clients see them."""
+
+from typing import Any
+
+import msgspec
+
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.events import Event
+
+
+class _RawContent(msgspec.Struct, gc=False):
+    content: msgspec.Raw
+
+
+class _ClientEvent(msgspec.Struct, omit_defaults=True, gc=False):
+    content: Any
+    event_id: str
+    origin_server_ts: int
+    sender: str
+    type: str
+    room_id: str | None = None
+    state_key: str | None = None
+    redacts: str | None = None
+    unsigned: JsonObject | None = None
+
+
+_decode_raw_content = msgspec.json.Decoder(_RawContent).decode
+_encode = msgspec.json.Encoder().encode
+
+
+def client_json(
+    event: Event, unsigned: JsonObject | None = None, *, with_room_id: bool = True
+) -> bytes:
+    """The client form as JSON, with the content copied unparsed. `unsigned` may hold `Raw`s."""
+    content = event.content if event.redacts else _decode_raw_content(event.json).content
+    return _encode(_client_form(event, content, unsigned, with_room_id))
+
+
+def client_event(
+    event: Event, unsigned: JsonObject | None = None, *, with_room_id: bool = True
+) -> JsonObject:
+    """The client form as a dictionary, for callers that add to it or look inside."""
+    form = _client_form(event, event.content, unsigned, with_room_id)
+    return {key: value for key, value in msgspec.structs.asdict(form).items() if value is not None}
+
+
+def stripped_event(event: Event) -> JsonObject:
+    """A state event as it is shown to someone who is invited or knocking."""
+    return {
+        "content": event.content,
+        "sender": event.sender,
+        "state_key": event.state_key,
+        "type": event.type,
+    }
+
+
+def _client_form(
+    event: Event, content: Any, unsigned: JsonObject | None, with_room_id: bool
+) -> _ClientEvent:
+    if event.redacts:
+        # Room versions differ on where the target goes, and clients look in either place.
+        content = {**content, "redacts": event.redacts}
+    return _ClientEvent(
+        content,
+        event.event_id,
+        event.origin_server_ts,
+        event.sender,
+        event.type,
+        event.room_id if with_room_id else None,
+        event.state_key,
+        event.redacts,
+        unsigned or None,
+    )
