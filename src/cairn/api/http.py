@@ -1,0 +1,116 @@
+"""Requests, responses and routes, whichever HTTP server carries them.
+
+    @route("GET", "/_matrix/client/v3/rooms/{room_id}/state")
+    async def room_state(request: Request, room_id: str) -> Reply: ...
+
+`api.dispatch` finds the route and turns errors into responses.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any, TypeVar
+from urllib.parse import parse_qs
+
+import msgspec
+
+from cairn.protocol.errors import MatrixError, bad_json, invalid_param, missing_param
+from cairn.services.front import Front
+
+T = TypeVar("T")
+
+MAX_JSON_BYTES = 1 << 20
+MAX_INTEGER_DIGITS = 18
+
+
+@dataclass(frozen=True, slots=True)
+class Response:
+    body: bytes | AsyncIterator[bytes]
+    status: int = 200
+    content_type: str = "application/json"
+    headers: Sequence[tuple[str, str]] = ()
+
+
+Reply = dict[str, Any] | list[Any] | msgspec.Struct | bytes | Response
+"""All but a `Response` go out as JSON with status 200. Bytes and `msgspec.Raw` are not re-encoded."""
+
+Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Reply]])
+
+
+class Request(ABC):
+    front: Front
+    method: str
+    path: str
+    """As sent, still percent-encoded."""
+    query_string: str
+
+    @abstractmethod
+    def header(self, name: str) -> str | None:
+        """The value of a header, by its lower-case name."""
+
+    @abstractmethod
+    def peer_address(self) -> str:
+        """The client's IP address."""
+
+    @abstractmethod
+    async def body(self, limit: int = MAX_JSON_BYTES) -> bytes:
+        """The whole body, or `M_TOO_LARGE` as soon as it is known to pass the limit."""
+
+    @abstractmethod
+    def chunks(self) -> AsyncIterator[bytes]:
+        """The body as it arrives."""
+
+    @cached_property
+    def query(self) -> dict[str, list[str]]:
+        return parse_qs(self.query_string, keep_blank_values=True)
+
+    def param(self, name: str) -> str | None:
+        return self.query[name][0] if name in self.query else None
+
+    def required(self, name: str) -> str:
+        if name not in self.query:
+            raise missing_param(name)
+        return self.query[name][0]
+
+    def count(self, name: str, default: int) -> int:
+        """A parameter that must be a non-negative integer."""
+        text = self.param(name)
+        if text is None:
+            return default
+        if not (text.isascii() and text.isdigit() and len(text) <= MAX_INTEGER_DIGITS):
+            raise invalid_param(f"{name} must be a non-negative integer")
+        return int(text)
+
+    def flag(self, name: str, default: bool = False) -> bool:
+        text = self.param(name)
+        if text not in (None, "true", "false"):
+            raise invalid_param(f"{name} must be true or false")
+        return default if text is None else text == "true"
+
+    async def json(self, kind: type[T], limit: int = MAX_JSON_BYTES, empty: bytes = b"") -> T:
+        """The body, checked against a type. `empty` stands in for a missing body."""
+        try:
+            return msgspec.json.decode(await self.body(limit) or empty, type=kind)
+        except msgspec.ValidationError as error:
+            raise bad_json(str(error)) from error
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise MatrixError(400, "M_NOT_JSON", f"The body is not JSON: {error}") from error
+        except RecursionError as error:
+            raise bad_json("The body is nested too deeply") from error
+
+
+ROUTES: list[tuple[str, str, Callable[..., Awaitable[Reply]]]] = []
+
+
+def route(method: str, template: str) -> Callable[[Handler], Handler]:
+    """Serve a path. Each `{name}` is one segment, decoded and passed by that name.
+
+    Decorators stack. A `/_matrix/client/v3/` route also answers under `r0`.
+    """
+
+    def register(handler: Handler) -> Handler:
+        ROUTES.append((method, template, handler))
+        return handler
+
+    return register

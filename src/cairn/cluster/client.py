@@ -1,0 +1,72 @@
+"""Calling an operation on whichever worker owns its shard."""
+
+import asyncio
+import os
+import time
+from collections.abc import Awaitable, Callable
+from typing import Concatenate, ParamSpec, TypeVar
+
+from cairn.cluster.connection import pack
+from cairn.cluster.directory import View
+from cairn.cluster.operations import Operation, shard_of
+from cairn.cluster.rpc import Dialer
+from cairn.storage.errors import Unavailable
+
+P = ParamSpec("P")
+R = TypeVar("R")
+
+CALL_PATIENCE_S = 50.0
+"""Peers wait 60 s for a held request, but back off for long after a refused one."""
+FIRST_RETRY_S, LAST_RETRY_S = 0.02, 0.2
+
+
+class Cluster:
+    def __init__(self, node: str, shard_count: int, dialer: Dialer) -> None:
+        self.node = node
+        self.shard_count = shard_count
+        self.dialer = dialer
+        self.view = View()
+        self._addresses = [""] * shard_count
+
+    def adopt(self, view: View) -> None:
+        self.view = view
+        for index, seat in enumerate(view.plan):
+            self._addresses[index] = self.address_of(seat.owner)
+
+    def address_of(self, worker_name: str) -> str:
+        worker = self.view.workers.get(worker_name)
+        if worker is None:
+            return ""
+        return worker.local_address if worker.node == self.node else worker.address
+
+    def shard_of(self, key: str | int) -> int:
+        return shard_of(key, self.shard_count)
+
+    async def call(self, operation: Operation[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
+        """Run an operation, waiting out any failover. The result is committed and up to date."""
+        index = shard_of(args[0], self.shard_count)  # type: ignore[arg-type]
+        call_id = os.urandom(12) if operation.is_once else b""
+        body = pack((index, call_id, operation.encode_arguments(args, kwargs)))
+        deadline, rest_s = time.monotonic() + CALL_PATIENCE_S, FIRST_RETRY_S
+        while True:
+            try:
+                if not (address := self._addresses[index]):
+                    raise Unavailable(f"Shard {index} has no owner")
+                connection = self.dialer.connections.get(address)
+                if connection is None or not connection.is_open:
+                    connection = await self.dialer.connect(address)
+                return operation.decode_result(await connection.call(operation.name, body))
+            except Unavailable:
+                if time.monotonic() > deadline:
+                    raise
+            await asyncio.sleep(rest_s)
+            rest_s = min(rest_s * 2, LAST_RETRY_S)
+
+    async def call_all(
+        self, operation: Operation[Concatenate[int, P], R], /, *args: P.args, **kwargs: P.kwargs
+    ) -> list[R]:
+        """Run an operation on every shard, passing each its own index first."""
+        call: Callable[..., Awaitable[R]] = self.call
+        return await asyncio.gather(
+            *[call(operation, index, *args, **kwargs) for index in range(self.shard_count)]
+        )

@@ -1,0 +1,175 @@
+"""What the cluster keeps in the log, under which keys, and how to change it for certain."""
+
+import asyncio
+
+import msgspec
+
+from cairn.storage.engine import Row, prefix_end
+from cairn.storage.errors import Unavailable
+from cairn.storage.log import Change, Log, Span, read_key
+
+FORMAT_VERSION = 1
+"""Covers every value named here, log records, segments, snapshots and the rows inside them."""
+MAX_SHARDS = 250
+RETRY_S = 0.05
+
+FORMAT_KEY = b"c/format"
+PLAN_KEY = b"c/plan"
+BUDGET_KEY = b"c/budget"
+SEAL_KEY = b"c/seal"
+"""While this key exists, no shard can commit."""
+WORKER_PREFIX = b"c/w/"
+VIEW_SPAN = Span(b"c/", prefix_end(b"c/"))
+
+encode = msgspec.msgpack.encode
+decode = msgspec.msgpack.decode
+
+
+class WorkerInfo(msgspec.Struct, frozen=True):
+    """A shard worker's heartbeat."""
+
+    name: str
+    node: str
+    address: str
+    local_address: str
+    """A cheaper address, for processes on the same node."""
+    incarnation: str
+    beat: int
+    timeout_s: float
+    """How long this value must be seen unchanged before anyone may declare the worker dead."""
+    is_draining: bool
+    warm: list[int]
+    """Shards of which it has a copy that is nearly up to date."""
+    serving: list[int]
+    fronts: list[str]
+    """Front workers that have been in touch with it lately."""
+
+
+class Seat(msgspec.Struct, array_like=True, frozen=True):
+    """The workers that should hold a shard."""
+
+    owner: str = ""
+    standby: str = ""
+    is_moving: bool = False
+    """The standby is to take over once it is warm."""
+
+
+class Tenure(msgspec.Struct, array_like=True, frozen=True):
+    """The worker that does hold a shard. Every commit for the shard is guarded by this value."""
+
+    epoch: int = 0
+    incarnation: str = ""
+
+
+class Head(msgspec.Struct, array_like=True, frozen=True):
+    """A shard's last record. The epoch lets a writer tell its own record from a successor's."""
+
+    epoch: int = 0
+    sequence: int = 0
+
+
+class Segment(msgspec.Struct, array_like=True, frozen=True):
+    blob: str
+    first: int
+    last: int
+    size: int
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """The part of a shard's history that has left the log for the vault."""
+
+    snapshot: list[str] = []
+    snapshot_sequence: int = 0
+    """The snapshot is exact once every later record has been applied to it."""
+    snapshot_bytes: int = 0
+    snapshot_ms: int = 0
+    segments: list[Segment] = []
+    trimmed: int = 0
+    """The last record that is no longer in the log."""
+
+    def blobs(self) -> set[str]:
+        return {*self.snapshot, *(segment.blob for segment in self.segments)}
+
+
+class View(msgspec.Struct, frozen=True):
+    """The cluster at one instant."""
+
+    workers: dict[str, WorkerInfo] = {}
+    plan: list[Seat] = []
+    budget_bytes: int = 0
+    seal: bytes | None = None
+
+    def fronts(self) -> list[str]:
+        return sorted({front for worker in self.workers.values() for front in worker.fronts})
+
+    def is_settled(self) -> bool:
+        """Whether every shard is being served by the worker that is going to keep it."""
+        return bool(self.plan) and all(
+            not seat.is_moving
+            and seat.owner in self.workers
+            and index in self.workers[seat.owner].serving
+            for index, seat in enumerate(self.plan)
+        )
+
+
+def parse_view(rows: list[Row]) -> View:
+    values = dict(rows)
+    found = int(values.get(FORMAT_KEY, FORMAT_VERSION))
+    if found != FORMAT_VERSION:
+        raise SystemExit(f"The data has format {found}; this release reads {FORMAT_VERSION}.")
+    workers = [decode(v, type=WorkerInfo) for k, v in rows if k.startswith(WORKER_PREFIX)]
+    return View(
+        workers={worker.name: worker for worker in workers},
+        plan=decode(values[PLAN_KEY], type=list[Seat]) if PLAN_KEY in values else [],
+        budget_bytes=int(values.get(BUDGET_KEY, 0)),
+        seal=values.get(SEAL_KEY),
+    )
+
+
+def parse_manifest(rows: list[Row]) -> Manifest:
+    return decode(rows[0][1], type=Manifest) if rows else Manifest()
+
+
+def worker_key(name: str) -> bytes:
+    return WORKER_PREFIX + name.encode()
+
+
+def incarnation_key(name: str) -> bytes:
+    return b"i/" + name.encode()
+
+
+def tenure_key(shard: int) -> bytes:
+    return b"o/%03d" % shard
+
+
+def head_key(shard: int) -> bytes:
+    return b"h/%03d" % shard
+
+
+def manifest_key(shard: int) -> bytes:
+    return b"m/%03d" % shard
+
+
+def record_key(shard: int, sequence: int) -> bytes:
+    return b"r/%03d/%016d" % (shard, sequence)
+
+
+def sequence_of(key: bytes) -> int:
+    return int(key[-16:])
+
+
+def records_after(shard: int, sequence: int, limit: int) -> Span:
+    return Span(record_key(shard, sequence + 1), prefix_end(b"r/%03d/" % shard), limit)
+
+
+async def commit_for_certain(log: Log, change: Change) -> bool:
+    """Retry until the outcome is known, so that no attempt can still apply afterwards.
+
+    The change's first put must write a value of its own to a key that it guards.
+    """
+    key, value = change.put[0]
+    while True:
+        try:
+            return (await log.commit([change]))[0] or await read_key(log, key) == value
+        except Unavailable:
+            await asyncio.sleep(RETRY_S)

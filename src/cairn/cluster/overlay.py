@@ -1,0 +1,69 @@
+"""A shard's uncommitted writes, laid over its committed rows."""
+
+from bisect import bisect_left, insort
+
+from cairn.storage.engine import Engine, Row
+
+Writes = dict[bytes, bytes | None]
+
+
+class Overlay:
+    def __init__(self, engine: Engine, prefix: bytes) -> None:
+        self.pending: Writes = {}
+        self.pending_bytes = 0
+        self.write_count = 0
+        self._engine = engine
+        self._prefix = prefix
+        self._in_flight: Writes = {}
+        self._sorted_keys: list[bytes] | None = None  # built by the first scan after a commit
+
+    def get(self, key: bytes) -> bytes | None:
+        if key in self.pending:
+            return self.pending[key]
+        if key in self._in_flight:
+            return self._in_flight[key]
+        return self._engine.get(self._prefix + key)
+
+    def set(self, key: bytes, value: bytes | None) -> None:
+        if self._sorted_keys is not None and key not in self.pending and key not in self._in_flight:
+            insort(self._sorted_keys, key)
+        self.pending[key] = value
+        self.pending_bytes += len(key) + len(value or b"")
+        self.write_count += 1
+
+    def scan(self, start: bytes, end: bytes, limit: int, reverse: bool) -> list[Row]:
+        rows: list[Row] = []
+        fetch = limit
+        while len(rows) < limit and start < end:
+            stored = self._engine.scan(self._prefix + start, self._prefix + end, fetch, reverse)
+            page = [(key[len(self._prefix) :], value) for key, value in stored]
+            if len(page) < fetch:
+                rows += self._merge(page, start, end, reverse)
+                break
+            if reverse:
+                rows += self._merge(page, page[-1][0], end, reverse)
+                end = page[-1][0]
+            else:
+                rows += self._merge(page, start, page[-1][0] + b"\0", reverse)
+                start = page[-1][0] + b"\0"
+            fetch *= 2  # only a run of uncommitted deletes brings us round again
+        return rows[:limit]
+
+    def cut(self) -> Writes:
+        """Hand the pending writes to a commit. They stay visible here until `landed`."""
+        self._in_flight, self.pending, self.pending_bytes = self.pending, {}, 0
+        return self._in_flight
+
+    def landed(self) -> None:
+        self._in_flight, self._sorted_keys = {}, None
+
+    def _merge(self, page: list[Row], start: bytes, end: bytes, reverse: bool) -> list[Row]:
+        if self._sorted_keys is None:
+            self._sorted_keys = sorted(self.pending.keys() | self._in_flight.keys())
+        keys = self._sorted_keys
+        changed = keys[bisect_left(keys, start) : bisect_left(keys, end)]
+        if not changed:
+            return page
+        merged: Writes = dict(page)
+        merged.update((key, self.get(key)) for key in changed)
+        return sorted(((k, v) for k, v in merged.items() if v is not None), reverse=reverse)

@@ -1,0 +1,345 @@
+"""An owned shard, as the state machines that run on it see it.
+
+An operation is a plain function that runs in a greenlet, against the shard's uncommitted writes.
+Its reply and its other effects are held until everything it could have seen is committed. So a
+state machine may cache freely in memory: if a commit fails, the whole `Shard` is thrown away.
+
+An operation is alone, and atomic, from its first write until it ends or calls `pause` or `lock`.
+Before its first write, `wait` (and so any read of the vault) lets other operations run. Raising
+`MatrixError` keeps the writes made so far. Any other error after a write reopens the shard.
+"""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable, Hashable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from typing import Any, Protocol, TypeVar, cast
+
+from greenlet import getcurrent, greenlet
+
+from cairn.cluster.connection import Connection
+from cairn.cluster.overlay import Overlay, Writes
+from cairn.cluster.settings import Settings
+from cairn.cluster.tasks import Tasks
+from cairn.protocol.errors import MatrixError
+from cairn.storage.errors import Unavailable
+from cairn.storage.vault import Vault
+
+T = TypeVar("T")
+
+SLICE_S = 0.004
+CROWDED_BYTES = 2 << 20
+"""With this much uncommitted, operations queue until the next commit takes it."""
+MAX_STEP_BYTES = 4 << 20
+"""The most that an operation may write between two pauses."""
+MAX_QUEUED = 20_000
+MAX_IDLE_FIBERS = 64
+_POSITION_KEY = b"\x01position"
+
+Outcome = Callable[[Any, BaseException | None], None]
+
+
+class Host(Protocol):
+    """What a shard needs from the worker that owns it."""
+
+    server_name: str
+    shard_count: int
+    settings: Settings
+    vault: Vault
+
+    @property
+    def budget_bytes(self) -> int: ...
+
+    def has_lease(self) -> bool: ...
+
+    def wants_commit(self, shard: "Shard") -> None: ...
+
+    def give_up(self, shard: "Shard", error: BaseException) -> None: ...
+
+
+@dataclass(slots=True)
+class Call:
+    """One running operation."""
+
+    work: Callable[[], Any]
+    done: Outcome
+    caller: Connection | None = None
+    effects: list[asyncio.Future[None]] = field(default_factory=list)
+    """The reply waits for these."""
+    cleanups: list[Callable[[], None]] = field(default_factory=list)
+    """Run when the operation has ended and its writes are committed."""
+
+
+@dataclass(slots=True)
+class Batch:
+    """What one commit makes durable, and what is waiting for that."""
+
+    writes: Writes = field(default_factory=dict)
+    size: int = 0
+    position: int = 0
+    callbacks: list[Callable[[], None]] = field(default_factory=list)
+    replies: list[tuple[Call, Any, BaseException | None]] = field(default_factory=list)
+
+
+class Shard:
+    call: Call
+    """The operation that is running now."""
+
+    def __init__(self, host: Host, index: int, epoch: int, store: Overlay) -> None:
+        self.host = host
+        self.index = index
+        self.epoch = epoch
+        self.store = store
+        self.server_name = host.server_name
+        self.settings = host.settings
+        self.position = int.from_bytes(store.get(_POSITION_KEY) or b"")
+        self.batch = Batch()
+        self.tasks = Tasks()
+        """Cancelled when the shard closes."""
+        self.is_open = True
+        self.wants_snapshot = False
+        """Set this after deleting much, to have the vault's copy shrink soon."""
+        self._loop = asyncio.get_running_loop()
+        self._locals: dict[Callable[[Shard], Any], Any] = {}
+        self._in_flight: Batch | None = None
+        self._alone: greenlet | None = None
+        self._queued: deque[greenlet | Call] = deque()
+        self._locks: dict[Hashable, deque[asyncio.Future[None]]] = {}
+        self._lock_holders: dict[Hashable, Call] = {}
+        self._effects: set[asyncio.Future[None]] = set()
+        self._step_writes = 0
+        self._slice_end = 0.0
+
+    # For operations.
+
+    def local(self, factory: Callable[["Shard"], T]) -> T:
+        """This shard's one instance of a class: the place for caches. It must not suspend."""
+        if factory not in self._locals:
+            self._locals[factory] = factory(self)
+        return cast(T, self._locals[factory])
+
+    def next_position(self) -> int:
+        """The next number in the shard's one stream, from which sync tokens are made."""
+        self.position += 1
+        self.store.set(_POSITION_KEY, self.position.to_bytes(8))
+        return self.position
+
+    def wait(self, work: Awaitable[T]) -> T:
+        """Suspend for I/O or a thread. After a write, it must not depend on another operation."""
+        if self.store.write_count != self._step_writes:
+            self._alone = getcurrent()
+        future = asyncio.ensure_future(work)
+        fiber = getcurrent()
+        future.add_done_callback(lambda _: self._enter(fiber))
+        self._suspend()
+        if future.cancelled():
+            raise Unavailable("The shard is closing")
+        return future.result()
+
+    def pause(self) -> None:
+        """Declare the writes so far consistent, and give way if this slice is used up."""
+        self._end_step()
+        if time.monotonic() > self._slice_end or self.store.pending_bytes > CROWDED_BYTES:
+            self._loop.call_soon(self._enter, getcurrent())
+            self._suspend()
+
+    @contextmanager
+    def lock(self, key: Hashable) -> Iterator[None]:
+        """Take turns with other operations, in order. Re-entrant. Waiting counts as a pause."""
+        if self._lock_holders.get(key) is self.call:
+            yield
+            return
+        if key in self._locks:
+            turn: asyncio.Future[None] = self._loop.create_future()
+            self._locks[key].append(turn)
+            self._end_step()
+            self.wait(turn)
+        else:
+            self._locks[key] = deque()
+        self._lock_holders[key] = self.call
+        try:
+            yield
+        finally:
+            del self._lock_holders[key]
+            if self._locks[key]:
+                self._locks[key].popleft().set_result(None)
+            else:
+                del self._locks[key]
+
+    def after_commit(self, callback: Callable[[], None]) -> None:
+        """Call back, outside any operation, once all writes so far are committed."""
+        self.batch.callbacks.append(callback)
+        self.host.wants_commit(self)
+
+    def add_effect(self, effect: asyncio.Future[None]) -> None:
+        """Note an effect elsewhere that a reply may wait for. It fails if the shard closes."""
+        self._effects.add(effect)
+        effect.add_done_callback(self._effects.discard)
+
+    def await_effects(self) -> None:
+        """Hold this reply for every effect under way. For a retry that finds its work done."""
+        self.call.effects.extend(self._effects)
+
+    # For the worker and for background tasks.
+
+    def start(self, call: Call) -> None:
+        if len(self._queued) > MAX_QUEUED:
+            raise Unavailable("The shard is overloaded")
+        self._enter(call)
+
+    def run(self, work: Callable[[], T]) -> asyncio.Future[T]:
+        """Start `work` as an operation of its own. The result comes once it is committed."""
+        result: asyncio.Future[T] = self._loop.create_future()
+
+        def done(value: T, error: BaseException | None) -> None:
+            if result.done():
+                return
+            if error is None:
+                result.set_result(value)
+            else:
+                result.set_exception(error)
+
+        self._loop.call_soon(self._enter, Call(work, done))
+        return result
+
+    def cut(self) -> Batch | None:
+        """Take everything that awaits a commit, unless an operation is halfway through a step."""
+        if self._alone is not None or not self.is_open:
+            return None
+        batch, self.batch = self.batch, Batch()
+        batch.size, batch.position = self.store.pending_bytes, self.position
+        batch.writes = self.store.cut()
+        self._in_flight = batch
+        self._wake_queued()
+        return batch
+
+    def committed(self, batch: Batch) -> None:
+        if not self.is_open:
+            return
+        self.store.landed()
+        self._in_flight = None
+        for callback in batch.callbacks:
+            callback()
+        for reply in batch.replies:
+            self._reply(*reply)
+
+    def close(self) -> None:
+        """Fail everything that is waiting. Callers retry at the next owner."""
+        self.is_open = False
+        self._alone = None
+        self.tasks.cancel()
+        for batch in filter(None, (self._in_flight, self.batch)):
+            for call, _, _ in batch.replies:
+                call.done(None, Unavailable("The shard closed"))
+            batch.replies.clear()
+        for effect in list(self._effects):
+            effect.cancel()
+        self._wake_queued()
+
+    # Scheduling.
+
+    def _must_queue(self) -> bool:
+        return self.is_open and (
+            self._alone is not None or self.store.pending_bytes > CROWDED_BYTES
+        )
+
+    def _enter(self, entrant: greenlet | Call) -> None:
+        if entrant is not self._alone and (self._queued or self._must_queue()):
+            self._queued.append(entrant)
+        else:
+            self._switch_to(entrant)
+
+    def _switch_to(self, entrant: greenlet | Call) -> None:
+        if entrant is not self._alone:
+            self._step_writes = self.store.write_count
+        self._slice_end = time.monotonic() + SLICE_S
+        if not isinstance(entrant, Call):
+            entrant.switch()
+        elif self.is_open:
+            (_idle_fibers.pop() if _idle_fibers else greenlet(_serve)).switch(self, entrant)
+        else:
+            entrant.done(None, Unavailable("The shard closed"))
+
+    def _wake_queued(self) -> None:
+        if self._queued:
+            self._loop.call_soon(self._run_queued)
+
+    def _run_queued(self) -> None:
+        deadline = time.monotonic() + SLICE_S
+        while self._queued and not self._must_queue():
+            if time.monotonic() > deadline:
+                self._wake_queued()
+                return
+            self._switch_to(self._queued.popleft())
+
+    def _suspend(self) -> None:
+        call = self.call
+        cast(greenlet, getcurrent().parent).switch()
+        self.call = call
+        if not self.is_open:
+            raise Unavailable("The shard closed")
+
+    def _end_step(self) -> None:
+        if self.store.write_count != self._step_writes:
+            if self.store.pending_bytes > CROWDED_BYTES + MAX_STEP_BYTES:
+                raise RuntimeError("An operation wrote too much without a pause")
+            self._step_writes = self.store.write_count
+            self.host.wants_commit(self)
+        if self._alone is not None:
+            self._alone = None
+            self._wake_queued()
+
+    def _execute(self, call: Call) -> None:
+        self.call = call
+        value, error = None, None
+        try:
+            try:
+                value = call.work()
+            except MatrixError as refusal:
+                error = refusal
+            self._end_step()
+        except Exception as failure:
+            error = failure
+            if self.is_open and self.store.write_count != self._step_writes:
+                self.host.give_up(self, failure)
+        if not self.is_open:
+            call.done(None, error or Unavailable("The shard closed"))
+        elif self._in_flight or self.store.pending or self.batch.callbacks:
+            self.batch.replies.append((call, value, error))
+            self.host.wants_commit(self)
+        else:
+            self._reply(call, value, error)
+
+    def _reply(self, call: Call, value: object, error: BaseException | None) -> None:
+        while call.cleanups:
+            call.cleanups.pop()()
+        while call.effects and self.is_open:
+            if not (effect := call.effects.pop()).done():
+                effect.add_done_callback(lambda _: self._reply(call, value, error))
+                return
+        if self.is_open and self.host.has_lease():
+            call.done(value, error)
+        else:
+            call.done(None, Unavailable("The shard may have a new owner"))
+
+
+_idle_fibers: list[greenlet] = []
+
+
+def _serve(shard: Shard, call: Call) -> None:
+    """A fiber's life. Fibers are reused, since making one costs more than a small operation."""
+    fiber = getcurrent()
+    while True:
+        shard._execute(call)
+        del shard, call
+        if len(_idle_fibers) >= MAX_IDLE_FIBERS:
+            return
+        _idle_fibers.append(fiber)
+        shard, call = cast(greenlet, fiber.parent).switch()
+
+
+def now_ms() -> int:
+    """Wall-clock time, for timestamps and expiry. Nothing about safety may rest on it."""
+    return time.time_ns() // 1_000_000

@@ -1,0 +1,159 @@
+"""Pushing a shard's changes to the fronts that follow them. `feeds` is the other end.
+
+A front may answer from what it was pushed only while it holds a lease from that worker. So an
+urgent update has reached every front that could answer once each has acknowledged it or seen its
+lease run out. A renewal travels behind earlier pushes, so it cannot revive a stale view.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from typing import Any, Generic, TypeVar
+from weakref import WeakKeyDictionary
+
+import msgspec
+from msgspec import Raw
+
+from cairn.cluster.connection import Connection, pack
+from cairn.cluster.operations import job, operation
+from cairn.cluster.shard import Batch, Shard
+
+T = TypeVar("T")
+
+PUSH, LOST, RENEW = "push", "lost", "renew"
+FRONT_LEASE_S = 1.5
+
+Update = tuple[str, str, bool, Raw]
+"""Topic, key, whether it is the first, and the value."""
+
+TOPICS: dict[str, "Topic[Any]"] = {}
+_lease_ends: WeakKeyDictionary[Connection, float] = WeakKeyDictionary()
+
+
+class Topic(Generic[T]):
+    """A stream of updates for each key, on that key's shard.
+
+    `first` makes the update that starts a follower off. If it can suspend, it must hold the lock
+    that the key's publishers hold. Publish a change in the same step that takes its position.
+    """
+
+    def __init__(self, name: str, kind: type[T], first: Callable[[Shard, str], T]) -> None:
+        self.name = name
+        self.first = first
+        self.decode: Callable[[Raw], T] = msgspec.msgpack.Decoder(kind).decode
+        TOPICS[name] = self
+
+    def is_followed(self, shard: Shard, key: str) -> bool:
+        return (self.name, key) in shard.local(Audience).followers
+
+    def publish(self, shard: Shard, key: str, value: T, urgent: bool = False) -> None:
+        """Send once committed. If `urgent`, this operation replies only when all fronts know."""
+        audience = shard.local(Audience)
+        if followers := audience.followers.get((self.name, key)):
+            audience.queue(followers, (self.name, key, False, pack(value)), urgent)
+
+
+class _Round:
+    """The updates of one commit. Each front gets its share as one message."""
+
+    def __init__(self, batch: Batch) -> None:
+        self.batch = batch
+        self.updates: dict[Connection, list[Update]] = {}
+        self.urgent: dict[Connection, asyncio.Future[None]] = {}
+
+
+class Audience:
+    def __init__(self, shard: Shard) -> None:
+        self.followers: dict[tuple[str, str], set[Connection]] = {}
+        self.followed: dict[Connection, set[tuple[str, str]]] = {}
+        self._shard = shard
+        self._round: _Round | None = None
+
+    def add(self, front: Connection, subject: tuple[str, str]) -> None:
+        self.followers.setdefault(subject, set()).add(front)
+        self.followed.setdefault(front, set()).add(subject)
+
+    def remove(self, front: Connection, subject: tuple[str, str]) -> None:
+        if subject in self.followed.get(front, ()):
+            self.followed[front].remove(subject)
+            self.followers[subject].remove(front)
+            if not self.followers[subject]:
+                del self.followers[subject]
+
+    def queue(self, fronts: set[Connection], update: Update, urgent: bool) -> None:
+        shard, current = self._shard, self._round
+        if current is None or current.batch is not shard.batch:
+            current = self._round = fresh = _Round(shard.batch)
+            shard.after_commit(lambda: self._send(fresh))
+        for front in fronts:
+            current.updates.setdefault(front, []).append(update)
+            if urgent:
+                if front not in current.urgent:
+                    current.urgent[front] = asyncio.get_running_loop().create_future()
+                    shard.add_effect(current.urgent[front])
+                shard.call.effects.append(current.urgent[front])
+
+    async def dismiss(self) -> None:
+        """Return once no front can still answer from what this closed shard told it."""
+        body = pack((self._shard.index, self._shard.epoch))
+        await asyncio.gather(*[_make_known(front, LOST, body) for front in self.followed])
+
+    def _send(self, sent: _Round) -> None:
+        for front, updates in sent.updates.items():
+            body = pack((self._shard.index, self._shard.epoch, sent.batch.position, updates))
+            if front in sent.urgent:
+                _make_known(front, PUSH, body, sent.urgent[front])
+            else:
+                front.notify(PUSH, body)
+
+
+def grant_lease(front: Connection, seconds: float) -> None:
+    _lease_ends[front] = max(_lease_ends.get(front, 0.0), time.monotonic() + seconds)
+
+
+def _lease_left_s(front: Connection) -> float:
+    return _lease_ends.get(front, 0.0) - time.monotonic()
+
+
+def _make_known(
+    front: Connection, name: str, body: Raw, effect: asyncio.Future[None] | None = None
+) -> asyncio.Future[None]:
+    loop = asyncio.get_running_loop()
+    known = effect or loop.create_future()
+
+    def settle() -> None:
+        expiry.cancel()
+        if not known.done():
+            known.set_result(None)
+
+    expiry = loop.call_later(max(0.0, _lease_left_s(front)), settle)
+    front.call(name, body).add_done_callback(lambda ack: ack.exception() or settle())
+    return known
+
+
+@operation
+def follow(shard: Shard, index: int, topic: str, keys: list[str]) -> None:
+    audience, front = shard.local(Audience), shard.call.caller
+    if front is None:
+        raise RuntimeError("Only a front can follow a topic")
+    for key in keys:
+        first = pack(TOPICS[topic].first(shard, key))
+        audience.add(front, (topic, key))
+        audience.queue({front}, (topic, key, True, first), urgent=False)
+        shard.pause()
+
+
+@operation
+def unfollow(shard: Shard, index: int, topic: str, key: str) -> None:
+    if shard.call.caller is not None:
+        shard.local(Audience).remove(shard.call.caller, (topic, key))
+
+
+@job(5.0)
+def forget_departed_fronts(shard: Shard) -> None:
+    audience = shard.local(Audience)
+    for front in [f for f in audience.followed if not f.is_open and _lease_left_s(f) < 0]:
+        for subject in list(audience.followed[front]):
+            audience.remove(front, subject)
+            shard.pause()
+        del audience.followed[front]

@@ -1,0 +1,54 @@
+"""What a front worker's services share."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+from cairn.cluster.client import Cluster
+from cairn.cluster.feeds import Feeds
+from cairn.cluster.settings import Settings
+from cairn.cluster.tasks import Tasks
+
+T = TypeVar("T")
+
+_STANDING: list[Callable[["Front"], Any]] = []
+
+
+def standing(service: type[T]) -> type[T]:
+    """Mark a service with background work, so that it starts with the front."""
+    _STANDING.append(service)
+    return service
+
+
+class Front:
+    def __init__(
+        self, name: str, server_name: str, key_file: Path, settings: Settings, cluster: Cluster
+    ) -> None:
+        self.name = name
+        """Unique in the cluster, and listed in `cluster.view.fronts()` while this front lives."""
+        self.server_name = server_name
+        self.key_file = key_file
+        """The server's signing key. Only fronts read it, and they see only committed events."""
+        self.settings = settings
+        self.cluster = cluster
+        self.feeds = Feeds(cluster)
+        self.tasks = Tasks()
+        self._services: dict[Callable[[Front], Any], Any] = {}
+
+    def service(self, factory: Callable[["Front"], T]) -> T:
+        """This front's one instance of a class whose constructor takes the front."""
+        if factory not in self._services:
+            self._services[factory] = factory(self)
+        return cast(T, self._services[factory])
+
+    def start(self) -> None:
+        for service in _STANDING:
+            self.service(service)
+
+    def stop(self) -> None:
+        self.tasks.cancel()
+        self.feeds.tasks.cancel()
+
+    def is_local(self, identifier: str) -> bool:
+        """Whether a user ID or room alias belongs to this server."""
+        return identifier.partition(":")[2] == self.server_name
