@@ -3,6 +3,7 @@
 import atexit
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -104,6 +105,12 @@ def environment() -> dict[str, str]:
     kept = {name: value for name, value in os.environ.items() if "_proxy" not in name.lower()}
     kept["PATH"] = os.pathsep.join([str(Path(sys.executable).parent), kept.get("PATH", "")])
     return kept
+
+
+def find_program(name: str) -> str:
+    if (path := shutil.which(name, path=environment()["PATH"])) is None:
+        raise LaunchError(f"{name} is not on the PATH")
+    return path
 
 
 def is_running(process: psutil.Process) -> bool:

@@ -1,0 +1,1 @@
+"""Scripted remote homeservers. Start with `sim.remote.federation.Federation`."""

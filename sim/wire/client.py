@@ -1,0 +1,167 @@
+"""Keep-alive HTTP requests."""
+
+import asyncio
+import ssl
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any, cast
+from urllib.parse import urlsplit
+
+import httptools
+import orjson
+
+_MAX_IDLE_CONNECTIONS = 8
+_CONNECT_TIMEOUT_SECONDS = 10.0
+
+
+class RefusedError(Exception):
+    """The server answered with something other than success."""
+
+    def __init__(self, request: str, response: "Response") -> None:
+        super().__init__(f"{request[:200]} gave {response.status} {response.body[:300]!r}")
+        self.response = response
+
+
+@dataclass(slots=True)
+class Response:
+    status: int
+    body: bytes
+    request: str = ""
+
+    def json(self) -> Any:
+        """The body, whatever the status."""
+        return orjson.loads(self.body)
+
+    def ok(self) -> Any:
+        """The body of a 200; any other status raises `RefusedError`."""
+        if self.status != 200:
+            raise RefusedError(self.request, self)
+        return orjson.loads(self.body)
+
+
+class _Connection(asyncio.Protocol):
+    """One request at a time."""
+
+    def __init__(self) -> None:
+        self.closed = False
+        self._parser = httptools.HttpResponseParser(self)
+        self._chunks: list[bytes] = []
+        self._reply: asyncio.Future[Response] | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            self._parser.feed_data(data)
+        except httptools.HttpParserError as error:
+            self.abort(ConnectionError(f"malformed reply: {error}"))
+
+    def on_body(self, chunk: bytes) -> None:
+        self._chunks.append(chunk)
+
+    def on_message_complete(self) -> None:
+        response = Response(self._parser.get_status_code(), b"".join(self._chunks))
+        self._chunks.clear()
+        if self._reply is not None and not self._reply.done():
+            self._reply.set_result(response)
+        if not self._parser.should_keep_alive():
+            self.abort()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._fail(ConnectionResetError(f"connection lost: {exc}"))
+
+    def abort(self, error: OSError | None = None) -> None:
+        self._fail(error or ConnectionAbortedError("connection closed"))
+        self._transport.abort()
+
+    async def exchange(self, message: bytes, timeout_seconds: float) -> Response:
+        loop = asyncio.get_running_loop()
+        self._reply = loop.create_future()
+        timer = loop.call_later(timeout_seconds, self._time_out)
+        try:
+            self._transport.write(message)
+            return await self._reply
+        except asyncio.CancelledError:
+            self.abort()
+            raise
+        finally:
+            timer.cancel()
+            self._reply = None
+
+    def _time_out(self) -> None:
+        self.abort(TimeoutError("no reply in time"))
+
+    def _fail(self, error: OSError) -> None:
+        self.closed = True
+        if self._reply is not None and not self._reply.done():
+            self._reply.set_exception(error)
+
+
+class HttpClient:
+    """One party's connections to a server that answers at several URLs.
+
+    It stays with one URL, starting at `first`, and moves to the next when a request fails.
+    Failures raise `OSError`, after which the request may or may not have taken effect.
+    """
+
+    def __init__(self, urls: Sequence[str], tls: ssl.SSLContext | None, first: int = 0) -> None:
+        self._urls = urls
+        self._tls = tls
+        self._idle: list[_Connection] = []
+        self._choose(first)
+
+    async def request(
+        self,
+        method: str,
+        path: str,
+        body: bytes = b"",
+        authorization: str | None = None,
+        timeout_seconds: float = 60.0,
+    ) -> Response:
+        """`path` includes the query and is already percent-encoded."""
+        head = f"{method} {path} HTTP/1.1\r\nHost: {self._url.netloc}\r\n"
+        if authorization:
+            head += f"Authorization: {authorization}\r\n"
+        if body or method != "GET":
+            head += f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n"
+        index = self._index
+        try:
+            connection = self._take_idle() or await self._connect()
+            response = await connection.exchange(f"{head}\r\n".encode() + body, timeout_seconds)
+        except OSError:
+            self._choose(index + 1)
+            raise
+        if len(self._idle) < _MAX_IDLE_CONNECTIONS:
+            self._idle.append(connection)
+        else:
+            connection.abort()
+        response.request = f"{method} {path}"
+        return response
+
+    def close(self) -> None:
+        while self._idle:
+            self._idle.pop().abort()
+
+    def _choose(self, index: int) -> None:
+        self.close()
+        self._index = index
+        self._url = urlsplit(self._urls[index % len(self._urls)])
+
+    def _take_idle(self) -> _Connection | None:
+        while self._idle:
+            if not (connection := self._idle.pop()).closed:
+                return connection
+        return None
+
+    async def _connect(self) -> _Connection:
+        url = self._url
+        secure = url.scheme == "https"
+        async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
+            _, connection = await asyncio.get_running_loop().create_connection(
+                _Connection,
+                url.hostname or "",
+                url.port or (443 if secure else 80),
+                ssl=(self._tls or True) if secure else None,
+            )
+        return connection
