@@ -8,7 +8,7 @@ from cairn.protocol.auth import select_auth_keys
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject, encode_checked
 from cairn.protocol.errors import bad_json, too_large
 from cairn.protocol.events import Event
-from cairn.protocol.hashes import content_hash
+from cairn.protocol.hashes import content_hash, without_uncovered
 from cairn.protocol.identifiers import is_user_id, server_of
 from cairn.protocol.names import StateKey
 from cairn.protocol.parsing import MAX_EVENT_BYTES, check_pdu
@@ -69,9 +69,9 @@ def finish_event(template: JsonObject, version: RoomVersion) -> Event:
 
     For a remote server's template, the caller first checks that it says what was asked for.
     """
-    pdu = {**template, "signatures": {}}
-    for field in ("event_id", "hashes", "unsigned"):
-        pdu.pop(field, None)
+    pdu = without_uncovered(template)
+    pdu.pop("event_id", None)
+    pdu["hashes"] = pdu["signatures"] = {}
     sender = pdu.get("sender")
     if not is_user_id(sender):
         raise bad_json("The sender is not a user ID")

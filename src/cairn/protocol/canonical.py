@@ -15,8 +15,8 @@ from cairn.protocol.errors import MatrixError, bad_json
 JsonObject = dict[str, Any]
 
 MAX_INTEGER = 2**53 - 1
-MAX_NESTING = 128
-"""The most arrays and objects that may enclose a value in an event, the event included."""
+MAX_NESTING = 127
+"""Arrays and objects around a value in an event, the event included. Synapse stops here too."""
 
 _PLAIN = orjson.OPT_SORT_KEYS | orjson.OPT_STRICT_INTEGER
 

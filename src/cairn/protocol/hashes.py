@@ -1,6 +1,7 @@
 """An event's two hashes: one over all its content, one over its redacted form.
 
-These functions take events that have passed `encode_checked` for their room version.
+These functions take events that have been through `without_uncovered`, and have passed
+`encode_checked` for their room version.
 """
 
 from hashlib import sha256
@@ -9,6 +10,20 @@ from cairn.protocol.canonical import JsonObject, encode_canonical, encode_plain
 from cairn.protocol.redaction import redact
 from cairn.protocol.signing import encode_base64
 from cairn.protocol.versions import EventIds, RoomVersion
+
+_UNCOVERED = ("unsigned", "age_ts", "destinations", "outlier")
+
+
+def without_uncovered(pdu: JsonObject) -> JsonObject:
+    """A copy without the fields that anyone on the way could have changed.
+
+    The specification names only `unsigned`. Synapse hashes without the others too.
+    """
+    covered = pdu.copy()
+    for field in _UNCOVERED:
+        if field in covered:
+            del covered[field]
+    return covered
 
 
 def encode_pdu(pdu: JsonObject, version: RoomVersion) -> bytes:
@@ -20,7 +35,6 @@ def content_hash(pdu: JsonObject, version: RoomVersion) -> bytes:
     covered = pdu.copy()
     covered.pop("hashes", None)
     covered.pop("signatures", None)
-    covered.pop("unsigned", None)
     return sha256(encode_pdu(covered, version)).digest()
 
 

@@ -13,7 +13,7 @@ from cairn.protocol import names
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject, decode_json, encode_checked
 from cairn.protocol.errors import MatrixError, bad_json, forbidden, too_large
 from cairn.protocol.events import Event, Fields, assemble_event, redact_event
-from cairn.protocol.hashes import content_hash, derive_event_id, reference_bytes
+from cairn.protocol.hashes import content_hash, derive_event_id, reference_bytes, without_uncovered
 from cairn.protocol.identifiers import (
     MAX_IDENTIFIER_BYTES,
     create_event_id,
@@ -90,7 +90,7 @@ def parse_pdu(source: Any, version: RoomVersion, *, countersigner: str = "") -> 
     `countersigner` is our own name when we are asked to authorise a restricted join: our
     signature is then not required, since it is added after the commit.
     """
-    pdu = _without_unsigned(source)
+    pdu = _read_pdu(source)
     event, reference = check_pdu(pdu, version)
     claimed = decode_base64(pdu["hashes"].get("sha256"))
     if claimed is None:
@@ -111,7 +111,7 @@ def parse_pdu(source: Any, version: RoomVersion, *, countersigner: str = "") -> 
 def claimed_event_id(source: Any, version: RoomVersion) -> str | None:
     """The ID under which to report an invalid event, if it is whole enough to have one."""
     try:
-        pdu = _without_unsigned(source)
+        pdu = _read_pdu(source)
         encode_checked(pdu, strict=version.strict_json)
     except MatrixError:
         return None
@@ -145,14 +145,11 @@ def check_pdu(pdu: JsonObject, version: RoomVersion) -> tuple[Event, bytes]:
     return assemble_event(fields, event_id, json, version), reference
 
 
-def _without_unsigned(source: Any) -> JsonObject:
+def _read_pdu(source: Any) -> JsonObject:
     pdu = decode_json(source) if isinstance(source, bytes | msgspec.Raw) else source
     if not isinstance(pdu, dict):
         raise bad_json("An event must be a JSON object")
-    if "unsigned" in pdu:
-        pdu = pdu.copy()
-        del pdu["unsigned"]
-    return pdu
+    return without_uncovered(pdu)
 
 
 def _check_room(fields: Fields, has_room_id: bool, version: RoomVersion) -> None:
