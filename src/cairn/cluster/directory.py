@@ -19,6 +19,7 @@ BUDGET_KEY = b"c/budget"
 SEAL_KEY = b"c/seal"
 """While this key exists, no shard can commit."""
 WORKER_PREFIX = b"c/w/"
+INCARNATION_SPAN = Span(b"i/", prefix_end(b"i/"))
 VIEW_SPAN = Span(b"c/", prefix_end(b"c/"))
 
 encode = msgspec.msgpack.encode
@@ -40,7 +41,8 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     is_draining: bool
     warm: list[int]
     """Shards of which it has a copy that is nearly up to date."""
-    serving: list[int]
+    serving: dict[int, int]
+    """The shards that it owns, and the last record of each."""
     fronts: list[str]
     """Front workers that have been in touch with it lately."""
 

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections import deque
 from itertools import islice
-from typing import Any, ParamSpec
+from typing import Any, NamedTuple, ParamSpec
 
 from cairn.cluster.client import LAST_RETRY_S, Cluster
 from cairn.cluster.operations import OPERATIONS, Operation, operation, shard_of
@@ -19,8 +19,13 @@ P = ParamSpec("P")
 
 LETTERS_PER_DELIVERY = 256
 
-Letter = tuple[str, bytes]
-"""An operation's name and its arguments. Both are stored, so renaming one needs a migration."""
+
+class Letter(NamedTuple):
+    """Both fields are stored, so renaming a posted operation needs a migration."""
+
+    operation: str
+    arguments: bytes
+
 
 LETTERS = Records(4, "outbox", Letter, Retention(Keep.QUEUE, "Until the target has applied it."))
 COUNTS = Records(5, "outbox counts", int, Retention(Keep.FLOOR, "Two rows a pair of shards."))
@@ -35,7 +40,7 @@ def post(shard: Shard, target: Operation[P, Any], /, *args: P.args, **kwargs: P.
     index = shard_of(args[0], shard.host.shard_count)  # type: ignore[arg-type]
     number = (COUNTS.get(shard, "sent", index) or 0) + 1
     COUNTS.put(shard, "sent", index, value=number)
-    letter = (target.name, bytes(target.encode_arguments(args, kwargs)))
+    letter = Letter(target.name, bytes(target.encode_arguments(args, kwargs)))
     LETTERS.put(shard, index, number, value=letter)
     shard.call.effects.append(shard.local(Courier).expect(index, number))
 

@@ -293,7 +293,8 @@ class Shard:
 
     def _execute(self, call: Call) -> None:
         self.call = call
-        value, error = None, None
+        value = None
+        error: Exception | None = None
         try:
             try:
                 value = call.work()

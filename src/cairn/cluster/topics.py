@@ -126,8 +126,12 @@ def _make_known(
         if not known.done():
             known.set_result(None)
 
+    def on_answer(answer: asyncio.Future[Raw]) -> None:
+        if answer.exception() is None:
+            settle()
+
     expiry = loop.call_later(max(0.0, _lease_left_s(front)), settle)
-    front.call(name, body).add_done_callback(lambda ack: ack.exception() or settle())
+    front.call(name, body).add_done_callback(on_answer)
     return known
 
 

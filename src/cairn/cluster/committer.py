@@ -1,0 +1,148 @@
+"""Commits what all of a worker's shards have written, in one log transaction at a time."""
+
+import asyncio
+import time
+from dataclasses import dataclass
+
+from cairn.cluster import directory
+from cairn.cluster.directory import Head
+from cairn.cluster.records import encode_record
+from cairn.cluster.replica import Replica
+from cairn.cluster.shard import CROWDED_BYTES, MAX_STEP_BYTES, Batch, Shard
+from cairn.storage.errors import Unavailable
+from cairn.storage.log import MAX_COMMIT_BYTES, Change, Log, single
+
+FULL_ROUND_BYTES = MAX_COMMIT_BYTES - CROWDED_BYTES - MAX_STEP_BYTES - (1 << 20)
+"""Below this, one more shard's batch still fits in the transaction."""
+
+
+@dataclass(slots=True)
+class Holding:
+    """An owned shard and its place in the log."""
+
+    shard: Shard
+    replica: Replica
+    tenure: bytes
+    head: bytes | None
+    sequence: int
+    logged_bytes: int = 0
+    """Written to the log since the archiver last emptied it."""
+
+
+@dataclass(slots=True)
+class _Attempt:
+    holding: Holding
+    batch: Batch
+    head: bytes
+    record: bytes
+
+    def change(self) -> Change:
+        holding, index = self.holding, self.holding.shard.index
+        return Change(
+            expect=[
+                (directory.tenure_key(index), holding.tenure),
+                (directory.head_key(index), holding.head),
+                (directory.SEAL_KEY, None),
+            ],
+            put=[
+                (directory.head_key(index), self.head),
+                (directory.record_key(index, holding.sequence + 1), self.record),
+            ],
+        )
+
+
+class Committer:
+    def __init__(self, log: Log) -> None:
+        self.interval_s = 0.0
+        """The least time between transactions. The log's cost follows their number."""
+        self._log = log
+        self._waiting: dict[int, Holding] = {}
+        self._wake = asyncio.Event()
+        self._next_round = 0.0
+
+    def add(self, holding: Holding) -> None:
+        self._waiting[holding.shard.index] = holding
+        self._wake.set()
+
+    async def run(self) -> None:
+        while True:
+            await self._wake.wait()
+            if (early_s := self._next_round - time.monotonic()) > 0:
+                await asyncio.sleep(early_s)
+            self._wake.clear()
+            attempts = self._gather()
+            if attempts:
+                self._next_round = time.monotonic() + self.interval_s
+            while attempts := await self._try(attempts):
+                await asyncio.sleep(directory.RETRY_S)
+
+    def _gather(self) -> list[_Attempt]:
+        attempts: list[_Attempt] = []
+        size = 0
+        for index in list(self._waiting):
+            if size > FULL_ROUND_BYTES:
+                self._wake.set()
+                break
+            holding = self._waiting.pop(index)
+            if (batch := holding.shard.cut()) is None:
+                continue
+            if batch.writes:
+                head = directory.encode(Head(holding.shard.epoch, holding.sequence + 1))
+                attempts.append(_Attempt(holding, batch, head, encode_record(batch.writes)))
+                size += len(attempts[-1].record)
+            else:
+                _land(holding, batch, None)
+        return attempts
+
+    async def _try(self, attempts: list[_Attempt]) -> list[_Attempt]:
+        """Commit, and return the attempts whose outcome is still open."""
+        attempts = [attempt for attempt in attempts if attempt.holding.shard.is_open]
+        if not attempts or self._log.is_crowded():
+            return attempts
+        try:
+            outcomes = await self._log.commit([attempt.change() for attempt in attempts])
+        except Unavailable:
+            return attempts
+        refused = []
+        for attempt, is_applied in zip(attempts, outcomes, strict=True):
+            if is_applied:
+                _land(attempt.holding, attempt.batch, attempt)
+            else:
+                refused.append(attempt)
+        return await self._explain(refused) if refused else []
+
+    async def _explain(self, refused: list[_Attempt]) -> list[_Attempt]:
+        """A refusal means that an earlier try landed, that we are deposed, or a seal."""
+        keys = (directory.tenure_key, directory.head_key)
+        try:
+            found = await self._log.read(
+                [single(key(attempt.holding.shard.index)) for attempt in refused for key in keys]
+            )
+        except Unavailable:
+            return refused
+        values = [rows[0][1] if rows else None for rows in found]
+        held_back = []
+        for attempt, tenure, head in zip(refused, values[::2], values[1::2], strict=True):
+            holding = attempt.holding
+            if tenure == holding.tenure and head == attempt.head:
+                _land(holding, attempt.batch, attempt)
+            elif tenure == holding.tenure and head == holding.head:
+                held_back.append(attempt)
+            else:
+                holding.shard.host.give_up(holding.shard, Unavailable("The shard has a new owner"))
+        return held_back
+
+
+def _land(holding: Holding, batch: Batch, attempt: _Attempt | None) -> None:
+    shard = holding.shard
+    if not shard.is_open:
+        return
+    try:
+        if attempt is not None:
+            holding.head = attempt.head
+            holding.sequence += 1
+            holding.logged_bytes += len(attempt.record)
+            holding.replica.apply(holding.sequence, batch.writes)
+        shard.committed(batch)
+    except Exception as error:
+        shard.host.give_up(shard, error)

@@ -1,0 +1,153 @@
+"""Keeps one worker's part in one shard in line with the plan: owner, standby or neither."""
+
+import asyncio
+import logging
+import time
+from functools import partial
+
+from cairn.cluster import directory
+from cairn.cluster.archiver import Archiver
+from cairn.cluster.client import Cluster
+from cairn.cluster.committer import Holding
+from cairn.cluster.directory import Head, Seat, Tenure
+from cairn.cluster.heartbeat import Heartbeat
+from cairn.cluster.operations import JOBS
+from cairn.cluster.outbox import Courier
+from cairn.cluster.overlay import Overlay
+from cairn.cluster.replica import Replica
+from cairn.cluster.shard import Host, Shard
+from cairn.cluster.topics import Audience
+from cairn.storage.engine import Engine
+from cairn.storage.log import Change, Log, single
+
+logger = logging.getLogger(__name__)
+
+SPARE_COPY_S = 10.0
+"""An unassigned copy is kept this long, as a restarted worker often gets its shards back."""
+
+
+class Keeper:
+    def __init__(
+        self,
+        index: int,
+        name: str,
+        host: Host,
+        cluster: Cluster,
+        heartbeat: Heartbeat,
+        engine: Engine,
+        log: Log,
+    ) -> None:
+        self.index = index
+        self.replica = Replica(index, engine, log, host.vault)
+        self.holding: Holding | None = None
+        self.archiver: Archiver | None = None
+        self.is_warm = False
+        self._name = name
+        self._host = host
+        self._cluster = cluster
+        self._heartbeat = heartbeat
+        self._engine = engine
+        self._log = log
+        self._claim: Tenure | None = None
+        """Our entry in the log, which outlasts the open shard until it is released."""
+        self._closed: Shard | None = None
+        self._needed_at = time.monotonic()
+
+    def has_work(self) -> bool:
+        seat = self._seat()
+        if self._closed is not None:
+            return True
+        if seat.owner == self._name:
+            return self.holding is None
+        if self._claim is not None:
+            return True
+        if seat.standby == self._name:
+            return not self.is_warm or self._lags(seat)
+        return self.replica.sequence is not None
+
+    async def tend(self) -> None:
+        if self._seat().owner == self._name:
+            await self.dismiss_fronts()
+            await self._take()
+            return
+        await self._release()
+        if self._seat().standby == self._name:
+            await self.replica.catch_up()
+            self.is_warm, self._needed_at = True, time.monotonic()
+            return
+        self.is_warm = False
+        if time.monotonic() > self._needed_at + SPARE_COPY_S:
+            self.replica.erase()
+
+    def close(self) -> None:
+        """Stop serving at once. Whatever was not committed is dropped."""
+        if self.holding is not None:
+            self._closed, self.holding, self.archiver = self.holding.shard, None, None
+            self._needed_at = time.monotonic()
+            self._closed.close()
+
+    async def dismiss_fronts(self) -> None:
+        if self._closed is not None:
+            await self._closed.local(Audience).dismiss()
+            self._closed = None
+
+    def _seat(self) -> Seat:
+        plan = self._cluster.view.plan
+        return plan[self.index] if plan else Seat()
+
+    def _lags(self, seat: Seat) -> bool:
+        owner = self._cluster.view.workers.get(seat.owner)
+        return owner is not None and owner.serving.get(self.index, 0) > (self.replica.sequence or 0)
+
+    async def _release(self) -> None:
+        self.close()
+        await self.dismiss_fronts()
+        if self._claim is not None:
+            key, free = directory.tenure_key(self.index), Tenure(self._claim.epoch)
+            guard = (key, directory.encode(self._claim))
+            await self._log.commit([Change([guard], [(key, directory.encode(free))])])
+            self._claim = None
+
+    async def _take(self) -> None:
+        await self.replica.catch_up()
+        while self._seat().owner == self._name and self._heartbeat.is_member:
+            if claim := await self._stake_claim():
+                await self._open(claim)
+                return
+            await asyncio.sleep(directory.RETRY_S)
+
+    async def _stake_claim(self) -> Tenure | None:
+        key = directory.tenure_key(self.index)
+        found, members = await self._log.read([single(key), directory.INCARNATION_SPAN])
+        stored = found[0][1] if found else None
+        last = directory.decode(stored, type=Tenure) if stored else Tenure()
+        claim = Tenure(last.epoch + 1, self._heartbeat.incarnation)
+        if last.incarnation in {value.decode() for _, value in members} - {claim.incarnation}:
+            return None
+        change = Change([(key, stored), self._heartbeat.guard()], [(key, directory.encode(claim))])
+        if not await directory.commit_for_certain(self._log, change):
+            return None
+        self._claim = claim
+        return claim
+
+    async def _open(self, claim: Tenure) -> None:
+        await self.replica.catch_up()
+        keys = (directory.head_key(self.index), directory.manifest_key(self.index))
+        found = await self._log.read([single(key) for key in keys])
+        head, manifest = (rows[0][1] if rows else None for rows in found)
+        if not self._heartbeat.is_member or self._heartbeat.incarnation != claim.incarnation:
+            return
+        sequence = directory.decode(head, type=Head).sequence if head else 0
+        if sequence != self.replica.sequence:
+            logger.error("The copy of shard %d does not match the log. Rebuilding it.", self.index)
+            self.replica.erase()
+            return
+        store = Overlay(self._engine, self.replica.prefix)
+        shard = Shard(self._host, self.index, claim.epoch, store)
+        self.holding = Holding(shard, self.replica, directory.encode(claim), head, sequence)
+        self.is_warm = True
+        shard.local(Courier).resume(self._cluster)
+        self.archiver = Archiver(self.holding, self._log, manifest)
+        self.archiver.start()
+        for job in JOBS:
+            shard.tasks.repeat(partial(shard.run, partial(job.step, shard)), job.interval_s)

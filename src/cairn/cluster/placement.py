@@ -1,0 +1,75 @@
+"""Which workers should own and stand by for each shard. Pure, so that any worker can work it out."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+from cairn.cluster.directory import Seat, WorkerInfo
+
+
+def replan(plan: list[Seat], workers: Mapping[str, WorkerInfo], shard_count: int) -> list[Seat]:
+    """The next plan. A shard leaves a live owner only for a standby that is warm."""
+    staying = sorted(name for name, worker in workers.items() if not worker.is_draining)
+    if not staying:
+        return plan
+    seats = [
+        _promote(index, seat, workers) for index, seat in enumerate(plan or [Seat()] * shard_count)
+    ]
+    load = Counter(dict.fromkeys(staying, 0))
+    load.update(_heir(seat) for seat in seats if _heir(seat) in load)
+    for index, seat in enumerate(seats):
+        if _heir(seat) not in load:
+            name = min(staying, key=lambda name: (load[name], index not in workers[name].warm))
+            seats[index] = Seat(seat.owner, name, True) if seat.owner else Seat(name)
+            load[name] += 1
+    _balance(seats, load, workers)
+    _choose_standbys(seats, staying, workers)
+    return seats
+
+
+def _heir(seat: Seat) -> str:
+    return seat.standby if seat.is_moving else seat.owner
+
+
+def _promote(index: int, seat: Seat, workers: Mapping[str, WorkerInfo]) -> Seat:
+    standby = workers.get(seat.standby)
+    if standby is None or standby.is_draining:
+        return Seat(seat.owner) if seat.owner in workers else Seat()
+    if seat.owner not in workers:
+        return Seat(standby.name)
+    if index in standby.warm and (seat.is_moving or workers[seat.owner].is_draining):
+        owner = workers[seat.owner]
+        is_useful = owner.node != standby.node and not owner.is_draining
+        return Seat(standby.name, owner.name if is_useful else "")
+    return seat
+
+
+def _balance(seats: list[Seat], load: Counter[str], workers: Mapping[str, WorkerInfo]) -> None:
+    while True:
+        busiest, idlest = max(load, key=load.__getitem__), min(load, key=load.__getitem__)
+        if load[busiest] <= load[idlest] + 1:
+            return
+        index = max(
+            (index for index, seat in enumerate(seats) if _heir(seat) == busiest),
+            key=lambda index: (seats[index].owner == idlest, index in workers[idlest].warm),
+        )
+        owner = seats[index].owner
+        seats[index] = Seat(owner) if owner == idlest else Seat(owner, idlest, True)
+        load[busiest] -= 1
+        load[idlest] += 1
+
+
+def _choose_standbys(
+    seats: list[Seat], staying: list[str], workers: Mapping[str, WorkerInfo]
+) -> None:
+    """Spread each owner's standbys, so that no one worker inherits all of its shards."""
+    load = Counter(seat.standby for seat in seats)
+    pairs = Counter((seat.owner, seat.standby) for seat in seats)
+    for index, seat in enumerate(seats):
+        others = [name for name in staying if workers[name].node != workers[seat.owner].node]
+        if seat.is_moving or not others:
+            continue
+        best = min(others, key=lambda name: (load[name] + pairs[seat.owner, name], load[name]))
+        if not seat.standby or load[seat.standby] > load[best] + 2:
+            seats[index] = Seat(seat.owner, best)
+            load.update({best: 1, seat.standby: -1})
+            pairs.update({(seat.owner, best): 1, (seat.owner, seat.standby): -1})

@@ -1,0 +1,193 @@
+"""A shard worker: owns some shards, stands by for others, and runs operations for callers."""
+
+import asyncio
+import logging
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import msgspec
+from msgspec import Raw
+
+from cairn.cluster.client import Cluster
+from cairn.cluster.committer import Committer
+from cairn.cluster.connection import Connection, pack
+from cairn.cluster.directory import WorkerInfo
+from cairn.cluster.heartbeat import BEAT_INTERVAL_S, Heartbeat
+from cairn.cluster.keeper import Keeper
+from cairn.cluster.operations import OPERATIONS, Operation
+from cairn.cluster.receipts import run_once
+from cairn.cluster.rpc import Dialer, Server
+from cairn.cluster.settings import Seconds, Section, Settings
+from cairn.cluster.shard import Call, Shard
+from cairn.cluster.tasks import Tasks
+from cairn.cluster.topics import FRONT_LEASE_S, RENEW, grant_lease
+from cairn.cluster.viewing import Viewpoint, current_view
+from cairn.storage.engine import Engine
+from cairn.storage.errors import Unavailable
+from cairn.storage.log import Log
+from cairn.storage.vault import Vault
+
+logger = logging.getLogger(__name__)
+
+COMMIT_INTERVAL_PER_NODE_S = 0.001
+"""A worker's rest between commits grows with the cluster, since every node pays for each one."""
+RECLAIM_INTERVAL_S = 5.0
+DRAIN_POLL_S = 0.05
+
+_decode_call = msgspec.msgpack.Decoder(tuple[int, bytes, Raw]).decode
+
+
+class FailoverSettings(Section, frozen=True):
+    table = "failover"
+
+    timeout: Seconds = Seconds(2.5)
+    """How long a worker may be silent before its shards go to others."""
+
+
+@dataclass(frozen=True, slots=True)
+class Identity:
+    server_name: str
+    shard_count: int
+    name: str
+    """Unique in the cluster, and the same after a restart."""
+    node: str
+    address: str
+    local_address: str
+
+
+class Worker:
+    """Import every module that declares operations before making one."""
+
+    def __init__(
+        self,
+        identity: Identity,
+        settings: Settings,
+        log: Log,
+        vault: Vault,
+        engine: Engine,
+        dialer: Dialer,
+    ) -> None:
+        self.identity = identity
+        self.server_name = identity.server_name
+        self.shard_count = identity.shard_count
+        self.settings = settings
+        self.vault = vault
+        self.log = log
+        self.cluster = Cluster(identity.node, identity.shard_count, dialer)
+        self._engine = engine
+        self._committer = Committer(log)
+        self._heartbeat = Heartbeat(identity.name, log, identity.shard_count, self._close_shards)
+        self._viewpoint = Viewpoint(self.cluster, self.has_lease)
+        self.keepers = [
+            Keeper(index, identity.name, self, self.cluster, self._heartbeat, engine, log)
+            for index in range(identity.shard_count)
+        ]
+        self._tending: dict[int, asyncio.Task[None]] = {}
+        self._tasks = Tasks()
+        self._is_draining = False
+
+    def start(self, server: Server) -> None:
+        """Answer on `server`, which the caller has listening on both of the identity's addresses."""
+        for name, operation in OPERATIONS.items():
+            server.handlers[name] = partial(self._on_call, operation)
+        server.handlers[RENEW] = self._on_renew
+        server.provide(self._viewpoint, current_view)
+        self._tasks.repeat(self._committer.run, 0)
+        self._tasks.repeat(self._beat, BEAT_INTERVAL_S)
+        self._tasks.repeat(self._engine.reclaim, RECLAIM_INTERVAL_S)
+
+    async def drain(self) -> None:
+        """Hand every shard to another worker, if any is staying. The caller bounds the wait."""
+        self._is_draining = True
+        while any(keeper.holding for keeper in self.keepers) and any(
+            not worker.is_draining and worker.name != self.identity.name
+            for worker in self.cluster.view.workers.values()
+        ):
+            await asyncio.sleep(DRAIN_POLL_S)
+
+    async def stop(self) -> None:
+        """Leave the cluster, so that neither a successor nor a restart waits for a timeout."""
+        self.halt()
+        await asyncio.gather(*[keeper.dismiss_fronts() for keeper in self.keepers])
+        with suppress(Unavailable):
+            await self._heartbeat.leave()
+
+    def halt(self) -> None:
+        self._tasks.cancel()
+        self._close_shards()
+
+    @property
+    def budget_bytes(self) -> int:
+        return self.cluster.view.budget_bytes
+
+    def has_lease(self) -> bool:
+        return time.monotonic() < self._heartbeat.lease_end
+
+    def wants_commit(self, shard: Shard) -> None:
+        if shard.is_open and (holding := self.keepers[shard.index].holding):
+            self._committer.add(holding)
+
+    def give_up(self, shard: Shard, error: BaseException) -> None:
+        if shard.is_open:
+            trace = None if isinstance(error, Unavailable) else error
+            logger.warning("Closing shard %d: %s", shard.index, error, exc_info=trace)
+            self.keepers[shard.index].close()
+
+    def _close_shards(self) -> None:
+        for keeper in self.keepers:
+            keeper.close()
+
+    async def _beat(self) -> None:
+        view = await self._heartbeat.beat(self._describe)
+        self.cluster.adopt(view)
+        nodes = {worker.node for worker in view.workers.values()}
+        self._committer.interval_s = COMMIT_INTERVAL_PER_NODE_S * len(nodes)
+        for keeper in self.keepers:
+            running = self._tending.get(keeper.index)
+            if (running is None or running.done()) and keeper.has_work():
+                self._tending[keeper.index] = self._tasks.spawn(keeper.tend())
+
+    def _describe(self, incarnation: str, beat: int) -> WorkerInfo:
+        return WorkerInfo(
+            name=self.identity.name,
+            node=self.identity.node,
+            address=self.identity.address,
+            local_address=self.identity.local_address,
+            incarnation=incarnation,
+            beat=beat,
+            timeout_s=float(self.settings.of(FailoverSettings).timeout),
+            is_draining=self._is_draining,
+            warm=[keeper.index for keeper in self.keepers if keeper.is_warm],
+            serving={k.index: k.holding.sequence for k in self.keepers if k.holding},
+            fronts=self._viewpoint.recent_fronts(),
+        )
+
+    def _on_renew(self, front: Connection, number: int, body: Raw) -> None:
+        seconds = max(0.0, min(FRONT_LEASE_S, self._heartbeat.lease_end - time.monotonic()))
+        grant_lease(front, seconds)
+        front.reply(number, pack(seconds))
+
+    def _on_call(
+        self, operation: Operation[Any, Any], caller: Connection, number: int, body: Raw
+    ) -> None:
+        index, call_id, encoded = _decode_call(body)
+        holding = self.keepers[index].holding
+        if holding is None or not self.has_lease():
+            raise Unavailable(f"Shard {index} is not served here")
+        shard, args = holding.shard, operation.decode_arguments(encoded)
+
+        def work() -> Raw:
+            if call_id:
+                return run_once(shard, call_id, operation, args)
+            return pack(operation.function(shard, *args))
+
+        def done(reply: Raw, error: BaseException | None) -> None:
+            if error is None:
+                caller.reply(number, reply)
+            else:
+                caller.refuse(number, error)
+
+        shard.start(Call(work, done, caller))
