@@ -1,0 +1,80 @@
+"""Account data: what a user's clients keep on the server, for the account or for one room."""
+
+from collections.abc import Iterator
+
+from cairn.accounts.quotas import Quota
+from cairn.accounts.stream import announce
+from cairn.cluster.operations import command, operation
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import Keep, Records, Retention
+from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
+from cairn.protocol.errors import too_large
+
+GLOBAL = ""
+"""The room ID of data that belongs to no room."""
+TAGS = "m.tag"
+MAX_CONTENT_BYTES = 512 << 10
+ROW_OVERHEAD_BYTES = 32
+QUOTA = Quota("account data", 16 << 20)
+
+Entry = tuple[str, str, bytes]
+"""Room ID, type and JSON content."""
+
+_RETENTION = Retention(Keep.FLOOR, "The latest of each type, up to 16 MiB a user.")
+POSITIONS = Records(93, "account data index", int, _RETENTION)
+ENTRIES = Records(94, "account data", Entry, _RETENTION)
+"""By user and position, so that a sync reads only what changed."""
+
+
+@operation
+def read_account_data(shard: Shard, user_id: str, room_id: str, kind: str) -> bytes | None:
+    position = POSITIONS.get(shard, user_id, room_id, kind)
+    entry = None if position is None else ENTRIES.get(shard, user_id, position)
+    return None if entry is None else entry[2]
+
+
+@command
+def write_account_data(shard: Shard, user_id: str, room_id: str, kind: str, content: bytes) -> None:
+    if len(content) > MAX_CONTENT_BYTES:
+        raise too_large(f"Account data may be at most {MAX_CONTENT_BYTES} bytes")
+    replaced = POSITIONS.get(shard, user_id, room_id, kind)
+    old = None if replaced is None else ENTRIES.get(shard, user_id, replaced)
+    entry = (room_id, kind, content)
+    QUOTA.charge(shard, user_id, _size_of(entry) - (_size_of(old) if old else 0))
+    if replaced is not None:
+        ENTRIES.delete(shard, user_id, replaced)
+    position = announce(shard, user_id)
+    POSITIONS.put(shard, user_id, room_id, kind, value=position)
+    ENTRIES.put(shard, user_id, position, value=entry)
+
+
+@command
+def write_tag(shard: Shard, user_id: str, room_id: str, tag: str, content: bytes | None) -> None:
+    """Set one of a room's tags, or with no content remove it."""
+    tags = tags_in(read_account_data(shard, user_id, room_id, TAGS))
+    if content is None:
+        tags.pop(tag, None)
+    else:
+        tags[tag] = decode_object(content)
+    write_account_data(shard, user_id, room_id, TAGS, encode_canonical({"tags": tags}))
+
+
+def tags_in(content: bytes | None) -> JsonObject:
+    tags = decode_object(content or b"{}").get("tags")
+    return tags if isinstance(tags, dict) else {}
+
+
+@operation
+def room_account_data(shard: Shard, user_id: str, room_ids: list[str]) -> list[Entry]:
+    """All of a user's data for these rooms."""
+    positions = [at for room in room_ids for _, at in POSITIONS.under(shard, user_id, room)]
+    return [entry for at in positions if (entry := ENTRIES.get(shard, user_id, at))]
+
+
+def entries_since(shard: Shard, user_id: str, since: int) -> Iterator[Entry]:
+    return (entry for _, entry in ENTRIES.under(shard, user_id, start=(since + 1,)))
+
+
+def _size_of(entry: Entry) -> int:
+    room_id, kind, content = entry
+    return 2 * (len(room_id) + len(kind) + ROW_OVERHEAD_BYTES) + len(content)

@@ -1,0 +1,58 @@
+"""Telling others that a user's devices or signing keys have changed.
+
+A change costs a letter for each of the user's rooms, however many members those have. The layers
+that know about rooms and other servers add themselves to `LISTENERS`.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from cairn.accounts.stream import announce
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.protocol.canonical import JsonObject
+
+
+@dataclass(frozen=True, slots=True)
+class Change:
+    user_id: str
+    edu_type: str = ""
+    """What to tell other servers. Empty for a remote user."""
+    edu_content: JsonObject | None = None
+
+
+LISTENERS: list[Callable[[Shard, Change], None]] = []
+"""Called on the user's shard, in the step that makes the change. They must not pause."""
+
+VERSIONS = Records(101, "device list versions", int, Retention(Keep.FLOOR, "A row a user."))
+OWN_CHANGES = Records(
+    102, "own key changes", int, Retention(Keep.FLOOR, "A row a user, and one for each they sign.")
+)
+
+
+def publish_change(shard: Shard, change: Change) -> None:
+    for listener in LISTENERS:
+        listener(shard, change)
+
+
+def device_changed(shard: Shard, user_id: str, device_id: str, details: JsonObject) -> None:
+    """Note a change to a local user's device. `details` go in the update for other servers."""
+    previous = VERSIONS.get(shard, user_id) or 0
+    VERSIONS.put(shard, user_id, value=previous + 1)
+    tell_own_devices(shard, user_id, about=user_id)
+    update = {
+        "user_id": user_id,
+        "device_id": device_id,
+        "stream_id": previous + 1,
+        "prev_id": [previous] if previous else [],
+    }
+    publish_change(shard, Change(user_id, "m.device_list_update", update | details))
+
+
+def tell_own_devices(shard: Shard, user_id: str, about: str) -> None:
+    OWN_CHANGES.put(shard, user_id, about, value=announce(shard, user_id))
+
+
+def own_changes_since(shard: Shard, user_id: str, since: int) -> list[str]:
+    rows = OWN_CHANGES.under(shard, user_id)
+    return [parts_of(key, str)[0] for key, position in rows if position > since]

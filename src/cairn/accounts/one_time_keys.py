@@ -1,0 +1,141 @@
+"""One-time and fallback keys. A one-time key is deleted by the commit that hands it out."""
+
+from collections import Counter
+
+import msgspec
+from xxhash import xxh3_64_digest
+
+from cairn.accounts.sessions import DEVICES
+from cairn.accounts.stream import announce
+from cairn.cluster.operations import command
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.protocol.errors import MatrixError, invalid_param, too_large
+
+MAX_KEYS = 1000
+MAX_ALGORITHMS = 8
+REMEMBERED_CLAIMS = 200
+USUAL_ALGORITHM = "signed_curve25519"
+
+Keys = dict[str, bytes]
+"""JSON by `algorithm:name`."""
+
+
+class Fallback(msgspec.Struct, array_like=True):
+    key_id: str
+    key: bytes
+    is_used: bool = False
+
+
+class Stock(msgspec.Struct, array_like=True):
+    """What every sync reports, in one row."""
+
+    counts: dict[str, int] = {}
+    fallbacks: dict[str, Fallback] = {}
+
+    def reported_counts(self) -> dict[str, int]:
+        """Some clients take a missing count for "unchanged", so zero is spelled out."""
+        return {USUAL_ALGORITHM: 0} | self.counts
+
+    def unused_fallbacks(self) -> list[str]:
+        return [algorithm for algorithm, key in self.fallbacks.items() if not key.is_used]
+
+
+_RETENTION = Retention(Keep.FLOOR, f"Until claimed or logout, at most {MAX_KEYS} a device.")
+STOCKS = Records(98, "one-time key counts", Stock, Retention(Keep.FLOOR, "A row a device."))
+KEYS = Records(99, "one-time keys", tuple[str, bytes], _RETENTION)
+"""By user, device, algorithm and order of upload. Clients discard their oldest keys first."""
+CLAIMED = Records(
+    100,
+    "claimed one-time keys",
+    list[bytes],
+    Retention(Keep.EXPIRES, f"Digests of a device's last {REMEMBERED_CLAIMS}."),
+)
+"""A client that missed our reply uploads its keys again. Claimed ones must not come back."""
+
+
+def stock_of(shard: Shard, user_id: str, device_id: str) -> Stock:
+    return STOCKS.get(shard, user_id, device_id) or Stock()
+
+
+def add_keys(shard: Shard, user_id: str, device_id: str, one_time: Keys, fallback: Keys) -> Stock:
+    """Store new keys, or refuse them all."""
+    stock = stock_of(shard, user_id, device_id)
+    fresh = _unseen(shard, user_id, device_id, one_time) if one_time else {}
+    if not fresh and not fallback:
+        return stock
+    stock.counts = dict(Counter(stock.counts) + Counter(map(_algorithm_of, fresh)))
+    for key_id, key in fallback.items():
+        old = stock.fallbacks.get(_algorithm_of(key_id))
+        if old is None or (old.key_id, old.key) != (key_id, key):
+            stock.fallbacks[_algorithm_of(key_id)] = Fallback(key_id, key)
+    if sum(stock.counts.values()) > MAX_KEYS:
+        raise too_large(f"A device may hold at most {MAX_KEYS} one-time keys")
+    if len(stock.counts.keys() | stock.fallbacks.keys()) > MAX_ALGORITHMS:
+        raise too_large(f"A device may hold keys of at most {MAX_ALGORITHMS} algorithms")
+    position = announce(shard, user_id, device_id)
+    for index, row in enumerate(fresh.items()):
+        KEYS.put(shard, user_id, device_id, _algorithm_of(row[0]), position, index, value=row)
+    STOCKS.put(shard, user_id, device_id, value=stock)
+    return stock
+
+
+@command
+def claim_keys(shard: Shard, user_id: str, algorithms: dict[str, str]) -> dict[str, Keys]:
+    """A key of the given algorithm for each device that has one."""
+    return {
+        device_id: key
+        for device_id, algorithm in algorithms.items()
+        if DEVICES.get(shard, user_id, device_id)
+        and (key := _claim(shard, user_id, device_id, algorithm))
+    }
+
+
+def forget_keys(shard: Shard, user_id: str, device_id: str) -> None:
+    KEYS.delete_under(shard, user_id, device_id)
+    STOCKS.delete(shard, user_id, device_id)
+    CLAIMED.delete(shard, user_id, device_id)
+
+
+def _claim(shard: Shard, user_id: str, device_id: str, algorithm: str) -> Keys:
+    stock = stock_of(shard, user_id, device_id)
+    if stock.counts.get(algorithm):
+        order, (key_id, key) = next(KEYS.under(shard, user_id, device_id, algorithm))
+        KEYS.delete(shard, user_id, device_id, algorithm, *parts_of(order, int, int))
+        stock.counts[algorithm] -= 1
+        claimed = [*(CLAIMED.get(shard, user_id, device_id) or []), _digest(key_id, key)]
+        CLAIMED.put(shard, user_id, device_id, value=claimed[-REMEMBERED_CLAIMS:])
+    elif fallback := stock.fallbacks.get(algorithm):
+        key_id, key = fallback.key_id, fallback.key
+        if fallback.is_used:
+            return {key_id: key}
+        fallback.is_used = True
+    else:
+        return {}
+    STOCKS.put(shard, user_id, device_id, value=stock)
+    announce(shard, user_id, device_id)
+    return {key_id: key}
+
+
+def _unseen(shard: Shard, user_id: str, device_id: str, keys: Keys) -> Keys:
+    held = dict(row for _, row in KEYS.under(shard, user_id, device_id))
+    claimed = set(CLAIMED.get(shard, user_id, device_id) or [])
+    for key_id in keys.keys() & held.keys():
+        if keys[key_id] != held[key_id]:
+            raise MatrixError(400, "M_UNKNOWN", f"One time key {key_id} already exists")
+    return {
+        key_id: key
+        for key_id, key in keys.items()
+        if key_id not in held and _digest(key_id, key) not in claimed
+    }
+
+
+def _digest(key_id: str, key: bytes) -> bytes:
+    return xxh3_64_digest(key_id.encode() + key)
+
+
+def _algorithm_of(key_id: str) -> str:
+    algorithm, colon, _ = key_id.partition(":")
+    if not colon:
+        raise invalid_param(f"A key ID has the form algorithm:name, unlike {key_id!r}")
+    return algorithm

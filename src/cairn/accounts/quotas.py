@@ -1,0 +1,28 @@
+"""How much of each kind a user may store."""
+
+from dataclasses import dataclass
+
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import Keep, Records, Retention
+from cairn.protocol.errors import MatrixError
+
+USED = Records(92, "quotas", int, Retention(Keep.FLOOR, "A few rows a user."))
+
+
+@dataclass(frozen=True, slots=True)
+class Quota:
+    name: str
+    """Stored, and shown to the user."""
+    limit_bytes: int
+
+    def used(self, shard: Shard, user_id: str) -> int:
+        return USED.get(shard, user_id, self.name) or 0
+
+    def charge(self, shard: Shard, user_id: str, size: int) -> None:
+        """Count `size` more bytes or refuse them, so call it before writing. Negative refunds."""
+        used = self.used(shard, user_id) + size
+        if size > 0 and used > self.limit_bytes:
+            message = f"This account is at its limit of {self.limit_bytes} bytes of {self.name}"
+            raise MatrixError(403, "M_FORBIDDEN", message)
+        if size:
+            USED.put(shard, user_id, self.name, value=max(0, used))

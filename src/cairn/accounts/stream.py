@@ -1,0 +1,27 @@
+"""Announcing that something in a user's `/sync` has changed on the user's own shard."""
+
+import msgspec
+
+from cairn.cluster.shard import Shard
+from cairn.cluster.topics import Topic
+
+EVERY_DEVICE = ""
+
+
+class Announcement(msgspec.Struct, array_like=True, frozen=True):
+    position: int
+    """The user has no change after this shard position. The first may overstate it."""
+    device_id: str = EVERY_DEVICE
+
+
+ACCOUNT = Topic("account", Announcement, lambda shard, _: Announcement(shard.position))
+
+
+def announce(shard: Shard, user_id: str, device_id: str = EVERY_DEVICE) -> int:
+    """Take a position for a change made in this step.
+
+    The update is urgent, so whatever the caller sends after our reply cannot overtake it.
+    """
+    position = shard.next_position()
+    ACCOUNT.publish(shard, user_id, Announcement(position, device_id), urgent=True)
+    return position

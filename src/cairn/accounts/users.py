@@ -1,0 +1,33 @@
+"""The record that makes a user ID a member of this server."""
+
+import msgspec
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import Keep, Records, Retention
+from cairn.protocol.errors import not_found
+
+
+class Account(msgspec.Struct, array_like=True):
+    created_ms: int
+    password_hash: str = ""
+    """Empty if no password signs in."""
+    is_admin: bool = False
+    is_deactivated: bool = False
+
+
+ACCOUNTS = Records(
+    90, "accounts", Account, Retention(Keep.FLOOR, "For ever, so that no name is used twice.")
+)
+
+
+@operation
+def read_account(shard: Shard, user_id: str) -> Account | None:
+    return ACCOUNTS.get(shard, user_id)
+
+
+def require_account(shard: Shard, user_id: str) -> Account:
+    account = ACCOUNTS.get(shard, user_id)
+    if account is None:
+        raise not_found("There is no such user")
+    return account

@@ -1,0 +1,39 @@
+"""Who is making a client request."""
+
+import time
+
+from cairn.api.http import Request
+from cairn.protocol.errors import MatrixError, forbidden
+from cairn.services.accounts.authenticator import SEEN_INTERVAL_S, Authenticator, Requester
+from cairn.services.accounts.limits import Rate, limit_rate
+
+__all__ = ["Requester", "access_token", "authenticate", "authenticate_as"]
+
+
+def access_token(request: Request) -> str | None:
+    header = request.header("authorization")
+    if header is None:
+        return request.param("access_token")
+    return header[7:] if header[:7].lower() == "bearer " else None
+
+
+async def authenticate(request: Request, rate: Rate | None = None) -> Requester:
+    """The signed-in user, or a 401. With a `rate`, the request counts against that limit."""
+    token = access_token(request)
+    if not token:
+        raise MatrixError(401, "M_MISSING_TOKEN", "Missing access token")
+    authenticator = request.front.service(Authenticator)
+    session = authenticator.known(token) or await authenticator.look_up(token)
+    if time.time() > session.seen_s + SEEN_INTERVAL_S:
+        authenticator.note_seen(session, request.peer_address())
+    if rate is not None:
+        limit_rate(request.front, rate, session.requester.user_id)
+    return session.requester
+
+
+async def authenticate_as(request: Request, user_id: str, rate: Rate | None = None) -> Requester:
+    """For paths that name a user, and that only this user may call."""
+    requester = await authenticate(request, rate)
+    if requester.user_id != user_id:
+        raise forbidden("You may do this only for your own account")
+    return requester

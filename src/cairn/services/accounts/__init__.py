@@ -1,0 +1,1 @@
+"""Members: signing in, profiles, devices and what is sent to them."""

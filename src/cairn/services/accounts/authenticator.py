@@ -1,0 +1,100 @@
+"""Recognising access tokens without leaving the front.
+
+The front follows the sessions of every user who has lately called it. Changes are urgent, so by
+the time a logout is acknowledged each front has either seen it or lost its lease.
+"""
+
+import time
+from collections import OrderedDict
+from dataclasses import dataclass, field, replace
+
+from cairn.accounts.sessions import SESSIONS, Sessions, note_seen
+from cairn.protocol.errors import MatrixError
+from cairn.services.accounts.tokens import hash_token, user_named_in
+from cairn.services.front import Front
+
+MAX_USERS = 100_000
+SEEN_INTERVAL_S = 3600.0
+
+
+@dataclass(frozen=True, slots=True)
+class Requester:
+    user_id: str
+    device_id: str
+    is_admin: bool = False
+
+
+@dataclass(slots=True)
+class Session:
+    requester: Requester
+    seen_s: float
+
+
+@dataclass(slots=True)
+class _User:
+    is_admin: bool
+    token_hashes: set[bytes] = field(default_factory=set)
+
+
+def unknown_token() -> MatrixError:
+    return MatrixError(401, "M_UNKNOWN_TOKEN", "Unknown access token", {"soft_logout": False})
+
+
+class Authenticator:
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        self._sessions: dict[bytes, Session] = {}
+        self._users: OrderedDict[str, _User] = OrderedDict()
+        self._feed = front.feeds.open(SESSIONS, self._on_update, self._forget)
+
+    def known(self, token: str) -> Session | None:
+        """The token's session, if this front can be sure of it without asking."""
+        session = self._sessions.get(hash_token(token))
+        if session is None or not self._feed.is_current(session.requester.user_id):
+            return None
+        self._users.move_to_end(session.requester.user_id)
+        return session
+
+    async def look_up(self, token: str) -> Session:
+        if user_id := user_named_in(token, self._front.server_name):
+            await self._feed.follow([user_id])
+            session = self.known(token)
+            if len(self._users) > MAX_USERS:
+                self._drop(next(iter(self._users)))
+            if session is not None:
+                return session
+        raise unknown_token()
+
+    def note_seen(self, session: Session, address: str) -> None:
+        session.seen_s, who = time.time(), session.requester
+        call = self._front.cluster.call(note_seen, who.user_id, who.device_id, address)
+        self._front.tasks.spawn(call)
+
+    def _on_update(self, user_id: str, update: Sessions, is_first: bool) -> None:
+        if is_first:
+            self._forget(user_id)
+            self._users[user_id] = _User(update.is_admin)
+            if not update.started:
+                # Made-up names are the first to be dropped, so they push no real user out.
+                self._users.move_to_end(user_id, last=False)
+        user = self._users[user_id]
+        for token_hash in user.token_hashes.intersection(update.ended):
+            user.token_hashes.remove(token_hash)
+            del self._sessions[token_hash]
+        if user.is_admin != update.is_admin:
+            user.is_admin = update.is_admin
+            for session in map(self._sessions.__getitem__, user.token_hashes):
+                session.requester = replace(session.requester, is_admin=user.is_admin)
+        for token_hash, device_id, seen_ms in update.started:
+            user.token_hashes.add(token_hash)
+            requester = Requester(user_id, device_id, user.is_admin)
+            self._sessions[token_hash] = Session(requester, seen_ms / 1000)
+
+    def _drop(self, user_id: str) -> None:
+        self._feed.drop(user_id)
+        self._forget(user_id)
+
+    def _forget(self, user_id: str) -> None:
+        if user := self._users.pop(user_id, None):
+            for token_hash in user.token_hashes:
+                del self._sessions[token_hash]

@@ -1,0 +1,60 @@
+"""Rate limits. Each front counts for itself, so that checking one costs no call."""
+
+import math
+import time
+from dataclasses import dataclass
+from typing import ClassVar
+
+from lru import LRU
+
+from cairn.cluster.settings import Section
+from cairn.protocol.errors import retry_later
+from cairn.services.front import Front
+
+MAX_TRACKED = 100_000
+
+
+class LimitSettings(Section, frozen=True):
+    table: ClassVar[str] = "limits"
+
+    rate: bool = True
+    """Whether to limit how often one user or address may send, join, sign in and upload."""
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Rate:
+    per_second: float
+    burst: int
+
+
+SEND = Rate(5, 50)
+JOIN = Rate(0.5, 20)
+INVITE = Rate(1, 50)
+CREATE_ROOM = Rate(0.2, 20)
+LOGIN = Rate(0.1, 10)
+REGISTER = Rate(0.05, 10)
+PROFILE = Rate(0.1, 10)
+UPLOAD = Rate(1, 50)
+LOOKUP = Rate(10, 100)
+
+
+class Limiter:
+    def __init__(self, front: Front) -> None:
+        self._is_on = front.settings.of(LimitSettings).rate
+        self._rested_at: LRU[tuple[Rate, str], float] = LRU(MAX_TRACKED)
+        """When each caller's whole burst will be available again."""
+
+    def spend(self, rate: Rate, caller: str) -> None:
+        if not self._is_on:
+            return
+        now = time.monotonic()
+        rested_at = max(now, self._rested_at.get((rate, caller), now)) + 1 / rate.per_second
+        wait_s = rested_at - now - rate.burst / rate.per_second
+        if wait_s > 1e-6:
+            raise retry_later("Too many requests", math.ceil(wait_s * 1000))
+        self._rested_at[rate, caller] = rested_at
+
+
+def limit_rate(front: Front, rate: Rate, caller: str) -> None:
+    """Count one action by a user ID or an address, or raise `M_LIMIT_EXCEEDED`."""
+    front.service(Limiter).spend(rate, caller)

@@ -1,0 +1,29 @@
+"""Secrets that name their user, so that any front knows which shard can vouch for one."""
+
+import secrets
+from hashlib import sha256
+
+from cairn.protocol.identifiers import localpart_of
+from cairn.protocol.signing import decode_base64, encode_base64
+
+PREFIX = "cairn1"
+MAX_TOKEN_LENGTH = 400
+
+
+def new_token(user_id: str) -> str:
+    localpart = encode_base64(localpart_of(user_id).encode(), url_safe=True)
+    return f"{PREFIX}.{localpart}.{secrets.token_urlsafe(24)}"
+
+
+def hash_token(token: str) -> bytes:
+    """A token has 192 random bits, so a fast hash is enough."""
+    return sha256(token.encode(errors="replace")).digest()
+
+
+def user_named_in(token: str, server_name: str) -> str | None:
+    """Whose token this claims to be."""
+    parts = token.split(".") if len(token) <= MAX_TOKEN_LENGTH else []
+    if len(parts) != 3 or parts[0] != PREFIX:
+        return None
+    localpart = decode_base64(parts[1])
+    return f"@{localpart.decode()}:{server_name}" if localpart and localpart.isascii() else None

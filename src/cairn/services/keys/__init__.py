@@ -1,0 +1,1 @@
+"""End-to-end encryption keys, here and on other servers."""

@@ -1,0 +1,1 @@
+"""Uploaded files, their thumbnails, and copies of those on other servers."""
