@@ -11,7 +11,7 @@ from synapse.state import v1, v2
 from synapse.storage.databases.main.event_federation import StateDifference
 
 # Malformed content makes Synapse raise these instead of rejecting. It keeps the event out too.
-REFUSALS = (SynapseError, KeyError, TypeError, ValueError, AttributeError)
+REFUSALS = (SynapseError, LookupError, TypeError, ValueError, AttributeError)
 
 
 def run(coroutine):

@@ -141,6 +141,8 @@ def _check_sender(
     if state_key and state_key[0] == "@" and state_key != sender:
         return "You cannot set another user's state"
     if event.type == names.POWER_LEVELS:
+        if state_key is None:
+            return "Power levels must be a state event"
         # Under any other state key the event has no power, and so replaces none.
         current = levels.event if state_key == "" else None
         return check_new_levels(event, version, create, current, level)

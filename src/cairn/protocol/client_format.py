@@ -39,8 +39,8 @@ def client_json(
 def client_event(
     event: Event, unsigned: JsonObject | None = None, *, with_room_id: bool = True
 ) -> JsonObject:
-    """The client form as a dictionary, for callers that add to it or look inside."""
-    form = _client_form(event, event.content, unsigned, with_room_id)
+    """The client form as a fresh dictionary, for callers that add to it or look inside."""
+    form = _client_form(event, event.pdu()["content"], unsigned, with_room_id)
     return {key: value for key, value in msgspec.structs.asdict(form).items() if value is not None}
 
 

@@ -1,6 +1,5 @@
 """The trusted form of an event, which everything past the boundary works with."""
 
-import re
 from collections.abc import Callable
 from typing import Any
 
@@ -22,7 +21,6 @@ class _Content(msgspec.Struct, gc=False):
 
 _decode_content = msgspec.json.Decoder(_Content).decode
 _decode_pdu = msgspec.json.Decoder(JsonObject).decode
-_MAYBE_PAST_64_BITS = re.compile(rb"[0-9]{19}")
 
 
 class Event(msgspec.Struct, array_like=True, gc=False):
@@ -61,8 +59,7 @@ class Event(msgspec.Struct, array_like=True, gc=False):
         if self._content is not None:
             return self._content
         content = _decode_content(self.json).content
-        # The remembered copy travels with the event, and MessagePack stops at 64 bits.
-        if self.state_key == "" and not _MAYBE_PAST_64_BITS.search(self.json):
+        if self.state_key == "" and _can_travel(content):
             self._content = content
         return content
 
@@ -77,6 +74,15 @@ class Event(msgspec.Struct, array_like=True, gc=False):
 
     def __hash__(self) -> int:
         return hash(self.event_id)
+
+
+def _can_travel(content: JsonObject) -> bool:
+    """Remembered content is sent with its event, and MessagePack's integers stop at 64 bits."""
+    try:
+        msgspec.msgpack.encode(content)
+    except OverflowError:
+        return False
+    return True
 
 
 StateLookup = Callable[[StateKey], Event | None]

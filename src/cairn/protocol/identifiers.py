@@ -22,13 +22,14 @@ def localpart_of(identifier: str) -> str:
 def split_server_name(name: str) -> tuple[str, int | None]:
     """The host (an IPv6 literal keeps its brackets) and port. Raises ValueError if malformed."""
     match = _SERVER_NAME.fullmatch(name)
-    if match is None or (match[2] and not 0 < int(match[2]) < 65536):
+    if match is None or not _has_valid_port(match):
         raise ValueError(f"{name!r} is not a server name")
     return match[1], int(match[2]) if match[2] else None
 
 
 def is_server_name(value: object) -> TypeGuard[str]:
-    return isinstance(value, str) and _SERVER_NAME.fullmatch(value) is not None
+    match = _SERVER_NAME.fullmatch(value) if isinstance(value, str) else None
+    return match is not None and _has_valid_port(match)
 
 
 def is_user_id(value: object) -> TypeGuard[str]:
@@ -71,3 +72,7 @@ def _is_identifier(value: object, sigil: str) -> TypeGuard[str]:
         and "\0" not in value
         and fits_identifier(value)
     )
+
+
+def _has_valid_port(server_name: re.Match[str]) -> bool:
+    return server_name[2] is None or 0 < int(server_name[2]) < 65536

@@ -116,7 +116,7 @@ def check_new_levels(
     old = current.content
     changes = _changes(_named_levels(old), _named_levels(new))
     for table in ("events", "notifications") if version.guards_notifications else ("events",):
-        changes += _changes(_table(old, table), _table(new, table))
+        changes += _changes(_compared_table(old, table), _compared_table(new, table))
     user_changes = _changes(_table(old, "users"), users)
     if any(user != event.sender and before == own_level for user, before, _ in user_changes):
         return "You cannot change the level of a user who is your equal"
@@ -150,6 +150,11 @@ def _table(content: JsonObject, name: str) -> JsonObject:
     if not isinstance(table, dict):
         raise MalformedLevelsError
     return table
+
+
+def _compared_table(content: JsonObject, name: str) -> JsonObject:
+    """Synapse lets an empty list or string through as a table, and its state must be ours."""
+    return _NOTHING if content.get(name) in ([], "") else _table(content, name)
 
 
 def _level(value: Any) -> int:
