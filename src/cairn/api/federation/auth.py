@@ -1,0 +1,57 @@
+"""Finding out which server made a request."""
+
+from dataclasses import dataclass
+from typing import TypeVar
+
+import msgspec
+
+from cairn.api.http import MAX_JSON_BYTES, Request
+from cairn.cluster.shard import now_ms
+from cairn.federation.request_signing import parse_authorisation, request_bytes, unauthorised
+from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
+from cairn.protocol.errors import MatrixError, bad_json
+from cairn.protocol.signing import verify_signature
+from cairn.services.federation.keyring import Keyring
+from cairn.services.federation.sightings import Sightings
+
+T = TypeVar("T")
+
+
+@dataclass(slots=True)
+class Signed:
+    origin: str
+    content: JsonObject
+    """The body, or an empty object if there was none."""
+
+    def parse(self, kind: type[T]) -> T:
+        try:
+            return msgspec.convert(self.content, kind)
+        except msgspec.ValidationError as error:
+            raise bad_json(str(error)) from None
+
+
+async def authenticate(request: Request, limit: int = MAX_JSON_BYTES) -> Signed:
+    """Check the request's signature. This reads the body, so take that from the result."""
+    front = request.front
+    claim = parse_authorisation(request.header("authorization"))
+    if claim.destination not in (None, front.server_name):
+        raise unauthorised("The request is addressed to another server")
+    keyring, now = front.service(Keyring), now_ms()
+    key = keyring.cached(claim.origin, claim.key_id, now)
+    if key is None:
+        is_settled = await keyring.find(claim.origin, [claim.key_id], now)
+        key = keyring.cached(claim.origin, claim.key_id, now)
+        if key is None and not is_settled:
+            # A 401 would make the sender give up on us for ten minutes, over a passing fault.
+            raise MatrixError(503, "M_UNKNOWN", f"The keys of {claim.origin} could not be fetched")
+        if key is None:
+            raise unauthorised(f"{claim.origin} publishes no such key")
+    body = b"" if request.method == "GET" else await request.body(limit)
+    content = decode_object(body) if body else {}
+    uri = f"{request.path}?{request.query_string}" if request.query_string else request.path
+    canonical = encode_canonical(content) if body else b""
+    signed = request_bytes(request.method, uri, claim.origin, front.server_name, canonical)
+    if not verify_signature(key, signed, claim.signature):
+        raise unauthorised("The request's signature is wrong")
+    front.service(Sightings).note(claim.origin)
+    return Signed(claim.origin, content)

@@ -1,0 +1,36 @@
+"""The two ways in which a request to another host fails."""
+
+from typing import Any
+
+from cairn.protocol.errors import MatrixError
+
+
+class RemoteError(MatrixError):
+    """Left uncaught, either kind makes a fitting answer to the client that caused the request."""
+
+
+class Unreachable(RemoteError):
+    """No usable answer came. The request may have taken effect, and may work later."""
+
+    def __init__(self, host: str, reason: str) -> None:
+        super().__init__(502, "M_UNKNOWN", f"{host} gave no usable answer: {reason}")
+
+
+class Refused(RemoteError):
+    """The host answered with an error."""
+
+    def __init__(self, host: str, status: int, body: dict[str, Any]) -> None:
+        # A 401 would make our client drop its own session.
+        is_relayed = status in (400, 403, 404, 413, 429)
+        errcode = body.get("errcode")
+        super().__init__(
+            status if is_relayed else 502,
+            errcode[:255] if is_relayed and isinstance(errcode, str) else "M_UNKNOWN",
+            f"{host} answered {status}: {str(body.get('error', ''))[:500]}",
+        )
+        self.remote_status = status
+        self.body = body
+
+    @property
+    def is_passing(self) -> bool:
+        return self.remote_status >= 500 or self.remote_status in (408, 429)

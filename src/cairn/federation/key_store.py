@@ -1,0 +1,84 @@
+"""Other servers' public keys: reading what they publish, and keeping it for all fronts."""
+
+from typing import Any
+
+import msgspec
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import Keep, Records, Retention
+from cairn.protocol.canonical import MAX_INTEGER, JsonObject
+from cairn.protocol.signing import KEY_PREFIX, decode_base64, verify_json
+
+MAX_KEYS = 64
+MAX_VALIDITY_MS = 7 * 24 * 3600 * 1000
+
+
+class PublicKey(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    key: bytes
+    valid_until_ms: int
+
+
+Keys = dict[str, PublicKey]
+
+KEYS = Records(
+    140,
+    "remote keys",
+    Keys,
+    Retention(Keep.FLOOR, "A row of up to 64 keys for each remote server."),
+)
+
+
+class _Current(msgspec.Struct):
+    key: str
+
+
+class _Old(msgspec.Struct):
+    key: str
+    expired_ts: int
+
+
+class _Document(msgspec.Struct):
+    server_name: str
+    valid_until_ts: int
+    verify_keys: dict[str, _Current]
+    old_verify_keys: dict[str, _Old] | None = None
+
+
+def read_keys(document: JsonObject, server: str, now_ms: int) -> Keys:
+    """The keys in a server's own statement of them. Empty unless one of them has signed it."""
+    try:
+        parsed = msgspec.convert(document, _Document)
+    except msgspec.ValidationError:
+        return {}
+    until = min(parsed.valid_until_ts, now_ms + MAX_VALIDITY_MS)
+    current = _decode({name: (entry.key, until) for name, entry in parsed.verify_keys.items()})
+    is_signed = any(verify_json(document, server, name, key.key) for name, key in current.items())
+    if parsed.server_name != server or not is_signed:
+        return {}
+    old = parsed.old_verify_keys or {}
+    return _decode({name: (entry.key, entry.expired_ts) for name, entry in old.items()}) | current
+
+
+def _decode(entries: dict[str, tuple[Any, int]]) -> Keys:
+    return {
+        name: PublicKey(key, min(max(until, 0), MAX_INTEGER))
+        for name, (text, until) in list(entries.items())[:MAX_KEYS]
+        if name.startswith(KEY_PREFIX) and len(name) <= 255 and (key := decode_base64(text))
+    }
+
+
+@operation
+def stored_keys(shard: Shard, server: str) -> Keys:
+    return KEYS.get(shard, server) or {}
+
+
+@operation
+def store_keys(shard: Shard, server: str, keys: Keys) -> Keys:
+    """Add to what is known. A key that is no longer published still vouches for old events."""
+    known = stored_keys(shard, server)
+    newest_first = sorted((known | keys).items(), key=lambda item: -item[1].valid_until_ms)
+    merged = dict(newest_first[:MAX_KEYS])
+    if merged != known:
+        KEYS.put(shard, server, value=merged)
+    return merged

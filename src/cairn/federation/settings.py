@@ -1,0 +1,44 @@
+"""The `[federation]` table of the settings file."""
+
+import ipaddress
+from typing import ClassVar
+
+import msgspec
+
+from cairn.cluster.settings import Section
+from cairn.protocol.identifiers import split_server_name
+
+Network = ipaddress.IPv4Network | ipaddress.IPv6Network
+
+
+class OldKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    key: str
+    """The public key, in unpadded base64."""
+    expired_ts: int
+
+
+class FederationSettings(Section, frozen=True):
+    table: ClassVar[str] = "federation"
+
+    allow_networks: list[str] | str = ""
+    """Private networks that may be dialled, as a list or separated by commas."""
+    extra_ca: str = ""
+    """A PEM file of authorities to trust beside the system's."""
+    hosts: dict[str, str] = {}
+    """Server name to `host:port`, in place of discovery. The certificate must match the name."""
+    old_keys: dict[str, OldKey] = {}
+    """Signing keys that this server once used, by key ID."""
+    notaries: list[str] = []
+    """Servers trusted to vouch for the keys of a server that does not answer."""
+    delegate_to: str = ""
+    """What `/.well-known/matrix/server` answers, if anything."""
+
+    def __post_init__(self) -> None:
+        self.allowed_networks()
+        for name in (*self.hosts, *self.hosts.values(), *self.notaries):
+            split_server_name(name)
+
+    def allowed_networks(self) -> list[Network]:
+        given = self.allow_networks
+        texts = given.split(",") if isinstance(given, str) else given
+        return [ipaddress.ip_network(text.strip()) for text in texts if text.strip()]

@@ -1,0 +1,28 @@
+"""Sharing one piece of work among everyone who asks for it at the same time."""
+
+import asyncio
+from collections.abc import Callable, Coroutine, Hashable
+from typing import Any, Generic, TypeVar
+
+T = TypeVar("T")
+
+
+class SharedWork(Generic[T]):
+    def __init__(self) -> None:
+        self._running: dict[Hashable, asyncio.Task[T]] = {}
+
+    async def run(self, key: Hashable, work: Callable[[], Coroutine[Any, Any, T]]) -> T:
+        """The result of the work under way for this key, starting it if there is none.
+
+        The work goes on if a caller is cancelled, since others may be waiting.
+        """
+        task = self._running.get(key)
+        if task is None:
+            task = self._running[key] = asyncio.create_task(work())
+            task.add_done_callback(lambda _: self._finish(key))
+        return await asyncio.shield(task)
+
+    def _finish(self, key: Hashable) -> None:
+        task = self._running.pop(key)
+        if not task.cancelled():
+            task.exception()  # Everyone may have left, and then nobody needs to hear of it.

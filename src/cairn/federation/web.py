@@ -1,0 +1,143 @@
+"""Outgoing HTTP. Every connection that leaves this server is made here, behind the guard."""
+
+import ssl
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from functools import cached_property
+
+import aiohttp
+from aiohttp.abc import AbstractResolver
+from yarl import URL
+
+from cairn.federation.errors import Unreachable
+from cairn.federation.guard import AddressGuard
+from cairn.federation.settings import FederationSettings
+
+USER_AGENT = "Cairn"
+CONNECT_TIMEOUT_S = 10.0
+KEEP_ALIVE_S = 55.0
+MAX_REDIRECTS = 5
+MAX_ANSWER_BYTES = 1 << 20
+
+FAILURES = (aiohttp.ClientError, OSError, TimeoutError, ValueError)
+
+
+@dataclass(frozen=True, slots=True)
+class Answer:
+    status: int
+    headers: Mapping[str, str]
+    body: bytes
+
+
+class WebClient:
+    """Any status is an answer. Anything else, a refused address too, raises `Unreachable`."""
+
+    def __init__(
+        self, settings: FederationSettings, resolver: AbstractResolver | None = None
+    ) -> None:
+        self._settings = settings
+        self._resolver = resolver
+
+    @cached_property
+    def session(self) -> aiohttp.ClientSession:
+        tls = ssl.create_default_context()
+        if self._settings.extra_ca:
+            tls.load_verify_locations(self._settings.extra_ca)
+        connector = aiohttp.TCPConnector(
+            ssl=tls,
+            limit=0,
+            resolver=self._resolver,
+            ttl_dns_cache=60,
+            keepalive_timeout=KEEP_ALIVE_S,
+            socket_factory=AddressGuard(self._settings.allowed_networks()).open_socket,
+        )
+        return aiohttp.ClientSession(
+            connector=connector,
+            cookie_jar=aiohttp.DummyCookieJar(),
+            headers={"User-Agent": USER_AGENT},
+            # A small compressed answer could otherwise swell past every limit.
+            skip_auto_headers=("Accept", "Accept-Encoding"),
+            auto_decompress=False,
+        )
+
+    async def close(self) -> None:
+        if "session" in self.__dict__:
+            await self.session.close()
+
+    async def fetch(
+        self,
+        method: str,
+        url: str | URL,
+        body: bytes | None = None,
+        *,
+        headers: Mapping[str, str] | None = None,
+        timeout_s: float = 30.0,
+        limit: int = MAX_ANSWER_BYTES,
+        follow_redirects: bool = False,
+        tls_name: str | None = None,
+    ) -> Answer:
+        """One request, with the whole answer. A body is sent as JSON unless `headers` differ."""
+        if body is not None:
+            headers = {"Content-Type": "application/json", **(headers or {})}
+        try:
+            async with self.session.request(
+                method,
+                url,
+                data=body,
+                headers=headers,
+                timeout=aiohttp.ClientTimeout(timeout_s, sock_connect=CONNECT_TIMEOUT_S),
+                allow_redirects=follow_redirects,
+                max_redirects=MAX_REDIRECTS,
+                server_hostname=tls_name,
+            ) as response:
+                return Answer(response.status, response.headers, await read_body(response, limit))
+        except FAILURES as error:
+            raise _unreachable(url, error) from None
+
+    @asynccontextmanager
+    async def stream(
+        self,
+        method: str,
+        url: str | URL,
+        body: bytes | None = None,
+        *,
+        headers: Mapping[str, str] | None = None,
+        silence_s: float = 60.0,
+        follow_redirects: bool = False,
+        tls_name: str | None = None,
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        """One request whose answer is read as it arrives. The reader must bound its size."""
+        try:
+            response = await self.session.request(
+                method,
+                url,
+                data=body,
+                headers=headers,
+                timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=silence_s),
+                allow_redirects=follow_redirects,
+                max_redirects=MAX_REDIRECTS,
+                server_hostname=tls_name,
+            )
+        except FAILURES as error:
+            raise _unreachable(url, error) from None
+        try:
+            async with response:
+                yield response
+        except aiohttp.ClientError as error:
+            raise _unreachable(url, error) from None
+
+
+async def read_body(response: aiohttp.ClientResponse, limit: int) -> bytes:
+    chunks, size = [], 0
+    while chunk := await response.content.readany():
+        size += len(chunk)
+        if size > limit:
+            raise aiohttp.ClientPayloadError(f"The answer is longer than {limit} bytes")
+        chunks.append(chunk)
+    return b"".join(chunks)
+
+
+def _unreachable(url: str | URL, error: Exception) -> Unreachable:
+    host = url.raw_host if isinstance(url, URL) else url.partition("?")[0][:200]
+    return Unreachable(host or "The host", str(error) or type(error).__name__)

@@ -1,0 +1,1 @@
+"""What a room's shard does for remote servers."""

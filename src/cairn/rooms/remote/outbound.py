@@ -1,0 +1,38 @@
+"""Sending EDUs, from inside any shard operation. Our own name among the servers is ignored."""
+
+from collections.abc import Iterable
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.protocol.canonical import JsonObject, encode_canonical
+from cairn.rooms.remote.lanes import Recipients
+from cairn.rooms.remote.outbound_log import DurableEdu, OutboundLog
+
+
+def queue_edu(
+    shard: Shard, servers: Iterable[str], edu_type: str, content: JsonObject, subject: str = ""
+) -> None:
+    """Deliver at least once, in this shard's order, however long a server is away.
+
+    Of the EDUs with one `subject`, a server that is away gets only the newest.
+    """
+    if others := [server for server in servers if server != shard.server_name]:
+        shard.local(OutboundLog).append(DurableEdu(others, _encode(edu_type, content), subject))
+
+
+def broadcast_edu(shard: Shard, room_id: str, edu_type: str, content: JsonObject) -> None:
+    """Best effort, to every server in a room of this shard. Nothing is written."""
+    log = shard.local(OutboundLog)
+    if (recipients := log.recipients(room_id)).mask:
+        log.mention(recipients, _encode(edu_type, content))
+
+
+@operation
+def offer_edu(shard: Shard, key: str, servers: list[str], edu: bytes) -> None:
+    """Best effort, to the servers named. `key` picks any shard; `edu` is the whole canonical EDU."""
+    recipients = Recipients(server for server in servers if server != shard.server_name)
+    shard.local(OutboundLog).mention(recipients, edu)
+
+
+def _encode(edu_type: str, content: JsonObject) -> bytes:
+    return encode_canonical({"content": content, "edu_type": edu_type})

@@ -1,0 +1,1 @@
+"""Federation work that runs on fronts: receiving, sending, joining and filling gaps."""
