@@ -1,0 +1,44 @@
+"""The directory of one engine: locked while in use, and emptied once it cannot be trusted."""
+
+import fcntl
+import os
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+from cairn.storage.errors import EngineCorrupt, Unavailable
+
+
+class EngineDirectory:
+    def __init__(self, path: Path, format_name: bytes) -> None:
+        path.mkdir(parents=True, exist_ok=True)
+        self.data = path / "data"
+        self._format_name = format_name
+        self._stamp = path / "format"
+        self._lock = os.open(path, os.O_RDONLY)
+        try:
+            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            self.release()
+            raise Unavailable(f"Another process is using the engine in {path}") from None
+        if not (self.data.is_dir() and self._is_stamped()):
+            self.empty()
+
+    def empty(self) -> None:
+        self._stamp.unlink(missing_ok=True)
+        if self.data.exists():
+            shutil.rmtree(self.data)
+        self.data.mkdir()
+        self._stamp.write_bytes(self._format_name)
+
+    def condemn(self, reason: object) -> EngineCorrupt:
+        """The error to raise. It removes a file rather than add one, as the disk may be full."""
+        with suppress(OSError):
+            self._stamp.unlink()
+        return EngineCorrupt(str(reason))
+
+    def release(self) -> None:
+        os.close(self._lock)
+
+    def _is_stamped(self) -> bool:
+        return self._stamp.is_file() and self._stamp.read_bytes() == self._format_name

@@ -1,0 +1,191 @@
+"""The RocksDB engine.
+
+It has no write-ahead log: the cluster's log is that already. Memtables reach the disk whole and
+in order, so a crash leaves a prefix of the writes.
+"""
+
+import asyncio
+import logging
+import threading
+import time
+from collections.abc import Iterable
+from typing import Any
+
+import rocksdict
+from rocksdict import ReadOptions, WriteBatch
+
+from cairn.storage.engine import Row, Write
+from cairn.storage.engines.directory import EngineDirectory
+
+logger = logging.getLogger(__name__)
+
+MAX_MEMTABLE_BYTES = 32 << 20
+BLOCK_CACHE_BYTES = 128 << 20
+FEW_ROWS = 64
+"""Up to this many rows are cleared one by one, because each range tombstone slows every read."""
+FLUSH_INTERVAL_S = 30.0
+"""Bounds how far behind a crash leaves the engine."""
+ERASE_INTERVAL_S = 6 * 3600.0
+"""Bounds how long a deleted or overwritten value stays in a file."""
+COMPACTION_REST_FACTOR = 10
+
+_TAG = b"\x02"
+"""rocksdict puts this byte before an iterator's bounds even in raw mode, so every key has it."""
+
+
+class RocksEngine:
+    FORMAT = b"rocksdb 1\n"
+
+    def __init__(self, home: EngineDirectory, disk_allowance_bytes: int) -> None:
+        self._home = home
+        self._compacting = threading.Lock()
+        self._is_open = True
+        self._deletions = 0
+        self._has_cleared = False
+        self._flushed_at = self._compacted_at = self._rest_until = time.monotonic()
+        self._unlogged = rocksdict.WriteOptions()
+        self._unlogged.disable_wal = True  # type: ignore[method-assign,assignment]
+        try:
+            self._db: Any = rocksdict.Rdict(str(home.data), _options(disk_allowance_bytes))
+        except Exception as error:  # rocksdict raises nothing more specific.
+            raise home.condemn(error) from error
+
+    def get(self, key: bytes) -> bytes | None:
+        try:
+            return self._db.get(_TAG + key)  # type: ignore[no-any-return]
+        except Exception as error:
+            raise self._explain(error) from error
+
+    def scan(self, start: bytes, end: bytes, limit: int, reverse: bool = False) -> list[Row]:
+        rows: list[Row] = []
+        if start >= end or limit <= 0:
+            return rows
+        # Bounds stop the iterator from wading through deleted rows beyond the range.
+        bounds = ReadOptions()
+        bounds.set_iterate_lower_bound(start)
+        bounds.set_iterate_upper_bound(end)
+        try:
+            cursor = self._db.iter(bounds)
+            if reverse:
+                cursor.seek_to_last()
+            else:
+                cursor.seek(_TAG + start)
+            step = cursor.prev if reverse else cursor.next
+            while cursor.valid():
+                rows.append((cursor.key()[1:], cursor.value()))
+                if len(rows) == limit:
+                    return rows
+                step()
+            cursor.status()
+        except Exception as error:
+            raise self._explain(error) from error
+        return rows
+
+    def write(self, writes: Iterable[Write]) -> None:
+        batch = WriteBatch(raw_mode=True)
+        for key, value in writes:
+            if value is None:
+                batch.delete(_TAG + key)
+                self._deletions += 1
+            else:
+                batch[_TAG + key] = value
+        self._apply(batch)
+
+    def clear(self, start: bytes, end: bytes) -> None:
+        rows = self.scan(start, end, FEW_ROWS)
+        if len(rows) < FEW_ROWS:
+            self.write((key, None) for key, _ in rows)
+            return
+        batch = WriteBatch(raw_mode=True)
+        batch.delete_range(_TAG + start, _TAG + end)
+        self._has_cleared = True
+        self._apply(batch)
+
+    async def reclaim(self) -> None:
+        now = time.monotonic()
+        if now >= self._rest_until and self._is_wasteful(now):
+            self._deletions, self._has_cleared = 0, False
+            await asyncio.to_thread(self._flush, then_compact=True)
+            self._flushed_at = self._compacted_at = ended = time.monotonic()
+            self._rest_until = ended + COMPACTION_REST_FACTOR * (ended - now)
+        elif now > self._flushed_at + FLUSH_INTERVAL_S:
+            self._flushed_at = now
+            await asyncio.to_thread(self._flush, then_compact=False)
+
+    def close(self) -> None:
+        if not self._is_open:
+            return
+        self._is_open = False
+        with self._compacting:
+            try:
+                self._db.close()
+            except Exception as error:
+                logger.warning("The engine did not close cleanly: %s", self._home.condemn(error))
+        self._home.release()
+
+    def _apply(self, batch: WriteBatch) -> None:
+        try:
+            self._db.write(batch, self._unlogged)
+        except Exception as error:
+            raise self._explain(error) from error
+
+    def _is_wasteful(self, now: float) -> bool:
+        rows: int = self._db.property_int_value("rocksdb.estimate-num-keys") or 0
+        is_overdue = now > self._compacted_at + ERASE_INTERVAL_S
+        return self._has_cleared or is_overdue or self._deletions > rows // 4
+
+    def _flush(self, then_compact: bool) -> None:
+        with self._compacting:
+            if not self._is_open:
+                return
+            # A handle of its own, as rocksdict lets only one thread borrow each.
+            db = self._db.get_column_family("default")
+            options = rocksdict.CompactOptions()
+            options.set_exclusive_manual_compaction(False)
+            options.set_bottommost_level_compaction(
+                rocksdict.BottommostLevelCompaction.force_optimized()
+            )
+            try:
+                db.flush()
+                if then_compact:
+                    db.compact_range(None, None, options)
+            except Exception as error:
+                raise self._explain(error) from error
+            finally:
+                del db
+
+    def _explain(self, error: Exception) -> Exception:
+        """RocksDB's own faults come as a bare `Exception`. Any other is the caller's mistake."""
+        if type(error) is Exception and self._is_open:
+            return self._home.condemn(error)
+        return RuntimeError(f"The engine was misused: {error!r}")
+
+
+def _options(disk_allowance_bytes: int) -> rocksdict.Options:
+    memtable_bytes = min(max(disk_allowance_bytes // 16, 256 << 10), MAX_MEMTABLE_BYTES)
+    table = rocksdict.BlockBasedOptions()
+    table.set_bloom_filter(10, False)
+    table.set_block_cache(rocksdict.Cache(BLOCK_CACHE_BYTES))
+    options = rocksdict.Options(raw_mode=True)
+    options.create_if_missing(True)
+    options.set_block_based_table_factory(table)
+    options.set_compression_type(rocksdict.DBCompressionType.lz4())
+    options.set_write_buffer_size(memtable_bytes)
+    options.set_max_write_buffer_number(4)
+    options.set_memtable_prefix_bloom_ratio(0.05)
+    options.set_memtable_whole_key_filtering(True)
+    options.set_target_file_size_base(memtable_bytes)
+    options.set_max_bytes_for_level_base(4 * memtable_bytes)
+    options.set_max_compaction_bytes(8 * memtable_bytes)
+    options.set_level_compaction_dynamic_level_bytes(True)
+    options.set_level_zero_file_num_compaction_trigger(2)
+    options.add_compact_on_deletion_collector_factory(4096, 2048, 0.3)
+    options.set_max_background_jobs(3)
+    options.set_max_open_files(512)
+    options.set_manifest_preallocation_size(0)
+    options.set_max_manifest_file_size(memtable_bytes // 4)
+    options.set_keep_log_file_num(1)
+    options.set_max_log_file_size(64 << 10)
+    options.set_stats_dump_period_sec(0)
+    options.set_stats_persist_period_sec(0)
+    return options

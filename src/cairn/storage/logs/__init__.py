@@ -1,0 +1,1 @@
+"""The logs: embedded for one node, etcd for a cluster."""

@@ -1,0 +1,180 @@
+"""The log of a cluster: etcd, reached through one member at a time.
+
+etcd drops a proposal that was on its way to a leader that died, and says nothing until the call
+times out. So while a call is slow we watch the member, and give up on the call as soon as the
+member falls silent or a new leader is elected. Calls are never retried here.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import grpc
+from aetcd import rpc
+
+from cairn.storage.engine import Row
+from cairn.storage.errors import Unavailable
+from cairn.storage.log import Change, Span
+from cairn.storage.logs.etcd_requests import commit_request, read_request
+from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
+
+REQUIRED_FLAGS = ("--max-txn-ops=16384", f"--max-request-bytes={10 << 20}")
+"""What every member needs to take the largest commit."""
+
+WATCH_INTERVAL_S = 0.1
+SLOW_CALL_S = 0.2
+STATUS_INTERVAL_S = 1.0
+STATUS_TIMEOUT_S = 0.7
+REFUSAL_PAUSE_S = 0.05
+"""Paces callers that retry at once."""
+
+_ONLY_WITH_LEADER = (("hasleader", "true"),)
+_CHANNEL_OPTIONS = (
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+    ("grpc.use_local_subchannel_pool", 1),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 500),
+    ("grpc.max_receive_message_length", 1 << 30),
+)
+
+
+@dataclass(frozen=True, slots=True)
+class EtcdTls:
+    """PEM contents. `server_name` is the name in members' certificates, if not their host."""
+
+    authority: bytes
+    certificate: bytes
+    key: bytes
+    server_name: str | None = None
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class _Call:
+    endpoint: str
+    term: int
+    started: float
+    deadline: asyncio.Timeout
+
+
+class _Member:
+    def __init__(self, endpoint: str, tls: EtcdTls) -> None:
+        credentials = grpc.ssl_channel_credentials(tls.authority, tls.key, tls.certificate)
+        name = [("grpc.ssl_target_name_override", tls.server_name)] if tls.server_name else []
+        self.channel = grpc.aio.secure_channel(endpoint, credentials, [*_CHANNEL_OPTIONS, *name])
+        self.transact = rpc.KVStub(self.channel).Txn
+        self._status = rpc.MaintenanceStub(self.channel).Status
+
+    async def status(self) -> Any:
+        """None unless the member can serve."""
+        try:
+            status = await self._status(rpc.StatusRequest(), timeout=STATUS_TIMEOUT_S)
+        except grpc.aio.AioRpcError:
+            return None
+        return status if status.leader and not status.isLearner else None
+
+
+class EtcdLog:
+    def __init__(
+        self, endpoints: Callable[[], Sequence[str]], tls: EtcdTls, quota_bytes: int
+    ) -> None:
+        """`endpoints` gives each member's `host:port`, the preferred one first."""
+        self._endpoints = endpoints
+        self._tls = tls
+        self._quota_bytes = quota_bytes
+        self._members: dict[str, _Member] = {}
+        self._current = endpoints()[0]
+        self._term = 0
+        self._used_bytes = 0
+        self._calls: set[_Call] = set()
+        self._check_at = 0.0
+        self._watcher: asyncio.Task[None] | None = None
+
+    async def commit(self, changes: Sequence[Change]) -> list[bool]:
+        measure_commit(changes)
+        reply = await self._transact(commit_request(changes))
+        return [each.response_txn.succeeded for each in reply.responses]
+
+    async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
+        reply = await self._transact(read_request(spans))
+        return [[(kv.key, kv.value) for kv in each.response_range.kvs] for each in reply.responses]
+
+    def is_crowded(self) -> bool:
+        return self._used_bytes > self._quota_bytes // 2
+
+    async def close(self) -> None:
+        if self._watcher is not None:
+            self._watcher.cancel()
+        for member in list(self._members.values()):
+            await member.channel.close()
+
+    async def _transact(self, request: Any) -> Any:
+        if self._watcher is None:
+            self._watcher = asyncio.create_task(self._watch())
+        call = _Call(self._current, self._term, time.monotonic(), asyncio.timeout(ANSWER_TIMEOUT_S))
+        self._calls.add(call)
+        try:
+            async with call.deadline:
+                member = self._member(call.endpoint)
+                reply = await member.transact(request, metadata=_ONLY_WITH_LEADER)
+        except (grpc.aio.AioRpcError, grpc.aio.UsageError, TimeoutError) as error:
+            failure = error
+        else:
+            self._term = max(self._term, reply.header.raft_term)
+            return reply
+        finally:
+            self._calls.discard(call)
+        self._check_at = 0.0
+        await asyncio.sleep(REFUSAL_PAUSE_S)
+        reason = failure.details() if isinstance(failure, grpc.aio.AioRpcError) else "no answer"
+        raise Unavailable(f"etcd at {call.endpoint}: {reason}")
+
+    def _member(self, endpoint: str) -> _Member:
+        if endpoint not in self._members:
+            self._members[endpoint] = _Member(endpoint, self._tls)
+        return self._members[endpoint]
+
+    async def _watch(self) -> None:
+        while True:
+            now = time.monotonic()
+            if now >= self._check_at or any(now - c.started > SLOW_CALL_S for c in self._calls):
+                self._check_at = now + STATUS_INTERVAL_S
+                await self._choose_member()
+            await asyncio.sleep(WATCH_INTERVAL_S)
+
+    async def _choose_member(self) -> None:
+        """Use the preferred member if it is well, else the current one, else the quickest."""
+        endpoints = self._endpoints()
+        usual = dict.fromkeys(e for e in (endpoints[0], self._current) if e in endpoints)
+        statuses = await asyncio.gather(*(self._member(e).status() for e in usual))
+        well = [(e, status) for e, status in zip(usual, statuses, strict=True) if status]
+        # A member that is cut off or catching up may still believe in an old leader.
+        well = [(e, status) for e, status in well if status.raftTerm >= self._term]
+        chosen = well[0] if well else await self._quickest(endpoints)
+        if chosen is None:
+            return
+        self._current, status = chosen
+        self._term = max(self._term, status.raftTerm)
+        self._used_bytes = status.dbSizeInUse
+        serving = {self._current, *(endpoint for endpoint, _ in well)}
+        for call in self._calls:
+            is_lost = call.endpoint not in serving or 0 < call.term < self._term
+            if is_lost and not call.deadline.expired():
+                call.deadline.reschedule(0)
+
+    async def _quickest(self, endpoints: Sequence[str]) -> tuple[str, Any] | None:
+        async def ask(endpoint: str) -> tuple[str, Any]:
+            return endpoint, await self._member(endpoint).status()
+
+        asking = [asyncio.create_task(ask(endpoint)) for endpoint in endpoints]
+        try:
+            for answer in asyncio.as_completed(asking):
+                endpoint, status = await answer
+                if status:
+                    return endpoint, status
+            return None
+        finally:
+            for task in asking:
+                task.cancel()

@@ -1,0 +1,54 @@
+"""The log's calls as etcd transactions."""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+from aetcd import rpc
+
+from cairn.storage.log import Change, Span
+
+_LEAST_KEY = b"\0"
+"""etcd has no empty key, and reads this one as "no bound" when it ends a range."""
+
+
+def commit_request(changes: Sequence[Change]) -> Any:
+    """One transaction that holds one for each change, so that each has its own guards."""
+    request = rpc.TxnRequest()
+    for change in changes:
+        inner = request.success.add().request_txn
+        inner.SetInParent()
+        for key, value in change.expect:
+            if value is None:
+                inner.compare.add(key=key, target=rpc.Compare.VERSION, version=0)
+            else:
+                inner.compare.add(key=key, target=rpc.Compare.VALUE, value=value)
+        for start, end in _deletions(change):
+            deletion = inner.success.add().request_delete_range
+            deletion.key, deletion.range_end = start, end
+        for key, value in dict(change.put).items():
+            put = inner.success.add().request_put
+            put.key, put.value = key, value
+    return request
+
+
+def read_request(spans: Sequence[Span]) -> Any:
+    request = rpc.TxnRequest()
+    for span in spans:
+        wanted = request.success.add().request_range
+        wanted.key, wanted.limit = span.start or _LEAST_KEY, span.limit
+        wanted.range_end = span.end if span.end > wanted.key else wanted.key
+        if wanted.range_end == _LEAST_KEY:
+            wanted.key = wanted.range_end = b"\1"
+    return request
+
+
+def _deletions(change: Change) -> Iterator[tuple[bytes, bytes]]:
+    """The ranges to delete, less the keys that are put: etcd refuses to do both to one key."""
+    for start, end in change.delete:
+        start = start or _LEAST_KEY
+        for key in sorted(key for key, _ in change.put if start <= key < end):
+            if start < key:
+                yield start, key
+            start = key + b"\0"
+        if start < end:
+            yield start, end

@@ -1,0 +1,226 @@
+"""The fragments on one node's disk. All file work runs on threads."""
+
+import asyncio
+import errno
+import logging
+import os
+import secrets
+import shutil
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import TypeVar, TypeVarTuple
+
+from lru import LRU
+
+from cairn.storage.errors import Unavailable
+from cairn.storage.files import sync_directory
+from cairn.storage.vault import fragment_format
+from cairn.storage.vault.fragment import Fragment, Stripe, checked_part, split_name
+from cairn.storage.vault.fragment_format import Damaged, file_name, parse_file_name
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+Arguments = TypeVarTuple("Arguments")
+
+CACHED_FOLDERS = 1024
+MAX_WAITING_BYTES = 256 << 20
+SCRUB_BYTES_PER_S = 8 << 20
+SCRUB_STEP_BYTES = 1 << 20
+_LEAST_STEP_BYTES = 32 << 10
+"""What opening a small file is charged as."""
+
+_Listing = dict[str, list[Fragment]]
+
+
+class FragmentFiles:
+    """A directory for each folder and a file for each fragment."""
+
+    def __init__(self, directory: Path) -> None:
+        self._root = directory
+        self._scratch = directory / ".incoming"
+        self._listings: LRU[str, _Listing] = LRU(CACHED_FOLDERS)
+        """Only fragments that are durable. Guarded by the folder's lock."""
+        self._locks = [threading.Lock() for _ in range(256)]
+        self._readers = ThreadPoolExecutor(4, "vault-read")
+        self._writers = ThreadPoolExecutor(8, "vault-write")
+        self._waiting_bytes = 0
+        shutil.rmtree(self._scratch, ignore_errors=True)
+        self._start_afresh()
+
+    async def store(self, name: str, fragment: Fragment, payload: bytes) -> Fragment:
+        if len(payload) != fragment.stripe.fragment_bytes:
+            raise ValueError(f"A fragment of {name} has the wrong length")
+        if self._waiting_bytes > MAX_WAITING_BYTES:
+            raise Unavailable("The disk is too far behind")
+        self._waiting_bytes += len(payload)
+        try:
+            return await _run(self._writers, self._store, name, fragment, payload)
+        finally:
+            self._waiting_bytes -= len(payload)
+
+    async def fetch(self, name: str, fragment: Fragment, start: int, end: int) -> bytes | None:
+        if not 0 <= start <= end <= fragment.stripe.fragment_bytes:
+            raise ValueError(f"The range lies outside the fragment of {name}")
+        return await _run(self._readers, self._fetch, name, fragment, start, end)
+
+    async def describe(self, names: Sequence[str]) -> list[list[Fragment]]:
+        return await _run(self._readers, lambda: [self._describe(name) for name in names])
+
+    async def remove(self, names: Sequence[str], below: Stripe | None) -> None:
+        await _run(self._writers, self._remove, names, below)
+
+    async def names(self, folder: str) -> list[str]:
+        return await _run(self._readers, self._names, checked_part(folder))
+
+    async def loss_mark(self) -> int:
+        await _run(self._readers, self._notice_erasure)
+        return self._loss_mark
+
+    async def scrub(self, bytes_per_s: float = SCRUB_BYTES_PER_S) -> int:
+        """Read every fragment once, at a steady pace. Returns how many were damaged.
+
+        Those are removed, and the next `mend` of their blobs rebuilds them.
+        """
+        damaged = 0
+        for folder in await _run(self._readers, self._folders):
+            for name, fragment in await _run(self._readers, self._inventory, folder):
+                length = fragment.stripe.fragment_bytes
+                for start in range(0, length or 1, SCRUB_STEP_BYTES):
+                    end = min(start + SCRUB_STEP_BYTES, length)
+                    if await self.fetch(name, fragment, start, end) is None:
+                        damaged += 1
+                        break
+                    await asyncio.sleep(max(end - start, _LEAST_STEP_BYTES) / bytes_per_s)
+        return damaged
+
+    def close(self) -> None:
+        self._readers.shutdown(wait=False, cancel_futures=True)
+        self._writers.shutdown(wait=False, cancel_futures=True)
+
+    def _start_afresh(self) -> None:
+        self._scratch.mkdir(parents=True, exist_ok=True)
+        sync_directory(self._root)
+        sync_directory(self._root.parent)
+        self._listings.clear()
+        self._note_loss()
+
+    def _notice_erasure(self) -> None:
+        if not self._scratch.exists():
+            self._start_afresh()
+
+    def _note_loss(self) -> None:
+        self._loss_mark = secrets.randbits(63)
+
+    @contextmanager
+    def _listing(self, folder: str) -> Iterator[_Listing]:
+        with self._locks[hash(folder) % len(self._locks)]:
+            listing = self._listings.get(folder)
+            if listing is None:
+                listing = self._listings[folder] = _list(self._root / folder)
+            yield listing
+
+    def _store(self, name: str, fragment: Fragment, payload: bytes) -> Fragment:
+        folder, leaf = split_name(name)
+        self._notice_erasure()
+        incoming = self._scratch / secrets.token_hex(8)
+        try:
+            with incoming.open("wb") as file:
+                file.write(fragment_format.preamble(name, fragment, payload))
+                file.write(payload)
+                file.flush()
+                os.fsync(file.fileno())
+            return self._install(incoming, folder, leaf, fragment)
+        finally:
+            incoming.unlink(missing_ok=True)
+
+    def _install(self, incoming: Path, folder: str, leaf: str, fragment: Fragment) -> Fragment:
+        directory = self._root / folder
+        with self._listing(folder) as listing:
+            held = listing.get(leaf, [])
+            earlier = next((each for each in held if each.stripe == fragment.stripe), fragment)
+            if earlier != fragment:
+                return earlier
+            if not listing or not directory.exists():
+                directory.mkdir(exist_ok=True)
+                sync_directory(self._root)
+            incoming.rename(directory / file_name(leaf, fragment))
+            sync_directory(directory)
+            if fragment not in held:
+                listing[leaf] = [*held, fragment]
+        return fragment
+
+    def _fetch(self, name: str, fragment: Fragment, start: int, end: int) -> bytes | None:
+        folder, leaf = split_name(name)
+        try:
+            with open(f"{self._root}/{folder}/{file_name(leaf, fragment)}", "rb", 0) as file:
+                return fragment_format.read_range(file.fileno(), name, fragment, start, end)
+        except Damaged:
+            logger.warning("Removing a damaged fragment of %s", name)
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.EIO):
+                raise
+            if error.errno == errno.ENOENT and self._has_just_arrived(folder, leaf, fragment):
+                return None
+        if self._drop(name, lambda each: each == fragment):
+            self._note_loss()
+        return None
+
+    def _has_just_arrived(self, folder: str, leaf: str, fragment: Fragment) -> bool:
+        return (self._root / folder / file_name(leaf, fragment)).exists()
+
+    def _describe(self, name: str) -> list[Fragment]:
+        folder, leaf = split_name(name)
+        with self._listing(folder) as listing:
+            return listing.get(leaf, [])
+
+    def _remove(self, names: Sequence[str], below: Stripe | None) -> None:
+        for name in names:
+            self._drop(name, lambda each: below is None or each.stripe < below)
+
+    def _drop(self, name: str, is_unwanted: Callable[[Fragment], bool]) -> bool:
+        folder, leaf = split_name(name)
+        with self._listing(folder) as listing:
+            held = listing.get(leaf, [])
+            for fragment in filter(is_unwanted, held):
+                (self._root / folder / file_name(leaf, fragment)).unlink(missing_ok=True)
+            if kept := [each for each in held if not is_unwanted(each)]:
+                listing[leaf] = kept
+            elif listing.pop(leaf, None) and not listing:
+                with suppress(OSError):
+                    (self._root / folder).rmdir()
+        return kept != held
+
+    def _names(self, folder: str) -> list[str]:
+        with self._listing(folder) as listing:
+            return [f"{folder}/{leaf}" for leaf in listing]
+
+    def _folders(self) -> set[str]:
+        on_disk = {entry.name for entry in os.scandir(self._root) if entry.is_dir()}
+        return {*on_disk, *self._listings.keys()} - {self._scratch.name}
+
+    def _inventory(self, folder: str) -> list[tuple[str, Fragment]]:
+        with self._listing(folder) as listing:
+            return [(f"{folder}/{leaf}", each) for leaf, held in listing.items() for each in held]
+
+
+def _list(directory: Path) -> _Listing:
+    listing: _Listing = {}
+    with suppress(FileNotFoundError):
+        # An earlier process may have renamed a file in and died before it synced.
+        sync_directory(directory)
+        for leaf, fragment in filter(None, map(parse_file_name, os.listdir(directory))):
+            listing.setdefault(leaf, []).append(fragment)
+    return listing
+
+
+async def _run(
+    threads: ThreadPoolExecutor, work: Callable[[*Arguments], T], *arguments: *Arguments
+) -> T:
+    try:
+        return await asyncio.get_running_loop().run_in_executor(threads, work, *arguments)
+    except OSError as error:
+        raise Unavailable(f"The vault's disk failed: {error}") from error

@@ -1,0 +1,109 @@
+"""Finding blobs that have lost fragments or are striped for other nodes, and putting them right.
+
+Mending only ever adds fragments, and removes a stripe only when a greater one is safe. So it can
+stop at any point, and any number of menders can work on one blob.
+"""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from lru import LRU
+
+from cairn.storage.errors import Unavailable
+from cairn.storage.vault import BlobMissing
+from cairn.storage.vault.fragment import Holdings
+from cairn.storage.vault.peers import Peers
+from cairn.storage.vault.placement import Placement, readable_stripe, spares, stripes
+from cairn.storage.vault.reader import Reader
+from cairn.storage.vault.writer import STRAGGLER_GRACE_S, Writer
+
+SURVEY_BATCH = 64
+REMEMBERED_FOLDERS = 1024
+CONCURRENT_REPAIRS = 2
+RECHECK_AFTER_S = 3600.0
+
+
+@dataclass(slots=True)
+class _Findings:
+    """What is known of a folder's blobs. It holds until a node comes, goes or loses something."""
+
+    circumstances: object
+    expires: float
+    is_safe: dict[str, bool] = field(default_factory=dict)
+    """Only blobs for which nothing more can be done."""
+
+
+class Mender:
+    def __init__(self, peers: Peers, reader: Reader, writer: Writer) -> None:
+        self._peers = peers
+        self._reader = reader
+        self._writer = writer
+        self._findings: LRU[str, _Findings] = LRU(REMEMBERED_FOLDERS)
+        self._repairing = asyncio.Semaphore(CONCURRENT_REPAIRS)
+
+    async def mend(self, folder: str, names: Sequence[str]) -> int:
+        peers, nodes = self._peers, list(self._peers.nodes())
+        marks = await peers.ask(
+            peers.everyone(),
+            lambda node: peers.store_at(node).loss_mark(),
+            lambda marks: len(marks) > spares(len(nodes)),
+            STRAGGLER_GRACE_S,
+        )
+        if len(marks) <= spares(len(nodes)):
+            raise Unavailable(f"Only {len(marks)} of {len(nodes)} storage nodes answer")
+        findings, now = self._findings.get(folder), time.monotonic()
+        if not findings or findings.circumstances != (nodes, marks) or findings.expires < now:
+            findings = self._findings[folder] = _Findings((nodes, marks), now + RECHECK_AFTER_S)
+        known = findings.is_safe = {n: findings.is_safe[n] for n in names if n in findings.is_safe}
+        at_risk = sum(not is_safe for is_safe in known.values())
+        unknown = [name for name in dict.fromkeys(names) if name not in known]
+        for start in range(0, len(unknown), SURVEY_BATCH):
+            batch = unknown[start : start + SURVEY_BATCH]
+            for name, holdings in zip(batch, await self._survey(batch, list(marks)), strict=True):
+                placement = Placement(name, nodes)
+                is_settled = await self._repair(name, placement, holdings)
+                is_safe = placement.safe_stripe(holdings) is not None
+                at_risk += not is_safe
+                if is_settled and len(holdings) == len(marks):
+                    known[name] = is_safe
+        return at_risk
+
+    async def _survey(self, names: list[str], nodes: list[str]) -> list[Holdings]:
+        answers = await self._peers.ask(
+            nodes,
+            lambda node: self._peers.store_at(node).describe(names),
+            lambda answers: len(answers) > len(nodes) // 2,
+            STRAGGLER_GRACE_S,
+        )
+        return [{node: held[i] for node, held in answers.items()} for i in range(len(names))]
+
+    async def _repair(self, name: str, placement: Placement, holdings: Holdings) -> bool:
+        """Update the blob and its holdings. Says whether there was nothing left to do."""
+        if readable_stripe(holdings) is None:
+            return False
+        answering = [node for node in placement.nodes if node in holdings]
+        if placement.plan_repair(holdings, answering).indexes:
+            usable = [node for node in answering if node not in self._peers.shunned]
+            await self._rebuild(name, placement, holdings, usable)
+        elif len(stripes(holdings)) == 1:
+            return True
+        if safe := placement.safe_stripe(holdings):
+            await self._writer.prune(name, safe, holdings)
+        return False
+
+    async def _rebuild(
+        self, name: str, placement: Placement, holdings: Holdings, usable: list[str]
+    ) -> None:
+        plan = placement.plan_repair(holdings, usable)
+        if not plan.indexes:
+            return
+        async with self._repairing:
+            self._reader.remember(name, holdings)
+            try:
+                data = await self._reader.read(name, 0, None)
+            except (BlobMissing, Unavailable):
+                return
+            await self._writer.carry_out(name, data, plan, holdings)
+            self._reader.remember(name, holdings)

@@ -1,0 +1,71 @@
+"""The vault as stripes of Reed-Solomon fragments across the storage nodes."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+from cairn.storage.errors import Unavailable
+from cairn.storage.vault.fragment import FragmentStore, checked_part, split_name
+from cairn.storage.vault.mender import Mender
+from cairn.storage.vault.peers import NodeList, Peers
+from cairn.storage.vault.placement import spares
+from cairn.storage.vault.reader import Reader
+from cairn.storage.vault.writer import STRAGGLER_GRACE_S, Writer
+
+T = TypeVar("T")
+
+
+class StripedVault:
+    def __init__(
+        self, nodes: NodeList, store_at: Callable[[str], FragmentStore], leaving: NodeList = tuple
+    ) -> None:
+        """The lists are consulted at every call, so they may change at any time.
+
+        To remove a node, move it from `nodes` to `leaving` until `mend` finds nothing at risk.
+        """
+        # A node whose disk is full is shunned for writing, and still good to read from.
+        self._writing = Peers(nodes, leaving, store_at)
+        self._reading = Peers(nodes, leaving, store_at)
+        self._reader = Reader(self._reading)
+        self._writer = Writer(self._writing)
+        self._mender = Mender(self._writing, self._reader, self._writer)
+
+    async def put(self, name: str, data: bytes) -> None:
+        split_name(name)
+        self._reader.remember(name, await self._writer.put(name, data))
+
+    async def read(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
+        split_name(name)
+        if offset < 0 or (length or 0) < 0:
+            raise ValueError("A range of a blob cannot be negative")
+        return await self._reader.read(name, offset, length)
+
+    async def delete(self, names: Sequence[str]) -> None:
+        for name in names:
+            split_name(name)
+            self._reader.forget(name)
+        if names:
+            await self._ask_everyone(lambda store: store.remove(names, None))
+
+    async def names(self, folder: str) -> set[str]:
+        checked_part(folder)
+        return set().union(*await self._ask_everyone(lambda store: store.names(folder)))
+
+    async def mend(self, folder: str, names: Sequence[str]) -> int:
+        return await self._mender.mend(folder, names)
+
+    def close(self) -> None:
+        self._writing.close()
+        self._reading.close()
+
+    async def _ask_everyone(self, question: Callable[[FragmentStore], Awaitable[T]]) -> list[T]:
+        peers = self._writing
+        spare = spares(len(peers.nodes()))
+        answers = await peers.ask(
+            peers.everyone(),
+            lambda node: question(peers.store_at(node)),
+            lambda answers: len(answers) > spare,
+            STRAGGLER_GRACE_S,
+        )
+        if len(answers) <= spare:
+            raise Unavailable(f"Only {len(answers)} storage nodes answer")
+        return list(answers.values())
