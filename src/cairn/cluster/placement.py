@@ -1,4 +1,4 @@
-"""Which workers should own and stand by for each shard. Pure, so that any worker can work it out."""
+"""Which workers should own and stand by for each shard. Pure, so any worker can work it out."""
 
 from collections import Counter
 from collections.abc import Mapping

@@ -90,7 +90,7 @@ class Worker:
         self._is_draining = False
 
     def start(self, server: Server) -> None:
-        """Answer on `server`, which the caller has listening on both of the identity's addresses."""
+        """Answer on `server`, which must listen on both of the identity's addresses."""
         for name, operation in OPERATIONS.items():
             server.handlers[name] = partial(self._on_call, operation)
         server.handlers[RENEW] = self._on_renew

@@ -1,0 +1,75 @@
+"""A small state machine for testing the shard runtime."""
+
+import asyncio
+
+from cairn.cluster.blobs import condemn_blob, publish_blob, read_blob, store_blob
+from cairn.cluster.operations import command, operation
+from cairn.cluster.outbox import post
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.topics import Topic
+
+BALANCES = Records(253, "test balances", int, Retention(Keep.FLOOR, "Only in tests."))
+NOTES = Records(254, "test notes", bytes, Retention(Keep.FLOOR, "Only in tests."))
+BALANCE = Topic("test balance", int, lambda shard, name: BALANCES.get(shard, name) or 0)
+
+
+@operation
+def balance(shard: Shard, name: str) -> int:
+    return BALANCES.get(shard, name) or 0
+
+
+@command
+def add(shard: Shard, name: str, amount: int) -> int:
+    total = balance(shard, name) + amount
+    BALANCES.put(shard, name, value=total)
+    shard.next_position()
+    BALANCE.publish(shard, name, total, urgent=True)
+    return total
+
+
+@command
+def transfer(shard: Shard, source: str, target: str, amount: int) -> None:
+    add(shard, source, -amount)
+    post(shard, add, target, amount)
+
+
+@command
+def add_around_a_wait(shard: Shard, name: str) -> None:
+    add(shard, name, 1)
+    shard.wait(asyncio.sleep(0.02))
+    add(shard, name, 1)
+
+
+@command
+def add_then_fail(shard: Shard, name: str) -> None:
+    add(shard, name, 1)
+    raise ZeroDivisionError
+
+
+@operation
+def put_note(shard: Shard, name: str, note: bytes) -> None:
+    NOTES.put(shard, name, value=note)
+
+
+@operation
+def get_note(shard: Shard, name: str) -> bytes | None:
+    return NOTES.get(shard, name)
+
+
+@command
+def keep_blob(shard: Shard, key: str, data: bytes, is_published: bool) -> str:
+    name = store_blob(shard, data)
+    if is_published:
+        publish_blob(shard, name, len(data))
+    return name
+
+
+@operation
+def get_blob(shard: Shard, key: str, name: str) -> bytes:
+    return read_blob(shard, name)
+
+
+@operation
+def drop_blob(shard: Shard, key: str, name: str) -> None:
+    condemn_blob(shard, name)
