@@ -1,0 +1,74 @@
+"""The one row of a room that changes with every event."""
+
+import msgspec
+from msgspec import Struct
+
+from cairn.cluster.shard import Shard
+from cairn.rooms.model import EMPTY_STATE, StateVersion
+from cairn.rooms.schema import HEADS
+
+FORMAT = 1
+IMPORTED: StateVersion = -1
+"""As a target: the state that an import has staged."""
+
+
+class Tip(Struct, array_like=True, gc=False):
+    """A forward extremity, with all that is needed to build on it."""
+
+    number: int
+    event_id: str
+    depth: int
+    state: StateVersion
+
+
+class Head(Struct, array_like=True):
+    """Stored by position, so new fields go last and have defaults."""
+
+    room_id: str
+    version: str
+    format: int = FORMAT
+    last: int = 0
+    """The last event number in use."""
+    position: int = 0
+    received_s: int = 0
+    tips: list[Tip] = []
+    own_tip: Tip | None = None
+    """Our last event, or a descendant of it. Our next event cites it."""
+    current: StateVersion = EMPTY_STATE
+    """Always the newest version on the trunk."""
+    target: StateVersion | None = None
+    """Where the current state is heading, while a large change is applied in slices."""
+    lines: int = 0
+    create: int = 0
+    member_counts: dict[str, int] = {}
+    servers_version: int = 0
+    gaps: int = 0
+    """How many parents are missing."""
+    waiting_redactions: int = 0
+    importing: str | None = None
+    """The ID of the join whose state is being staged."""
+    checkpoints: int = 0
+    cut: int = 0
+    swept: int = 0
+    """Bodies up to here have been deleted. It trails `cut`."""
+    horizon: int = 0
+    """Anchors up to here have expired, except those of events that are kept."""
+    horizon_swept: int = 0
+    message_bytes: int = 0
+    """JSON that a cut could drop, before any packing."""
+    state_bytes: int = 0
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Head).decode
+
+
+def save_head(shard: Shard, prefix: bytes, head: Head) -> None:
+    HEADS.put(shard, prefix, _encode(head))
+
+
+def load_head(shard: Shard, prefix: bytes) -> Head:
+    head = _decode(HEADS.get(shard, prefix) or b"")
+    if head.format != FORMAT:
+        raise RuntimeError(f"Room {head.room_id} is in format {head.format}; upgrade Cairn")
+    return head

@@ -1,0 +1,99 @@
+"""The rooms of a shard: opening them, making them, and finding an event among them."""
+
+from collections import OrderedDict
+from collections.abc import Iterator
+from weakref import WeakValueDictionary
+
+from cairn.cluster.shard import Shard
+from cairn.protocol.errors import MatrixError, not_found
+from cairn.protocol.events import Event
+from cairn.protocol.versions import RoomVersion
+from cairn.rooms import local_events
+from cairn.rooms.event_store import Anchors
+from cairn.rooms.head import Head, load_head, save_head
+from cairn.rooms.model import Lookup, Unknown
+from cairn.rooms.room import Room
+from cairn.rooms.schema import HEADS, PREFIX_BYTES, ROOM_PREFIXES
+
+MAX_OPEN_ROOMS = 2048
+
+
+class OpenRooms:
+    """There is never more than one `Room` for a room: one in use outlives its eviction."""
+
+    def __init__(self, shard: Shard) -> None:
+        self.recent: OrderedDict[str, Room] = OrderedDict()
+        self._alive: WeakValueDictionary[bytes, Room] = WeakValueDictionary()
+        self._shard = shard
+
+    def by_id(self, room_id: str) -> Room | None:
+        if (room := self.recent.get(room_id)) is not None:
+            self.recent.move_to_end(room_id)
+            return room
+        prefix = ROOM_PREFIXES.get(self._shard, room_id.encode())
+        return None if prefix is None else self.by_prefix(prefix)
+
+    def by_prefix(self, prefix: bytes) -> Room:
+        room = self._alive.get(prefix)
+        if room is None:
+            room = self._alive[prefix] = Room(self._shard, prefix, load_head(self._shard, prefix))
+        self.recent[room.room_id] = room
+        if len(self.recent) > MAX_OPEN_ROOMS:
+            self.recent.popitem(last=False)
+        return room
+
+
+def open_room(shard: Shard, room_id: str) -> Room | None:
+    """None unless we have been in the room. It waits for a large change of state to end."""
+    room = shard.local(OpenRooms).by_id(room_id)
+    if room is not None and not room.is_settled:
+        with room.writing():
+            pass
+    return room if room is not None and room.head.tips else None
+
+
+def require_room(shard: Shard, room_id: str) -> Room:
+    if (room := open_room(shard, room_id)) is None:
+        raise not_found("This server does not know that room")
+    return room
+
+
+def create_room(shard: Shard, create: Event, version: RoomVersion) -> Room:
+    """Start a room with our own create event, from `build_event`. Harmless to repeat."""
+    room = room_for_import(shard, create.room_id, version)
+    with room.writing():
+        local_events.found(room, create)
+    return room
+
+
+def room_for_import(shard: Shard, room_id: str, version: RoomVersion) -> Room:
+    """The room, made empty if it is new. `open_room` shows it once `finish_import` has run."""
+    rooms = shard.local(OpenRooms)
+    room = rooms.by_id(room_id)
+    if room is None:
+        last = HEADS.scan(shard, b"", None, 1, reverse=True)
+        prefix = (int.from_bytes(last[0][0]) + 1 if last else 1).to_bytes(PREFIX_BYTES)
+        shard.local(Anchors).ensure_key()
+        ROOM_PREFIXES.put(shard, room_id.encode(), prefix)
+        save_head(shard, prefix, Head(room_id, version.identifier))
+        room = rooms.by_prefix(prefix)
+    if room.version is not version:
+        raise MatrixError(400, "M_INCOMPATIBLE_ROOM_VERSION", "The room has another version")
+    return room
+
+
+def room_ids(shard: Shard, after: str = "") -> Iterator[str]:
+    """In order, read lazily. It includes rooms whose first import has not finished."""
+    for key, _ in ROOM_PREFIXES.under(shard, start=after.encode() + b"\0"):
+        yield key.decode()
+
+
+def find_event(shard: Shard, event_id: str) -> tuple[Room | None, Lookup]:
+    """Look in every room of the shard. The room is None only with `Unknown`."""
+    anchors = shard.local(Anchors)
+    if (place := anchors.get(event_id)) is not None:
+        room_id = shard.local(OpenRooms).by_prefix(place[:PREFIX_BYTES]).room_id
+        room = open_room(shard, room_id)
+        if room is not None and not isinstance(found := room.lookup(event_id), Unknown):
+            return room, found
+    return None, Unknown(anchors.have_expired)
