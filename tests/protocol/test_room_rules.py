@@ -115,6 +115,24 @@ def test_resolution_never_skips_a_missing_event():
         resolve(room.source, conflicted, room.state.get, [])
 
 
+def test_a_rejected_event_in_a_peers_state_never_wins():
+    room = ScriptedRoom("10")
+    later, conflicted = topic_conflict(room)
+    source = dataclasses.replace(room.source, is_rejected=later.event_id.__eq__)
+    assert resolve(source, conflicted, room.state.get, []) == {later.key: conflicted[later.key][0]}
+
+
+def test_unbanning_takes_the_ban_level_as_well_as_the_kick_level():
+    room = ScriptedRoom()
+    room.join(BOB)
+    room.send(ALICE, "m.room.member", "@eve:b.test", {"membership": "ban"})
+    unban = (BOB, "m.room.member", "@eve:b.test", {"membership": "leave"})
+    room.set_levels(users={BOB: 50}, ban=51)
+    assert "unban" in room.refusal(*unban)
+    room.set_levels(users={BOB: 50}, ban=50)
+    assert room.refusal(*unban) is None
+
+
 def test_a_redaction_applies_for_the_same_server_or_a_moderator():
     room = ScriptedRoom()
     room.join(BOB)
