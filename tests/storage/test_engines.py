@@ -101,3 +101,12 @@ def test_a_second_opener_is_refused_and_harms_nothing(kind, tmp_path):
         open_engine(kind, tmp_path, ALLOWANCE)
     engine.close()
     assert open_engine(kind, tmp_path, ALLOWANCE).scan(*EVERYTHING) == rows
+
+
+def test_scans_down_across_many_deleted_rows(kind, tmp_path):
+    engine = open_engine(kind, tmp_path, ALLOWANCE)
+    rows = fill(engine, 1000)
+    kept = [rows[10], rows[500], rows[700]]
+    engine.write((key, None) for key, value in rows if (key, value) not in kept)
+    assert engine.scan(b"000100", b"000999", 9, reverse=True) == [rows[700], rows[500]]
+    assert engine.scan(b"000100", b"000400", 9, reverse=True) == []

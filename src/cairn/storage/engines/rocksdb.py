@@ -28,13 +28,11 @@ FLUSH_INTERVAL_S = 30.0
 ERASE_INTERVAL_S = 6 * 3600.0
 """Bounds how long a deleted or overwritten value stays in a file."""
 COMPACTION_REST_FACTOR = 10
-
-_TAG = b"\x02"
-"""rocksdict puts this byte before an iterator's bounds even in raw mode, so every key has it."""
+MAX_SKIPPED_ROWS = 64
 
 
 class RocksEngine:
-    FORMAT = b"rocksdb 1\n"
+    FORMAT = b"rocksdb 2\n"
 
     def __init__(self, home: EngineDirectory, disk_allowance_bytes: int) -> None:
         self._home = home
@@ -52,43 +50,29 @@ class RocksEngine:
 
     def get(self, key: bytes) -> bytes | None:
         try:
-            return self._db.get(_TAG + key)  # type: ignore[no-any-return]
+            return self._db.get(key)  # type: ignore[no-any-return]
         except Exception as error:
             raise self._explain(error) from error
 
     def scan(self, start: bytes, end: bytes, limit: int, reverse: bool = False) -> list[Row]:
-        rows: list[Row] = []
         if start >= end or limit <= 0:
-            return rows
-        # Bounds stop the iterator from wading through deleted rows beyond the range.
-        bounds = ReadOptions()
-        bounds.set_iterate_lower_bound(start)
-        bounds.set_iterate_upper_bound(end)
+            return []
         try:
-            cursor = self._db.iter(bounds)
             if reverse:
-                cursor.seek_to_last()
-            else:
-                cursor.seek(_TAG + start)
-            step = cursor.prev if reverse else cursor.next
-            while cursor.valid():
-                rows.append((cursor.key()[1:], cursor.value()))
-                if len(rows) == limit:
-                    return rows
-                step()
-            cursor.status()
+                return self._scan_down(start, end, limit)
+            return self._scan_up(start, end, limit)
         except Exception as error:
-            raise self._explain(error) from error
-        return rows
+            # The traceback's frames hold an iterator, which would keep the database open.
+            raise self._explain(error.with_traceback(None)) from error
 
     def write(self, writes: Iterable[Write]) -> None:
         batch = WriteBatch(raw_mode=True)
         for key, value in writes:
             if value is None:
-                batch.delete(_TAG + key)
+                batch.delete(key)
                 self._deletions += 1
             else:
-                batch[_TAG + key] = value
+                batch[key] = value
         self._apply(batch)
 
     def clear(self, start: bytes, end: bytes) -> None:
@@ -97,7 +81,7 @@ class RocksEngine:
             self.write((key, None) for key, _ in rows)
             return
         batch = WriteBatch(raw_mode=True)
-        batch.delete_range(_TAG + start, _TAG + end)
+        batch.delete_range(start, end)
         self._has_cleared = True
         self._apply(batch)
 
@@ -122,6 +106,38 @@ class RocksEngine:
             except Exception as error:
                 logger.warning("The engine did not close cleanly: %s", self._home.condemn(error))
         self._home.release()
+
+    def _cursor(self, end: bytes, most_skipped: int = 0) -> Any:
+        options = ReadOptions()
+        options.set_iterate_upper_bound(end)
+        options.set_max_skippable_internal_keys(most_skipped)
+        return self._db.iter(options)
+
+    def _scan_up(self, start: bytes, end: bytes, limit: int) -> list[Row]:
+        rows: list[Row] = []
+        cursor = self._cursor(end)
+        cursor.seek(start)
+        while (key := cursor.key()) is not None:
+            rows.append((key, cursor.value()))
+            if len(rows) == limit:
+                return rows
+            cursor.next()
+        cursor.status()
+        return rows
+
+    def _scan_down(self, start: bytes, end: bytes, limit: int) -> list[Row]:
+        """rocksdict's lower bound is broken: it sets the upper one.
+
+        So nothing stops an iterator from wading through deleted rows far below the range. If it
+        meets many, we find the lowest row from below, and stop at that one.
+        """
+        try:
+            return _descend(self._cursor(end, MAX_SKIPPED_ROWS), start, limit)
+        except Exception as error:
+            if not str(error).startswith("Result incomplete"):
+                raise
+        lowest = self._scan_up(start, end, 1)
+        return _descend(self._cursor(end), lowest[0][0], limit) if lowest else []
 
     def _apply(self, batch: WriteBatch) -> None:
         try:
@@ -159,6 +175,18 @@ class RocksEngine:
         if type(error) is Exception and self._is_open:
             return self._home.condemn(error)
         return RuntimeError(f"The engine was misused: {error!r}")
+
+
+def _descend(cursor: Any, start: bytes, limit: int) -> list[Row]:
+    rows: list[Row] = []
+    cursor.seek_to_last()
+    while (key := cursor.key()) is not None and key >= start:
+        rows.append((key, cursor.value()))
+        if len(rows) == limit or key == start:
+            return rows
+        cursor.prev()
+    cursor.status()
+    return rows
 
 
 def _options(disk_allowance_bytes: int) -> rocksdict.Options:
