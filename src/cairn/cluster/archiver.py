@@ -34,7 +34,7 @@ MAX_SEGMENTS = 256
 SNAPSHOT_BLOB_BYTES = 2 << 20
 SNAPSHOT_MAX_AGE_MS = 24 * 3600 * 1000
 """Deleted and overwritten rows linger in segments for no longer than this."""
-UPKEEP_INTERVAL_S = 15.0
+UPKEEP_INTERVAL_S = 10.0
 
 
 class Archiver:

@@ -29,6 +29,10 @@ class Cluster:
         self._addresses = [""] * shard_count
 
     def adopt(self, view: View) -> None:
+        # A removed worker may still answer pings, but it will never finish the calls it holds.
+        for name in self.view.workers.keys() - view.workers.keys():
+            if connection := self.dialer.connections.get(self.address_of(name)):
+                connection.close()
         self.view = view
         for index, seat in enumerate(view.plan):
             self._addresses[index] = self.address_of(seat.owner)

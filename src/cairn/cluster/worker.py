@@ -34,6 +34,8 @@ logger = logging.getLogger(__name__)
 
 COMMIT_INTERVAL_PER_NODE_S = 0.001
 """A worker's rest between commits grows with the cluster, since every node pays for each one."""
+CUT_OFF_S = 10.0
+"""After this long without the log, callers are sent away rather than held."""
 RECLAIM_INTERVAL_S = 5.0
 DRAIN_POLL_S = 0.05
 
@@ -141,6 +143,8 @@ class Worker:
             keeper.close()
 
     async def _beat(self) -> None:
+        if time.monotonic() > self._heartbeat.lease_end + CUT_OFF_S:
+            self._close_shards()
         view = await self._heartbeat.beat(self._describe)
         self.cluster.adopt(view)
         nodes = {worker.node for worker in view.workers.values()}
