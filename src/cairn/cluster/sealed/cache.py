@@ -1,0 +1,47 @@
+"""What a process remembers of the vault, bounded in bytes."""
+
+from collections import OrderedDict
+from collections.abc import Hashable
+from typing import Generic, Protocol, TypeVar
+
+from cairn.cluster.sealed.blocks import Block
+from cairn.cluster.sealed.index import Index
+
+
+class Weighed(Protocol):
+    def memory_bytes(self) -> int: ...
+
+
+T = TypeVar("T", bound=Weighed)
+
+
+class Cache(Generic[T]):
+    """Least recently used out first."""
+
+    def __init__(self, capacity_bytes: int) -> None:
+        self.capacity_bytes = capacity_bytes
+        self.used_bytes = 0
+        self._items: OrderedDict[Hashable, tuple[T, int]] = OrderedDict()
+
+    def get(self, key: Hashable) -> T | None:
+        if (found := self._items.get(key)) is None:
+            return None
+        self._items.move_to_end(key)
+        return found[0]
+
+    def add(self, key: Hashable, item: T) -> None:
+        self.discard(key)
+        size = item.memory_bytes()
+        self._items[key] = item, size
+        self.used_bytes += size
+        while self.used_bytes > self.capacity_bytes:
+            self.discard(next(iter(self._items)))
+
+    def discard(self, key: Hashable) -> None:
+        if (found := self._items.pop(key, None)) is not None:
+            self.used_bytes -= found[1]
+
+
+BLOCKS = Cache[Block](128 << 20)
+INDEXES = Cache[Index](384 << 20)
+"""Apart from blocks, so that a long scan cannot push out the filters that ingest relies on."""

@@ -1,0 +1,135 @@
+"""Reading a tree.
+
+A read that has to wait for the vault lets other operations write. So it starts again after each
+wait, with what it fetched in hand, and its answer comes from one pass with no wait in it.
+"""
+
+import heapq
+from bisect import bisect_left
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from typing import TypeVar
+
+from cairn.cluster.sealed.blocks import Block
+from cairn.cluster.sealed.bloom import hash_key, may_contain
+from cairn.cluster.sealed.index import Index
+from cairn.cluster.sealed.manifest import Part, Run, part_at, parts_in
+from cairn.cluster.sealed.tree import PartReplaced, Tree
+from cairn.storage.engine import Row
+
+T = TypeVar("T")
+
+_Item = tuple[bytes, int, bytes | None]
+"""A key, the precedence of its source and a value. Precedence 0 marks a mere bound on what its
+source yields next, which puts off each fetch until the merge has really got that far."""
+
+
+class Reading:
+    """One read."""
+
+    def __init__(self, tree: Tree) -> None:
+        self._tree = tree
+        self._indexes: dict[str, Index] = {}
+        self._blocks: dict[tuple[str, int], Block] = {}
+        self._has_waited = False
+
+    def get(self, key: bytes) -> bytes | None:
+        """For a key that has just been found not to be hot."""
+        return self._settled(lambda: self._get(key))
+
+    def scan(self, start: bytes, end: bytes | None, limit: int, reverse: bool) -> list[Row]:
+        return self._settled(lambda: self._scan(start, end, limit, reverse))
+
+    def _settled(self, read: Callable[[], T]) -> T:
+        store = self._tree.shard.store
+        while True:
+            writes_before = store.write_count
+            with suppress(PartReplaced):
+                result = read()
+                if store.write_count == writes_before:
+                    return result
+            self._has_waited = True
+
+    def _get(self, key: bytes) -> bytes | None:
+        tree = self._tree
+        if self._has_waited and (hot := tree.hot_page(key, key + b"\0", 1, False)):
+            return hot[0][1]
+        key_hash = hash_key(key)
+        for run in tree.manifest.runs:
+            if (part := part_at(run, key)) is None:
+                continue
+            index = tree.cached_index(part) or self._index(part)
+            if index.bloom and not may_contain(index.bloom, key_hash):
+                continue
+            if (extent := index.extent_of(key)) is None or tree.manifest.hides(part, key):
+                continue
+            block = self._block(part, index, index.blocks[extent])
+            row = bisect_left(block.keys, key)
+            if block.keys[row] == key:
+                return block.values[row]
+        return None
+
+    def _scan(self, start: bytes, end: bytes | None, limit: int, reverse: bool) -> list[Row]:
+        sign = -1 if reverse else 1
+        sources = [
+            (
+                (key, sign, value)
+                for page in self._tree.hot_pages(start, end, reverse, limit)
+                for key, value in page
+            ),
+            *(
+                self._run_items(run, sign * age, start, end)
+                for age, run in enumerate(self._tree.manifest.runs, 2)
+            ),
+        ]
+        rows: list[Row] = []
+        previous = None
+        for key, precedence, value in heapq.merge(*sources, key=_order, reverse=reverse):
+            if precedence and key != previous:
+                previous = key
+                if value is not None:
+                    rows.append((key, value))
+                    if len(rows) == limit:
+                        break
+        return rows
+
+    def _run_items(
+        self, run: Run, precedence: int, start: bytes, end: bytes | None
+    ) -> Iterator[_Item]:
+        step = 1 if precedence > 0 else -1
+        for part in parts_in(run, start, end)[::step]:
+            yield (part.lower if step > 0 else part.last), 0, None
+            index = self._index(part)
+            for low, high in self._undropped(part, start, end)[::step]:
+                for extent in index.extents_in(low, high)[::step]:
+                    first, last = max(low, index.firsts[extent]), index.lasts[extent]
+                    yield (first if step > 0 else min(high, last)), 0, None
+                    block = self._block(part, index, index.blocks[extent])
+                    keys, values = block.keys, block.values
+                    stop = bisect_left(keys, min(high, last + b"\0"))
+                    for row in range(bisect_left(keys, first), stop)[::step]:
+                        yield keys[row], precedence, values[row]
+
+    def _undropped(self, part: Part, start: bytes, end: bytes | None) -> list[tuple[bytes, bytes]]:
+        start, end = max(start, part.lower), min(end or part.end, part.end)
+        ranges = []
+        for drop in self._tree.manifest.drops_over(part, start, end):
+            ranges.append((start, drop.start))
+            start = drop.end
+        return [(low, high) for low, high in (*ranges, (start, end)) if low < high]
+
+    def _index(self, part: Part) -> Index:
+        if part.blob not in self._indexes:
+            self._indexes[part.blob] = self._tree.index(part)
+        return self._indexes[part.blob]
+
+    def _block(self, part: Part, index: Index, number: int) -> Block:
+        if (block := self._tree.cached_block(part, index, number)) is not None:
+            return block
+        if (part.blob, number) not in self._blocks:
+            self._blocks[part.blob, number] = self._tree.block(part, index, number)
+        return self._blocks[part.blob, number]
+
+
+def _order(item: _Item) -> tuple[bytes, int]:
+    return item[0], item[1]

@@ -1,0 +1,73 @@
+"""Giving back the vault space of dropped rows, and erasing their bytes in good time."""
+
+from dataclasses import dataclass, field
+
+from cairn.cluster.sealed.manifest import Drop, Part
+from cairn.cluster.sealed.rewriting import merge
+from cairn.cluster.sealed.tree import Tree
+from cairn.cluster.shard import now_ms
+
+WORTH_REWRITING = 0.15
+"""The dead share of a part."""
+ERASE_AFTER_MS = 24 * 3600 * 1000
+
+
+@dataclass(slots=True)
+class _Damage:
+    """What drops do to a part, judged from its index alone."""
+
+    drops: set[Drop] = field(default_factory=set)
+    dead_rows: float = 0.0
+    is_total: bool = False
+
+
+def reclaim(tree: Tree, is_thorough: bool) -> None:
+    """Hold `merging`. If not thorough, a few dead rows may stay until they are a day old."""
+    manifest = tree.manifest
+    # A part that is being sealed, or is sealed from now on, needs every drop after this.
+    horizon = manifest.counter if tree.sealing is None else tree.sealing.gathered
+    unneeded = {drop for drop in manifest.drops if drop.counter <= horizon}
+    partly_dead = []
+    for part in manifest.parts():
+        damage = _assess(tree, part)
+        if damage.is_total:
+            tree.change_parts([], [part])
+        elif damage.drops:
+            partly_dead.append((part, damage))
+        tree.shard.pause()
+    for part, damage in sorted(partly_dead, key=lambda pair: -pair[1].dead_rows):
+        is_overdue = min(drop.since_ms for drop in damage.drops) < now_ms() - ERASE_AFTER_MS
+        if is_thorough or is_overdue or damage.dead_rows >= WORTH_REWRITING * part.rows:
+            merge(tree, [[part]])
+        else:
+            unneeded -= damage.drops
+    for drop in unneeded:
+        manifest.remove_drop(drop)
+        tree.shard.pause()
+
+
+def _assess(tree: Tree, part: Part) -> _Damage:
+    damage = _Damage()
+    if not any(tree.manifest.drops_over(part, part.lower, part.end)):
+        return damage
+    index = tree.index(part)
+    dead_extents = 0
+    for drop in tree.manifest.drops_over(part, part.lower, part.end):
+        for extent in index.extents_in(max(drop.start, part.lower), drop.end):
+            first, last = max(index.firsts[extent], part.lower), index.lasts[extent]
+            damage.drops.add(drop)
+            if drop.start <= first and last < drop.end:
+                dead_extents += 1
+                damage.dead_rows += index.rows[extent]
+            else:
+                damage.dead_rows += index.rows[extent] * _share(drop, first, last)
+    damage.is_total = dead_extents == len(index.extents_in(part.lower, None))
+    return damage
+
+
+def _share(drop: Drop, first: bytes, last: bytes) -> float:
+    """How much of an extent a drop covers, if its keys are evenly spread."""
+    keys = (first, last, max(first, drop.start), min(last, drop.end))
+    width = max(map(len, keys))
+    low, high, start, end = (int.from_bytes(key.ljust(width, b"\0")) for key in keys)
+    return (end - start) / (high - low + 1)

@@ -1,0 +1,167 @@
+"""Sealing hot rows and merging runs, one part at a time.
+
+Each step stores a blob and then, in one atomic write, puts it in the place of the rows it copied.
+So the table reads the same between any two steps, a crash leaves nothing to resume or undo, and
+the scratch space is one part.
+"""
+
+import heapq
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from itertools import groupby, pairwise
+from operator import attrgetter
+
+from msgspec.structs import replace
+
+from cairn.cluster.blobs import read_blob, store_blob
+from cairn.cluster.sealed.blocks import Entry
+from cairn.cluster.sealed.manifest import Part, Run
+from cairn.cluster.sealed.packer import PACKER
+from cairn.cluster.sealed.packing import Packed, Recipe, Source, merge_sources, pack_rows
+from cairn.cluster.sealed.policy import MAX_PART_ROWS, Limits
+from cairn.cluster.sealed.tree import Sealing, Tree
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import PAGE_ROWS
+
+MAX_SEAL_BYTES = 16 << 20
+BOTTOM_FILTER_BITS, UPPER_FILTER_BITS = 12, 18
+"""Upper runs are many and small, so a rare false hit is cheaper to buy there."""
+
+
+def limits_of(shard: Shard) -> Limits:
+    return Limits.of(shard.host.budget_bytes, shard.host.shard_count)
+
+
+def seal(tree: Tree) -> None:
+    """Move the hot rows to the vault. Rows written meanwhile may stay hot."""
+    shard = tree.shard
+    shard.pause()
+    with shard.lock((tree, "sealing")):
+        start: bytes | None = b""
+        while start is not None:
+            tree.sealing = sealing = Sealing(tree.manifest.counter, set())
+            try:
+                entries, start = _gather(tree, start)
+                if entries:
+                    _seal_entries(tree, sealing, entries)
+            finally:
+                tree.sealing = None
+
+
+def merge(tree: Tree, runs: list[Run]) -> None:
+    """Rewrite neighbouring runs, or a stretch of one, into the newest. Hold `merging`."""
+    rank = runs[0][0].rank
+    is_bottom = runs[-1][0].rank == tree.manifest.runs[-1][0].rank
+    while runs := [run for run in runs if run]:
+        spans, stop = _next_window(tree, runs)
+        sources = [_fetch(tree, list(group), stop) for _, group in groupby(spans, _PART)]
+        gathered = tree.manifest.counter
+        work = partial(merge_sources, _recipe(tree, is_bottom), [s() for s in sources])
+        added = _store(tree, work, rank, gathered)
+        touched = [part for run in runs for part in run if part.lower < stop]
+        runs = [
+            [replace(part, lower=max(part.lower, stop)) for part in run if part.last >= stop]
+            for run in runs
+        ]
+        added += [replace(part, lower=stop) for part in touched if part.last >= stop]
+        tree.change_parts(added, [part for part in touched if part.last < stop])
+        tree.shard.pause()
+
+
+def _gather(tree: Tree, start: bytes) -> tuple[list[Entry], bytes | None]:
+    """One part's worth of hot rows, and where the next would start."""
+    most_bytes = min(4 * limits_of(tree.shard).part_bytes, MAX_SEAL_BYTES)
+    entries: list[Entry] = []
+    size = 0
+    for page in tree.hot_pages(start, None):
+        entries += page
+        size += sum(len(key) + len(value or b"") for key, value in page)
+        tree.shard.pause()
+        if size >= most_bytes or len(entries) >= MAX_PART_ROWS:
+            return entries, page[-1][0] + b"\0"
+    return entries, None
+
+
+def _seal_entries(tree: Tree, sealing: Sealing, entries: list[Entry]) -> None:
+    work = partial(pack_rows, _recipe(tree, is_bottom=not tree.manifest.runs), entries)
+    tree.change_parts(_store(tree, work, tree.manifest.tick(), sealing.gathered), [])
+    # Until it is removed, a hot row only repeats what the new part says.
+    for start in range(0, len(entries), PAGE_ROWS):
+        for key, value in entries[start : start + PAGE_ROWS]:
+            if key not in sealing.rewritten:
+                tree.remove_hot_row(key, value)
+        tree.shard.pause()
+
+
+def _recipe(tree: Tree, is_bottom: bool) -> Recipe:
+    shape = tree.shape
+    bits = BOTTOM_FILTER_BITS if is_bottom else UPPER_FILTER_BITS
+    is_dead = shape.dead_rows(tree.shard) if shape.dead_rows else None
+    return Recipe(shape.codec, shape.is_timeline, bits * shape.is_filtered, is_bottom, is_dead)
+
+
+def _store(tree: Tree, work: Callable[[], Packed | None], rank: int, gathered: int) -> list[Part]:
+    """The new part, yet to be published, or nothing if no row survived."""
+    packed = tree.shard.wait(PACKER.run(work))
+    if packed is None:
+        return []
+    blob, size = store_blob(tree.shard, packed.data), len(packed.data)
+    part = Part(
+        blob, rank, gathered, packed.first, packed.last, packed.rows, size, packed.index_offset
+    )
+    tree.prime(part, packed.data)
+    return [part]
+
+
+@dataclass(frozen=True, slots=True)
+class _Span:
+    """A block that a merge has yet to read."""
+
+    first: bytes
+    part: Part
+    start: int
+    end: int
+    rows: int
+
+
+_PART = attrgetter("part")
+
+
+def _spans(tree: Tree, run: Run) -> Iterator[_Span]:
+    for part in run:
+        index = tree.index(part)
+        for block, group in groupby(index.extents_in(part.lower, None), index.blocks.__getitem__):
+            extents = list(group)
+            first = max(part.lower, index.firsts[extents[0]])
+            rows = sum(index.rows[extent] for extent in extents)
+            yield _Span(first, part, index.offsets[block], index.offsets[block + 1], rows)
+
+
+def _next_window(tree: Tree, runs: list[Run]) -> tuple[list[_Span], bytes]:
+    """The blocks that hold the lowest keys, oldest part first, and the key they are whole up to."""
+    most_bytes = limits_of(tree.shard).part_bytes
+    stop = max(run[-1].end for run in runs)
+    spans: list[_Span] = []
+    size = rows = 0
+    for span in heapq.merge(*(_spans(tree, run) for run in runs), key=attrgetter("first")):
+        if (size >= most_bytes or rows >= MAX_PART_ROWS) and span.first > spans[-1].first:
+            stop = span.first
+            break
+        spans.append(span)
+        size, rows = size + span.end - span.start, rows + span.rows
+    return sorted(spans, key=lambda span: (span.part.rank, span.first)), stop
+
+
+def _fetch(tree: Tree, spans: list[_Span], stop: bytes) -> Callable[[], Source]:
+    """Read one part's blocks. Its drops are looked up later, at one instant for all the parts."""
+    part, base = spans[0].part, spans[0].start
+    data = read_blob(tree.shard, part.blob, base, spans[-1].end - base)
+    borders = [0, *(span.end - base for span in spans)]
+    blocks = [data[start:end] for start, end in pairwise(borders)]
+
+    def source() -> Source:
+        drops = tree.manifest.drops_over(part, part.lower, min(stop, part.end))
+        return Source(blocks, part.lower, stop, [(drop.start, drop.end) for drop in drops])
+
+    return source

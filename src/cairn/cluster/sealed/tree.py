@@ -1,0 +1,150 @@
+"""One sealed table on one shard: hot rows in the engine, above runs in the vault."""
+
+import asyncio
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from itertools import count
+from typing import Any
+
+from cairn.cluster.sealed.blocks import Block, Codec, Entry
+from cairn.cluster.sealed.cache import BLOCKS, INDEXES, Cache, T
+from cairn.cluster.sealed.index import Index, decode_index
+from cairn.cluster.sealed.manifest import Manifest, Part
+from cairn.cluster.sealed.packing import RowTest
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import PAGE_ROWS
+from cairn.storage.engine import prefix_end
+from cairn.storage.errors import Unavailable
+from cairn.storage.vault import BlobMissing
+
+PRESENT, DELETED = b"\1", b""
+"""A hot row's value is the first followed by the real value, or else just the second."""
+
+_tree_numbers = count()
+
+
+@dataclass(frozen=True, slots=True)
+class Shape:
+    """What a table declares. See `SealedTable`."""
+
+    prefix: bytes
+    codec: Codec
+    is_filtered: bool
+    is_timeline: bool
+    is_expiring: bool
+    dead_rows: Callable[[Shard], RowTest | None] | None
+
+
+@dataclass(frozen=True, slots=True)
+class Sealing:
+    """Hot rows are on their way to the vault."""
+
+    gathered: int
+    rewritten: set[bytes]
+    """Keys written since, which must stay hot."""
+
+
+class PartReplaced(Exception):
+    """A part was merged away while it was being read."""
+
+
+class Tree:
+    def __init__(self, shard: Shard, shape: Shape) -> None:
+        self.shard = shard
+        self.shape = shape
+        self.manifest = Manifest(shard, shape.prefix)
+        self.sealing: Sealing | None = None
+        self.hot_bytes = 0
+        """An estimate, which errs high until the next sealing."""
+        self.is_measured = False
+        self.reclaim_at = 0.0
+        self._number = next(_tree_numbers)
+        self._loading: dict[tuple[str, int], asyncio.Task[Any]] = {}
+
+    def write(self, key: bytes, value: bytes | None) -> None:
+        if value is not None:
+            stored: bytes | None = PRESENT + value
+        else:
+            stored = DELETED if self.has_sealed_rows() else None
+        self.shard.store.set(self.shape.prefix + key, stored)
+        self.hot_bytes += len(key) + len(stored or b"")
+        if self.sealing is not None:
+            self.sealing.rewritten.add(key)
+
+    def hide_sealed_rows(self, start: bytes, end: bytes) -> None:
+        if self.has_sealed_rows():
+            self.manifest.add_drop(start, end)
+
+    def remove_hot_row(self, key: bytes, value: bytes | None) -> None:
+        self.shard.store.set(self.shape.prefix + key, None)
+        self.hot_bytes -= len(key) + (0 if value is None else len(PRESENT) + len(value))
+
+    def has_sealed_rows(self) -> bool:
+        return bool(self.manifest.runs) or self.sealing is not None
+
+    def hot_page(self, start: bytes, end: bytes | None, limit: int, reverse: bool) -> list[Entry]:
+        prefix = self.shape.prefix
+        stop = prefix_end(prefix) if end is None else prefix + end
+        rows = self.shard.store.scan(prefix + start, stop, limit, reverse)
+        return [(key[1:], stored[1:] if stored else None) for key, stored in rows]
+
+    def hot_pages(
+        self, start: bytes, end: bytes | None, reverse: bool = False, rows: int = PAGE_ROWS
+    ) -> Iterator[list[Entry]]:
+        """The first page has up to `rows` rows. Later ones grow, to cross many deletions."""
+        while page := self.hot_page(start, end, rows, reverse):
+            yield page
+            if len(page) < rows:
+                return
+            start, end = (start, page[-1][0]) if reverse else (page[-1][0] + b"\0", end)
+            rows = min(2 * rows, PAGE_ROWS)
+
+    def cached_index(self, part: Part) -> Index | None:
+        return INDEXES.get((self._number, part.blob, part.index_offset))
+
+    def cached_block(self, part: Part, index: Index, number: int) -> Block | None:
+        return BLOCKS.get((self._number, part.blob, index.offsets[number]))
+
+    def index(self, part: Part) -> Index:
+        return self._load(INDEXES, part, part.index_offset, part.size, decode_index)
+
+    def block(self, part: Part, index: Index, number: int) -> Block:
+        start, end = index.offsets[number : number + 2]
+        return self._load(BLOCKS, part, start, end, lambda data: Block(data, self.shape.codec))
+
+    def change_parts(self, added: list[Part], removed: list[Part]) -> None:
+        self.manifest.change(added, removed)
+        for part in removed:
+            INDEXES.discard((self._number, part.blob, part.index_offset))
+
+    def prime(self, part: Part, data: bytes) -> None:
+        """Cache a new part's index, so that no lookup waits for it."""
+        index = decode_index(data[part.index_offset :])
+        INDEXES.add((self._number, part.blob, part.index_offset), index)
+
+    def _load(
+        self, cache: Cache[T], part: Part, start: int, end: int, decode: Callable[[bytes], T]
+    ) -> T:
+        """Suspends on a miss. Readers of the same bytes share one fetch."""
+        key = (self._number, part.blob, start)
+        if (cached := cache.get(key)) is not None:
+            return cached
+
+        async def fetch() -> T | None:
+            try:
+                item = decode(await self.shard.host.vault.read(part.blob, start, end - start))
+            except (BlobMissing, Unavailable):
+                if self.manifest.has_blob(part.blob):
+                    raise
+                return None
+            finally:
+                del self._loading[part.blob, start]
+            cache.add(key, item)
+            return item
+
+        if (part.blob, start) not in self._loading:
+            self._loading[part.blob, start] = self.shard.tasks.spawn(fetch())
+        item: T | None = self.shard.wait(self._loading[part.blob, start])
+        if item is None:
+            raise PartReplaced
+        return item
