@@ -39,7 +39,14 @@ class Postgres:
         options = [f"--{name}={value}" for name, value in _SETTINGS.items()]
         command = [_program("postgres"), "-D", str(self.directory), "-p", str(self.port), *options]
         child = self.programs.start(command, self._log, user=self._user)
-        probe = [_program("pg_isready"), "-q", "-h", "127.0.0.1", "-p", str(self.port)]
+        probe = [
+            _program("pg_isready"),
+            "-qUsynapse",
+            "-dpostgres",
+            "-h127.0.0.1",
+            "-p",
+            str(self.port),
+        ]
         wait_until(lambda: subprocess.call(probe) == 0, child, self._log, timeout_seconds)
 
     def stop(self) -> None:

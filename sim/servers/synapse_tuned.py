@@ -131,6 +131,7 @@ class TunedSynapse(Synapse):
             for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
         )
         return f"""
+            user {self.directory.owner()} {self.directory.group()};
             daemon off; pid {self.directory}/nginx.pid; worker_rlimit_nofile 16384;
             events {{ worker_connections 16384; }}
             http {{

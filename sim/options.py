@@ -1,0 +1,175 @@
+"""The options of the workload commands, and the run that they describe."""
+
+import contextlib
+import os
+import shutil
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import click
+
+from sim.servers.authority import Authority
+from sim.servers.cairn import Cairn
+from sim.servers.homeserver import Homeserver
+from sim.servers.ports import free_port
+from sim.servers.synapse import Synapse
+from sim.servers.synapse_tuned import TunedSynapse
+from sim.target import Target
+from sim.workloads import parts
+from sim.workloads.fleet import Fleet, allow_many_files
+from sim.workloads.spec import Site, Spec, Workload
+from sim.workloads.world import Census
+
+_TARGETS = ("cairn", "synapse", "synapse-postgres", "synapse-sqlite", "external")
+_PATH = click.Path(path_type=Path)
+_POSITIVE = click.FloatRange(min=0, min_open=True)
+_COUNT = click.IntRange(min=1)
+_DECORATORS = (
+    click.argument("workload", type=click.Choice(["everyday", "bulk"])),
+    click.option("--target", type=click.Choice(_TARGETS), default="cairn"),
+    click.option("--scale", type=_POSITIVE, default=0.02, help="1 is all of Kettleworth."),
+    click.option("--rooms", type=_COUNT, help="This many rooms, whatever the scale."),
+    click.option("--history", default=0, help="Membership events put in each large room first."),
+    click.option("--seed", type=click.IntRange(min=0), default=1),
+    click.option("--seconds", type=_POSITIVE, default=30.0, help="Of load at each rate."),
+    click.option("--warmup", default=5.0, help="Seconds of load that are checked but not timed."),
+    click.option("--drain", default=15.0, help="Longest wait for deliveries after the load."),
+    click.option("--sync-pause", default=0.0, help="Seconds between a member's syncs."),
+    click.option("--processes", type=_COUNT, default=4, help="Of the generator, on this machine."),
+    click.option("--setup-concurrency", type=_COUNT, default=8, help="Requests per process."),
+    click.option(
+        "--cores", type=_COUNT, help="Pin the server to this many; the load gets the rest."
+    ),
+    click.option("--dir", "directory", type=_PATH, help="Keep the server's data and log here."),
+    click.option("--nodes", type=_COUNT, default=1, help="cairn: storage nodes."),
+    click.option("--engine", default="rocksdb", help="cairn: storage engine."),
+    click.option("--budget", help="cairn: disk budget."),
+    click.option("--set", "settings", multiple=True, metavar="KEY=VALUE", help="cairn: a setting."),
+    click.option("--program", type=_PATH, help="cairn: another build's `cairn` command."),
+    click.option("--server-name", help="external: the target's name."),
+    click.option("--addresses", help="external: its nodes' TLS ports, as host:port,host:port."),
+    click.option("--ca", type=_PATH, help="external: the directory made by `sim certificate`."),
+    click.option("--hosts", default="127.0.0.1", help="external: all load machines, with commas."),
+    click.option("--bind", default="127.0.0.1", help="external: the address to listen on."),
+    click.option("--base-port", default=12000, help="external: the first scripted server's port."),
+)
+
+
+def workload_options(command: Callable[..., Any]) -> Callable[..., Any]:
+    for decorate in reversed(_DECORATORS):
+        command = decorate(command)
+    return command
+
+
+@dataclass(frozen=True, slots=True)
+class Options:
+    workload: Workload
+    target: str
+    scale: float
+    rooms: int | None
+    history: int
+    seed: int
+    seconds: float
+    warmup: float
+    drain: float
+    sync_pause: float
+    processes: int
+    setup_concurrency: int
+    cores: int | None
+    directory: Path | None
+    nodes: int
+    engine: str
+    budget: str | None
+    settings: tuple[str, ...]
+    program: Path | None
+    server_name: str | None
+    addresses: str | None
+    ca: Path | None
+    hosts: str
+    bind: str
+    base_port: int
+
+    @property
+    def spec(self) -> Spec:
+        return Spec(
+            self.workload,
+            self.seed,
+            Census.at(self.scale, self.rooms),
+            history=self.history,
+            sync_pause_seconds=self.sync_pause,
+            setup_concurrency=self.setup_concurrency,
+        )
+
+    @property
+    def host_list(self) -> list[str]:
+        return self.hosts.split(",")
+
+    @contextlib.contextmanager
+    def prepare(self, part: int = 0) -> Iterator[tuple[Fleet, Homeserver | None]]:
+        """Start the target unless it is external, and populate it."""
+        allow_many_files()
+        spec = self.spec
+        cells = range(spec.census.cells)[part :: len(self.host_list)]
+        if not cells or part >= len(self.host_list):
+            raise click.UsageError(f"there is no part {part} with these --hosts at this --scale")
+        with contextlib.ExitStack() as running:
+            if self.target == "external":
+                server, site = None, self._external_site(part)
+            else:
+                server = running.enter_context(self._launch())
+                names = tuple(f"127.0.0.1:{free_port()}" for _ in range(spec.census.servers))
+                site = Site(Target.of(server), names, server.authority.issue(), "127.0.0.1")
+            fleet = running.enter_context(Fleet(spec, site, cells, self.processes))
+            click.echo(f"Setting up {spec.census}", err=True)
+            started = time.monotonic()
+            fleet.set_up()
+            click.echo(f"Set up in {time.monotonic() - started:.0f} s", err=True)
+            yield fleet, server
+
+    def _external_site(self, part: int) -> Site:
+        if not (self.server_name and self.addresses and self.ca and (self.ca / "ca.key").exists()):
+            raise click.UsageError("an external target needs --server-name, --addresses and --ca")
+        authority = Authority(self.ca)
+        urls = tuple(f"https://{address}" for address in self.addresses.split(","))
+        return Site(
+            Target(self.server_name, urls, authority.certificate),
+            parts.server_names(self.spec.census, self.host_list, self.base_port),
+            authority.issue(self.host_list[part]),
+            self.bind,
+        )
+
+    @contextlib.contextmanager
+    def _launch(self) -> Iterator[Homeserver]:
+        with contextlib.ExitStack() as running:
+            directory = self.directory
+            if directory is None:
+                directory = Path(tempfile.mkdtemp(prefix="sim-"))
+                directory.chmod(0o711)  # PostgreSQL may run as another user.
+                running.callback(shutil.rmtree, directory, ignore_errors=True)
+            elif directory.exists() and any(directory.iterdir()):
+                raise click.UsageError(f"{directory} is not empty")
+            cores = sorted(os.sched_getaffinity(0))
+            os.sched_setaffinity(0, cores[: self.cores])
+            server = running.enter_context(self._server(directory))
+            os.sched_setaffinity(0, cores[self.cores :] or cores)
+            yield server
+
+    def _server(self, directory: Path) -> Homeserver:
+        authority = Authority(directory / "ca")
+        if self.target == "synapse-sqlite":
+            return Synapse(directory, authority, log_level="WARNING")
+        if self.target != "cairn":
+            return TunedSynapse(directory, authority, workers=self.target == "synapse")
+        return Cairn(
+            directory,
+            authority,
+            nodes=self.nodes,
+            engine=self.engine,
+            budget=self.budget,
+            settings=dict(setting.partition("=")[::2] for setting in self.settings),
+            program=self.program,
+        )

@@ -1,0 +1,59 @@
+"""Runs stages from one machine, and searches for the highest rate that holds the limits."""
+
+import itertools
+import math
+import time
+from collections.abc import Callable
+
+from sim.matrix.signing import Json
+from sim.servers.homeserver import Homeserver
+from sim.workloads.fleet import Fleet
+from sim.workloads.report import P99_LIMITS_SECONDS, ServerCost, is_complete, report
+from sim.workloads.spec import Stage
+
+_NOTICE_SECONDS = 1.0
+_MAX_SEARCH_STAGES = 16
+
+
+class Bench:
+    """`server` is the target, if it runs on this machine and can be measured."""
+
+    def __init__(self, fleet: Fleet, server: Homeserver | None, drain_seconds: float) -> None:
+        self._fleet = fleet
+        self._server = server
+        self._drain_seconds = drain_seconds
+        self._numbers = itertools.count(1)
+
+    def run(self, rate: float, seconds: float) -> Json:
+        server = self._server
+        disk_before, cpu_before = (server.disk_bytes(), server.cpu_seconds()) if server else (0, 0)
+        stage = Stage(next(self._numbers), rate, seconds, time.time() + _NOTICE_SECONDS)
+        self._fleet.offer(stage)
+        self._drain()
+        cost = None
+        if server is not None:
+            cpu, disk = server.cpu_seconds() - cpu_before, server.disk_bytes()
+            cost = ServerCost(cpu, disk, disk - disk_before, server.programs.memory_bytes())
+        return report(stage, self._fleet.finish(), cost)
+
+    def _drain(self) -> None:
+        """Taking a tally stalls the load processes, so the last replies get their time first."""
+        deadline = time.monotonic() + self._drain_seconds
+        time.sleep(P99_LIMITS_SECONDS["sync"])
+        while not is_complete(self._fleet.tally()) and time.monotonic() < deadline:
+            time.sleep(1.0)
+
+
+def search(holds: Callable[[float], bool], first: float, precision: float) -> float | None:
+    """The highest rate seen to hold, within `precision` of the lowest seen to fail.
+
+    It doubles or halves until it has one of each, then bisects. It gives up at `first` / 8.
+    """
+    good, bad, rate = 0.0, math.inf, first
+    for _ in range(_MAX_SEARCH_STAGES):
+        good, bad = (rate, bad) if holds(rate) else (good, rate)
+        if bad <= max(good * (1 + precision), first / 8):
+            break
+        rate = 2 * good if bad == math.inf else math.sqrt(good * bad) if good else bad / 2
+        rate = float(f"{rate:.3g}")
+    return good or None

@@ -1,0 +1,161 @@
+"""One load process: its cells' servers, members and traffic, through any number of stages."""
+
+import asyncio
+import functools
+import gc
+import time
+from collections.abc import Collection, Coroutine
+
+from sim.matrix.events import MEMBER, server_of
+from sim.matrix.signing import Json
+from sim.wire.client import RefusedError
+from sim.workloads.population import Population
+from sim.workloads.readers import Reader
+from sim.workloads.spec import Site, Spec, Stage
+from sim.workloads.tally import Issued, Tally
+from sim.workloads.traffic import RoomLog, Traffic
+from sim.workloads.voices import LiveRoom
+from sim.workloads.witness import Witness
+from sim.workloads.world import Health, is_online, steward_of
+
+_DELAY_SECONDS = {Health.SLOW: 5.0, Health.HANGING: 3600.0}
+_AUDITED_ROOMS = 20
+_NO_STAGE = Stage(number=-1, rate=0, seconds=0, start=0)
+
+
+class Generator:
+    def __init__(self, spec: Spec, site: Site, cells: Collection[int]) -> None:
+        self._spec = spec
+        self._target_name = site.target.server_name
+        self._population = Population(spec, site, cells)
+        self._stewards = set(map(steward_of, range(spec.census.cells)))
+        self._witness = Witness(_NO_STAGE, Tally(), self._target_name)
+        self._traffic: list[Traffic] = []
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._crash: BaseException | None = None
+
+    async def set_up(self) -> None:
+        population = self._population
+        async with asyncio.timeout(self._spec.setup_timeout_seconds):
+            await population.settle()
+            readers = [
+                Reader(member, client, lambda: self._witness)
+                for member, client in population.clients.items()
+                if self._reads(member)
+            ]
+            await population.each(readers, Reader.catch_up)
+            links = {voice.link for room in population.rooms for voice in room.voices}
+            await population.each(links, lambda link: link.send([]))
+        for link in links:
+            link.on_retry = self._note_retry
+        for client in population.clients.values():
+            client.on_retry = self._note_retry
+        for reader in readers:
+            self._spawn(reader.follow(self._spec.sync_pause_seconds))
+        # A full collection of this heap would stall the loop for longer than the latency limit.
+        gc.collect()
+        gc.freeze()
+        gc.set_threshold(20_000, 20, 1_000_000)
+
+    async def offer(self, stage: Stage) -> None:
+        """Returns at the end of the stage's time, whatever is still unanswered."""
+        population, tally = self._population, Tally()
+        self._witness = Witness(stage, tally, self._target_name)
+        by_cell = [[r for r in population.rooms if r.plan.cell == c] for c in population.cells]
+        self._traffic = [
+            Traffic(self._spec, stage, rooms, tally, self._spawn) for rooms in by_cell if rooms
+        ]
+        self._cast_servers()
+        await asyncio.sleep(stage.start - time.time())
+        cpu_before = time.process_time()
+        await asyncio.gather(*(traffic.offer() for traffic in self._traffic))
+        await asyncio.sleep(stage.start + stage.seconds - time.time())
+        tally.generator_cpu_seconds = [time.process_time() - cpu_before]
+
+    async def tally(self) -> Tally:
+        """The stage so far."""
+        if self._crash is not None:
+            raise self._crash
+        tally, commons = self._witness.tally, self._population.federation.commons
+        self._witness.update_tally()
+        tally.issued = {room.graph.id: self._issued(room, log) for room, log in self._logs()}
+        while commons.faults:
+            tally.wrong.record("bad federation request", commons.faults.popleft())
+        tally.count("signatures_verified", commons.verified_pdus)
+        for endpoint, count in commons.requests.items():
+            tally.count(f"asked_{endpoint}", count)
+        commons.verified_pdus = 0
+        commons.requests.clear()
+        return tally
+
+    async def finish(self) -> Tally:
+        """End the stage, and compare the state of its busiest rooms with what was sent."""
+        for traffic in self._traffic:
+            traffic.abandon()
+        settled = [
+            room
+            for room, log in self._logs()
+            if len(log.fates) == self._witness.events_seen(room.plan.members[0], room.graph.id)
+        ]
+        busiest = sorted(settled, key=lambda room: room.plan.number)[:_AUDITED_ROOMS]
+        await self._population.each(busiest, self._audit_state)
+        return await self.tally()
+
+    async def _audit_state(self, room: LiveRoom) -> None:
+        tally = self._witness.tally
+        try:
+            state = await room.steward.state(room.graph.id)
+        except (OSError, RefusedError) as error:
+            tally.trouble.record("state unreadable", repr(error))
+            return
+        tally.count("rooms_audited")
+        for key, event in room.graph.state.items():
+            remote = key[0] == MEMBER and server_of(key[1]) != self._target_name
+            if remote and state.get(key) != event.id:
+                detail = f"{key} in {room.graph.id} is {state.get(key)}, not {event.id}"
+                tally.wrong.record("wrong state", detail)
+
+    def _cast_servers(self) -> None:
+        """Servers fall ill only now, as the set-up needs their keys."""
+        population = self._population
+        for number, server in population.servers.items():
+            health = population.world.health[number]
+            server.on_edu = _ignore
+            server.on_pdu = _ignore
+            server.delay_seconds = _DELAY_SECONDS.get(health, 0.0)
+            if health is Health.HEALTHY:
+                server.on_pdu = functools.partial(self._server_got, number)
+            elif health is Health.REFUSING:
+                population.federation.kill(server)
+
+    def _server_got(self, server: int, pdu: Json) -> None:
+        self._witness.server_got(server, pdu, time.time())
+
+    def _note_retry(self, reason: str) -> None:
+        self._witness.tally.trouble.record("retried", reason)
+
+    def _reads(self, member: int) -> bool:
+        return member in self._stewards or (self._spec.workload == "everyday" and is_online(member))
+
+    def _logs(self) -> list[tuple[LiveRoom, RoomLog]]:
+        return [item for traffic in self._traffic for item in traffic.logs.items() if item[1].fates]
+
+    def _issued(self, room: LiveRoom, log: RoomLog) -> Issued:
+        health, plan = self._population.world.health, room.plan
+        servers = [s for s in (*plan.speakers, *plan.listeners) if health[s] is Health.HEALTHY]
+        return Issued(bytes(log.fates), log.digest, [*filter(self._reads, plan.members)], servers)
+
+    def _spawn(self, work: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._reap)
+
+    def _reap(self, task: asyncio.Task[None]) -> None:
+        """A task that crashed would silently lighten the load, so it fails the run."""
+        self._tasks.discard(task)
+        if not task.cancelled():
+            self._crash = self._crash or task.exception()
+
+
+def _ignore(_: Json) -> None:
+    pass

@@ -1,0 +1,102 @@
+"""Turns a stage's tally into figures and a verdict."""
+
+from dataclasses import dataclass
+
+import msgspec
+
+from sim.matrix.signing import Json
+from sim.workloads.reconcile import reconcile
+from sim.workloads.spec import Stage
+from sim.workloads.tally import Histogram, Incidents, Tally
+
+P99_LIMITS_SECONDS = {"reply": 0.25, "sync": 1.0, "remote": 3.0}
+_QUANTILES = {"p50": 0.5, "p99": 0.99, "p99.9": 0.999, "max": 1.0}
+
+
+@dataclass(frozen=True, slots=True)
+class ServerCost:
+    """Measured from outside, from the start of a stage until its last delivery."""
+
+    cpu_seconds: float
+    disk_bytes: int
+    disk_growth_bytes: int
+    memory_bytes: int
+
+
+def is_complete(tally: Tally) -> bool:
+    """Whether every event that fell due has reached everyone that it should."""
+    reckoning = reconcile(tally)
+    return reckoning.readable == tally.counts.get("offered", 0) and not reckoning.undelivered.counts
+
+
+def report(stage: Stage, tally: Tally, cost: ServerCost | None = None) -> Json:
+    reckoning = reconcile(tally)
+    reckoning.wrong.add(tally.wrong)
+    reply = Histogram()
+    reply.add(tally.client_reply)
+    reply.add(tally.transaction_reply)
+    latencies = {"reply": reply, "sync": tally.sync, "remote": tally.remote}
+    quick = all(latencies[name].quantile(0.99) <= most for name, most in P99_LIMITS_SECONDS.items())
+    latencies |= {"client_reply": tally.client_reply, "transaction_reply": tally.transaction_reply}
+    correct, complete = not reckoning.wrong.counts, is_complete(tally)
+    seconds = max(stage.seconds, tally.last_read_seconds)
+    return {
+        "offered_per_second": stage.rate,
+        "seconds": stage.seconds,
+        "readable_per_second": round(reckoning.readable / seconds, 1),
+        "limits_held": quick and correct and complete and reckoning.readable > 0,
+        "correct": correct,
+        "complete": complete,
+        "events": {
+            "offered": tally.counts.get("offered", 0),
+            "acknowledged": reckoning.acknowledged,
+            "readable": reckoning.readable,
+            "local": reckoning.local,
+        },
+        "latency_ms": {name: _quantiles(histogram) for name, histogram in latencies.items()},
+        "fan_out": {
+            "members": _ratio(tally.sync.count(), reckoning.acknowledged),
+            "servers": _ratio(tally.remote.count(), reckoning.local),
+        },
+        "server": cost and _server(cost, reckoning.readable),
+        "generator": _generator(stage, tally),
+        "counts": dict(sorted(tally.counts.items())),
+        "wrong": _incidents(reckoning.wrong),
+        "undelivered": _incidents(reckoning.undelivered),
+        "trouble": _incidents(tally.trouble),
+    }
+
+
+def _server(cost: ServerCost, events: int) -> Json:
+    return {
+        "cpu_ms_per_event": _ratio(1000 * cost.cpu_seconds, events),
+        "cpu_seconds": round(cost.cpu_seconds, 1),
+        "disk_bytes": cost.disk_bytes,
+        "disk_growth_per_event": _ratio(cost.disk_growth_bytes, events),
+        "memory_bytes": cost.memory_bytes,
+    }
+
+
+def _generator(stage: Stage, tally: Tally) -> Json:
+    """A process near a whole core, or late, means that the figures are the generator's."""
+    cpu_seconds = tally.generator_cpu_seconds
+    return {
+        "processes": len(cpu_seconds),
+        "cores": _ratio(sum(cpu_seconds), stage.seconds),
+        "busiest_process_cores": _ratio(max(cpu_seconds), stage.seconds),
+        "lateness_ms": _quantiles(tally.lateness),
+    }
+
+
+def _quantiles(histogram: Histogram) -> Json | None:
+    if not histogram.count():
+        return None
+    return {name: round(1000 * histogram.quantile(at), 1) for name, at in _QUANTILES.items()}
+
+
+def _ratio(amount: float, per: float) -> float | None:
+    return round(amount / per, 3) if per else None
+
+
+def _incidents(incidents: Incidents) -> Json:
+    return dict(msgspec.to_builtins(incidents)) if incidents.counts else {}

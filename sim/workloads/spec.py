@@ -1,0 +1,45 @@
+"""What to run. Every load process and machine of a run gets the same `Spec`."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from sim.servers.authority import Identity
+from sim.target import Target
+from sim.workloads.world import Census
+
+Workload = Literal["everyday", "bulk"]
+
+
+@dataclass(frozen=True, slots=True)
+class Spec:
+    workload: Workload
+    seed: int
+    census: Census
+    history: int = 0
+    """Membership events to put into each large room beforehand."""
+    sync_pause_seconds: float = 0.0
+    verify_every: int = 16
+    setup_concurrency: int = 8
+    setup_timeout_seconds: float = 900.0
+
+
+@dataclass(frozen=True, slots=True)
+class Site:
+    """Where the load runs."""
+
+    target: Target
+    server_names: tuple[str, ...]
+    """Of all scripted servers, on whichever machine."""
+    identity: Identity
+    bind: str
+
+
+@dataclass(frozen=True, slots=True)
+class Stage:
+    """A stretch of load at one rate. A run has up to 255, one after another."""
+
+    number: int
+    rate: float
+    seconds: float
+    start: float
+    """Unix time."""

@@ -1,0 +1,130 @@
+"""What a load process saw during one stage, in a form that adds up over processes and machines."""
+
+import enum
+import math
+from collections.abc import Iterable
+from typing import TypeVar
+
+import msgspec
+
+_BUCKETS_PER_E_FOLD = 100
+_FINEST_SECONDS = 1e-4
+_EXAMPLES_PER_KIND = 3
+_Key = TypeVar("_Key")
+
+
+class Histogram(msgspec.Struct):
+    """Durations in buckets 1% wide. Quantiles round up."""
+
+    buckets: dict[int, int] = {}
+
+    def record(self, seconds: float) -> None:
+        bucket = int(math.log1p(max(0.0, seconds) / _FINEST_SECONDS) * _BUCKETS_PER_E_FOLD)
+        self.buckets[bucket] = self.buckets.get(bucket, 0) + 1
+
+    def add(self, other: "Histogram") -> None:
+        _add_counts(self.buckets, other.buckets)
+
+    def count(self) -> int:
+        return sum(self.buckets.values())
+
+    def quantile(self, fraction: float) -> float:
+        """In seconds; zero if nothing was recorded."""
+        remaining = math.ceil(fraction * self.count())
+        for bucket in sorted(self.buckets):
+            remaining -= self.buckets[bucket]
+            if remaining <= 0:
+                return math.expm1((bucket + 1) / _BUCKETS_PER_E_FOLD) * _FINEST_SECONDS
+        return 0.0
+
+
+class Incidents(msgspec.Struct):
+    """Counts by kind, with the first few of each spelt out."""
+
+    counts: dict[str, int] = {}
+    examples: dict[str, list[str]] = {}
+
+    def record(self, kind: str, detail: str, count: int = 1) -> None:
+        self.counts[kind] = self.counts.get(kind, 0) + count
+        self._illustrate(kind, [detail[:500]])
+
+    def add(self, other: "Incidents") -> None:
+        _add_counts(self.counts, other.counts)
+        for kind, details in other.examples.items():
+            self._illustrate(kind, details)
+
+    def _illustrate(self, kind: str, details: list[str]) -> None:
+        self.examples[kind] = (self.examples.get(kind, []) + details)[:_EXAMPLES_PER_KIND]
+
+
+class Fate(enum.IntEnum):
+    UNCONFIRMED = 0
+    """Sent without a success reply: it may turn up or not."""
+    REMOTE = 1
+    LOCAL = 2
+
+
+class Issued(msgspec.Struct):
+    """The events sent into one room, and who must get them."""
+
+    fates: bytes
+    """A `Fate` for each event, by number."""
+    digest: int
+    members: list[int]
+    servers: list[int]
+
+
+class View(msgspec.Struct):
+    """Parties that got exactly the same events of one room."""
+
+    seen: bytes
+    """1 or 0 for each event, by number."""
+    digest: int
+    parties: list[int]
+
+
+class Tally(msgspec.Struct):
+    client_reply: Histogram = msgspec.field(default_factory=Histogram)
+    transaction_reply: Histogram = msgspec.field(default_factory=Histogram)
+    sync: Histogram = msgspec.field(default_factory=Histogram)
+    remote: Histogram = msgspec.field(default_factory=Histogram)
+    lateness: Histogram = msgspec.field(default_factory=Histogram)
+    counts: dict[str, int] = {}
+    wrong: Incidents = msgspec.field(default_factory=Incidents)
+    """Answers that no load or fault excuses."""
+    trouble: Incidents = msgspec.field(default_factory=Incidents)
+    """Requests that failed or were retried."""
+    issued: dict[str, Issued] = {}
+    member_views: dict[str, list[View]] = {}
+    server_views: dict[str, list[View]] = {}
+    last_read_seconds: float = 0.0
+    generator_cpu_seconds: list[float] = []
+
+    def count(self, name: str, amount: int = 1) -> None:
+        self.counts[name] = self.counts.get(name, 0) + amount
+
+    def add(self, other: "Tally") -> None:
+        for name in ("client_reply", "transaction_reply", "sync", "remote", "lateness"):
+            getattr(self, name).add(getattr(other, name))
+        self.wrong.add(other.wrong)
+        self.trouble.add(other.trouble)
+        _add_counts(self.counts, other.counts)
+        self.issued |= other.issued
+        for room_id, views in other.member_views.items():
+            self.member_views.setdefault(room_id, []).extend(views)
+        for room_id, views in other.server_views.items():
+            self.server_views.setdefault(room_id, []).extend(views)
+        self.last_read_seconds = max(self.last_read_seconds, other.last_read_seconds)
+        self.generator_cpu_seconds += other.generator_cpu_seconds
+
+
+def combine(tallies: Iterable[Tally]) -> Tally:
+    total = Tally()
+    for tally in tallies:
+        total.add(tally)
+    return total
+
+
+def _add_counts(total: dict[_Key, int], more: dict[_Key, int]) -> None:
+    for key, count in more.items():
+        total[key] = total.get(key, 0) + count

@@ -1,0 +1,109 @@
+"""The receiving side of a stage: times every delivery, and checks it is the first and in order."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from sim.matrix.events import server_of
+from sim.matrix.signing import Json
+from sim.workloads.marker import TICKS_PER_SECOND, Marker, fingerprint, marked_text, read_marker
+from sim.workloads.spec import Stage
+from sim.workloads.tally import Tally, View
+
+_MAX_EVENTS_PER_ROOM = 1 << 26
+
+
+@dataclass(slots=True)
+class _Seen:
+    flags: bytearray = field(default_factory=bytearray)
+    digest: int = 0
+
+
+class Witness:
+    """Events of other stages, and those of the set-up, pass unnoticed."""
+
+    def __init__(self, stage: Stage, tally: Tally, target_name: str) -> None:
+        self.stage = stage
+        self.tally = tally
+        self._target_name = target_name
+        self._members: dict[tuple[str, int], _Seen] = {}
+        self._servers: dict[tuple[str, int], _Seen] = {}
+        self._to_device: set[str] = set()
+
+    def member_got(self, member: int, room_id: str, events: Iterable[Json], now: float) -> None:
+        tally = self.tally
+        elapsed = now - self.stage.start
+        for event in events:
+            text = marked_text(event["content"])
+            if (marker := self._marker(text)) is None:
+                continue
+            seen = _entry(self._members, room_id, member)
+            if not self._note(seen, marker, room_id, "member", member):
+                tally.wrong.record("synced twice", f"{event['event_id']} to member {member}")
+                continue
+            seen.digest += fingerprint(event["event_id"], event["sender"], text)
+            tally.sync.record(elapsed - marker[2] / TICKS_PER_SECOND)
+            tally.last_read_seconds = elapsed
+
+    def server_got(self, server: int, pdu: Json, now: float) -> None:
+        """Federation may deliver twice, and may pass on other servers' events."""
+        if (marker := self._marker(marked_text(pdu["content"]))) is None:
+            return
+        room_id = pdu["room_id"]
+        if server_of(pdu["sender"]) != self._target_name:
+            self.tally.count("relayed_pdus")
+        elif self._note(_entry(self._servers, room_id, server), marker, room_id, "server", server):
+            self.tally.remote.record(now - self.stage.start - marker[2] / TICKS_PER_SECOND)
+        else:
+            self.tally.count("repeated_pdus")
+
+    def device_got(self, content: Json) -> None:
+        if content.get("stage") != self.stage.number:
+            return
+        if content["id"] in self._to_device:
+            self.tally.wrong.record("to-device message synced twice", content["id"])
+        else:
+            self._to_device.add(content["id"])
+            self.tally.count("to_device_received")
+
+    def events_seen(self, member: int, room_id: str) -> int:
+        return self._members.get((room_id, member), _Seen()).flags.count(1)
+
+    def update_tally(self) -> None:
+        self.tally.member_views = _group(self._members)
+        self.tally.server_views = _group(self._servers)
+
+    def _marker(self, text: str) -> Marker | None:
+        marker = read_marker(text)
+        if marker is None or marker[0] != self.stage.number or marker[1] >= _MAX_EVENTS_PER_ROOM:
+            return None
+        return marker
+
+    def _note(self, seen: _Seen, marker: Marker, room_id: str, role: str, party: int) -> bool:
+        """Whether the event is new to this party. Its parents must not be."""
+        flags, number = seen.flags, marker[1]
+        if number >= len(flags):
+            flags.extend(bytes(number + 1 - len(flags)))
+        elif flags[number]:
+            return False
+        flags[number] = 1
+        for distance in marker[3:]:
+            if distance and not flags[number - distance]:
+                detail = f"event {number} of {room_id} came before {number - distance}, to {party}"
+                self.tally.wrong.record(f"child before parent at a {role}", detail)
+        return True
+
+
+def _entry(table: dict[tuple[str, int], _Seen], room_id: str, party: int) -> _Seen:
+    if (seen := table.get((room_id, party))) is None:
+        seen = table[room_id, party] = _Seen()
+    return seen
+
+
+def _group(table: dict[tuple[str, int], _Seen]) -> dict[str, list[View]]:
+    alike: dict[tuple[str, bytes, int], list[int]] = {}
+    for (room_id, party), seen in table.items():
+        alike.setdefault((room_id, bytes(seen.flags), seen.digest), []).append(party)
+    views: dict[str, list[View]] = {}
+    for (room_id, flags, digest), parties in alike.items():
+        views.setdefault(room_id, []).append(View(flags, digest, parties))
+    return views
