@@ -1,0 +1,68 @@
+"""From a request to a response: the one place where errors become HTTP."""
+
+import logging
+import math
+from collections.abc import AsyncIterator
+
+import msgspec
+
+from cairn.api.http import Reply, Request, Response
+from cairn.api.router import Router
+from cairn.protocol.errors import MatrixError, retry_later
+from cairn.storage.errors import Unavailable
+
+logger = logging.getLogger(__name__)
+
+UNAVAILABLE_RETRY_MS = 1000
+
+Headers = list[tuple[str, str]]
+Answer = tuple[int, Headers, bytes | AsyncIterator[bytes]]
+
+_CORS = [("access-control-allow-origin", "*")]
+_JSON = [("content-type", "application/json"), ("cache-control", "no-store"), *_CORS]
+_PREFLIGHT = [
+    *_CORS,
+    ("access-control-allow-methods", "GET, HEAD, POST, PUT, DELETE, OPTIONS"),
+    ("access-control-allow-headers", "X-Requested-With, Content-Type, Authorization, Date"),
+    ("access-control-max-age", "86400"),
+]
+_encode = msgspec.json.Encoder().encode
+
+
+async def dispatch(router: Router, request: Request) -> Answer:
+    if request.method == "OPTIONS":
+        return 204, _PREFLIGHT, b""
+    try:
+        route, arguments = router.find(request.method, request.path)
+        return _answer(await route.endpoint(request, **arguments))
+    except MatrixError as error:
+        return _refusal(error)
+    except Unavailable as error:
+        logger.info("Asked for a retry of %s %s: %s", request.method, request.path, error)
+        return _refusal(retry_later("Part of the server is recovering", UNAVAILABLE_RETRY_MS))
+    except Exception:
+        # The query is left out, as it may hold an access token.
+        logger.exception("Failed to answer %s %s", request.method, request.path)
+        return _refusal(MatrixError(500, "M_UNKNOWN", "Internal server error"))
+
+
+def _answer(reply: Reply) -> Answer:
+    if isinstance(reply, bytes):
+        return 200, _JSON, reply
+    if isinstance(reply, Response):
+        headers = [("content-type", reply.content_type), *_CORS, *reply.headers]
+        return reply.status, headers, reply.body
+    return 200, _JSON, _encode(reply)
+
+
+def _refusal(error: MatrixError) -> Answer:
+    headers = _JSON
+    if isinstance(wait_ms := error.extra.get("retry_after_ms"), int):
+        headers = [
+            *headers,
+            ("retry-after", str(math.ceil(wait_ms / 1000))),
+            ("access-control-expose-headers", "Retry-After"),
+        ]
+    # A step of interactive authentication is a refusal without a code.
+    reason = {"errcode": error.errcode, "error": error.message} if error.errcode else {}
+    return error.status, headers, _encode({**reason, **error.extra})

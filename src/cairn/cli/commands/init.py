@@ -1,0 +1,63 @@
+"""`cairn init`."""
+
+from pathlib import Path
+
+import click
+
+from cairn.cli import options
+from cairn.cluster.home import Home
+from cairn.cluster.roster import NodeEntry
+from cairn.node.founding import Founding, found, parse_budget
+from cairn.node.settings_file import load_settings
+
+
+@click.command("init")
+@options.directory_option
+@click.option("--server-name", required=True, help="The name in every user's ID.")
+@click.option(
+    "--node", "storage", multiple=True, required=True, metavar="[NAME=]HOST", help="A storage node."
+)
+@click.option("--front", "fronts", multiple=True, metavar="[NAME=]HOST", help="A front-only node.")
+@options.engine_option
+@options.budget_option
+@options.shards_option
+@options.port_option
+@options.federation_port_option
+@options.internal_port_option
+@options.standby_option
+@options.set_option
+def command(
+    directory: Path,
+    server_name: str,
+    storage: tuple[str, ...],
+    fronts: tuple[str, ...],
+    engine: str | None,
+    budget: str | None,
+    shards: int | None,
+    port: int,
+    federation_port: int,
+    internal_port: int,
+    standby: bool,
+    overrides: tuple[str, ...],
+) -> None:
+    """Create the directory of a cluster with one node on each machine."""
+    home = Home(directory)
+    nodes = [
+        NodeEntry(*options.name_and_host(text), internal_port, port, federation_port, is_storage)
+        for texts, is_storage in ((storage, True), (fronts, False))
+        for text in texts
+    ]
+    founding = Founding(
+        server_name=server_name,
+        engine=engine or options.DEFAULT_ENGINE,
+        shard_count=shards or options.DEFAULT_SHARDS,
+        budget_bytes=None if budget is None else parse_budget(budget),
+        nodes=nodes,
+        is_local=False,
+        is_standby=standby,
+    )
+    found(home, founding, load_settings(home.settings_file, overrides) if overrides else {})
+    click.echo(f"Created {home.path}. It holds the server's keys, so copy it privately.")
+    click.echo("Put a copy on each machine, and run there:")
+    for node in nodes:
+        click.echo(f"  {node.host}: cairn node run --dir {directory} --name {node.name}")

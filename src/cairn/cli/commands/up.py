@@ -1,0 +1,154 @@
+"""`cairn up`."""
+
+import asyncio
+import contextlib
+import logging
+import shlex
+import shutil
+import sys
+from pathlib import Path
+
+import click
+import uvloop
+
+from cairn.cli import options
+from cairn.cluster.access import Access
+from cairn.cluster.allowances import check_budget
+from cairn.cluster.directory import BUDGET_KEY
+from cairn.cluster.health import examine
+from cairn.cluster.home import Charter, Home, SetupError
+from cairn.cluster.roster import NodeEntry
+from cairn.cluster.settings import Settings
+from cairn.node.directories import RunDirectory
+from cairn.node.etcd.program import find_etcd
+from cairn.node.founding import MAX_STORAGE_NODES, Founding, found, parse_budget
+from cairn.node.launcher import Launcher
+from cairn.node.ports import listen, local_node
+from cairn.node.settings import HttpSettings
+from cairn.node.settings_file import load_settings
+from cairn.storage.errors import Unavailable
+from cairn.storage.log import Change
+
+POLL_S = 0.3
+EXPLAIN_EVERY_S = 20.0
+
+
+@click.command("up")
+@options.directory_option
+@click.option("--nodes", type=click.IntRange(1, MAX_STORAGE_NODES), show_default="1")
+@options.engine_option
+@click.option("--server-name", show_default="localhost", help="The name in every user's ID.")
+@options.budget_option
+@options.shards_option
+@options.port_option
+@options.federation_port_option
+@options.standby_option
+@options.set_option
+def command(
+    directory: Path,
+    nodes: int | None,
+    engine: str | None,
+    server_name: str | None,
+    budget: str | None,
+    shards: int | None,
+    port: int,
+    federation_port: int,
+    standby: bool,
+    overrides: tuple[str, ...],
+) -> None:
+    """Run a whole cluster on this machine, creating it if need be."""
+    logging.basicConfig(format="%(message)s")
+    home = Home(directory)
+    settings = Settings(load_settings(home.settings_file, overrides))
+    budget_bytes = None if budget is None else parse_budget(budget)
+    if pid := RunDirectory(home.path).holder():
+        raise SetupError(f"{home.path} is in use by process {pid}.")
+    http = settings.of(HttpSettings)
+    listeners = listen(http.plain_host, port), listen(http.tls_host, federation_port)
+    if home.charter_file.exists():
+        charter = home.read_charter()
+        _check_unchanged(charter, nodes, engine, server_name, shards)
+        if budget_bytes is not None:
+            check_budget(budget_bytes, len(charter.roster.storage()), charter.has_etcd)
+    else:
+        founding = Founding(
+            server_name=server_name or "localhost",
+            engine=engine or options.DEFAULT_ENGINE,
+            shard_count=shards or options.DEFAULT_SHARDS,
+            budget_bytes=budget_bytes,
+            nodes=_local_nodes(nodes or 1),
+            is_local=True,
+            is_standby=standby,
+        )
+        charter = found(home, founding, {})
+    if charter.has_etcd:
+        find_etcd()
+    RunDirectory(home.path).claim()
+    welcome = _welcome(charter, directory, f"{http.plain_host}:{port}", federation_port)
+
+    async def run() -> None:
+        await Launcher(home, settings, listeners).run(_announce(home, budget_bytes, welcome))
+
+    click.echo(f"Starting {charter.server_name} from {home.path}")
+    uvloop.run(run())
+
+
+def _local_nodes(count: int) -> list[NodeEntry]:
+    if count > 1:
+        find_etcd()
+    nodes: list[NodeEntry] = []
+    for number in range(1, count + 1):
+        nodes.append(local_node(f"node{number}", True, nodes))
+    return nodes
+
+
+def _check_unchanged(
+    charter: Charter, nodes: int | None, engine: str | None, name: str | None, shards: int | None
+) -> None:
+    if not charter.is_local:
+        raise SetupError("This cluster spans machines. Start each with cairn node run.")
+    count = len(charter.roster.storage())
+    if nodes not in (None, count, len(charter.founders)):
+        raise SetupError(
+            f"The cluster has {count} nodes. Change that with cairn node add or remove."
+        )
+    for option, given, fixed in (
+        ("--engine", engine, charter.engine),
+        ("--server-name", name, charter.server_name),
+        ("--shards", shards, charter.shard_count),
+    ):
+        if given not in (None, fixed):
+            raise SetupError(
+                f"The cluster was created with {option} {fixed}. "
+                "Leave the option out, or give another --dir for a new cluster."
+            )
+
+
+async def _announce(home: Home, budget_bytes: int | None, welcome: str) -> None:
+    access = Access(home)
+    clock = asyncio.get_running_loop().time
+    explain_at = clock() + EXPLAIN_EVERY_S
+    try:
+        while obstacles := (await examine(access)).obstacles():
+            if clock() > explain_at:
+                explain_at = clock() + EXPLAIN_EVERY_S
+                click.echo(f"Still starting. {' '.join(obstacles)}", err=True)
+            await asyncio.sleep(POLL_S)
+        while budget_bytes not in (None, access.charter.budget_bytes):
+            with contextlib.suppress(Unavailable):
+                await access.log.commit([Change(put=[(BUDGET_KEY, b"%d" % budget_bytes)])])
+                break
+        click.echo(welcome)
+    finally:
+        await access.close()
+
+
+def _welcome(charter: Charter, directory: Path, address: str, federation_port: int) -> str:
+    program = "cairn" if shutil.which("cairn") == sys.argv[0] else sys.argv[0]
+    if charter.is_standby and not Home(directory).key_file.exists():
+        return f"Standing by. Move in with: {program} move start --dir OLD --to {directory}"
+    first_account = shlex.join([program, "user", "add", "alice", "--dir", str(directory)])
+    return (
+        f"Cairn is ready at http://{address}, and with TLS on port {federation_port}.\n"
+        f"Make an account with: {first_account}"
+    )

@@ -1,0 +1,46 @@
+"""`cairn user`."""
+
+import secrets
+import sys
+from http import HTTPStatus
+from pathlib import Path
+from urllib.parse import quote
+
+import click
+
+from cairn.cli import options
+from cairn.cli.connect import AdminClient
+
+
+@click.group("user")
+def command() -> None:
+    """Manage accounts."""
+
+
+@command.command()
+@click.argument("name")
+@click.option("--password", help="Without it, one is asked for, read from a pipe, or made up.")
+@click.option("--admin", is_flag=True, help="Let the account use the admin API.")
+@options.directory_option
+@options.json_option
+def add(name: str, password: str | None, admin: bool, directory: Path, as_json: bool) -> None:
+    """Create the account NAME."""
+    client = AdminClient(directory)
+    user_id = name if name.startswith("@") else f"@{name}:{client.charter.server_name}"
+    path = f"/_synapse/admin/v2/users/{quote(user_id, safe='')}"
+    if client.request("GET", path)[0] == HTTPStatus.OK:
+        raise click.ClickException(f"{user_id} already exists.")
+    password = password or _read_password()
+    made_up = {} if password else {"password": secrets.token_urlsafe(15)}
+    client.call("PUT", path, {"password": password, "admin": admin, **made_up})
+    if as_json:
+        options.print_json({"user_id": user_id, **made_up})
+    else:
+        ending = f", with the password {made_up['password']}" if made_up else ""
+        click.echo(f"Created {user_id}{ending}")
+
+
+def _read_password() -> str:
+    if sys.stdin.isatty():
+        return str(click.prompt("Password", hide_input=True, confirmation_prompt=True))
+    return sys.stdin.readline().rstrip("\r\n")

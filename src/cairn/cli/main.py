@@ -1,0 +1,40 @@
+"""The `cairn` command. Each module of `commands` gives the subcommand of its name as `command`."""
+
+import importlib
+import pkgutil
+from typing import Any
+
+import click
+
+from cairn.cli import commands
+from cairn.cluster.home import SetupError
+from cairn.storage.errors import Unavailable
+
+
+class _Commands(click.Group):
+    """Imports only the command that is run."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted(module.name for module in pkgutil.iter_modules(commands.__path__))
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in self.list_commands(ctx):
+            return None
+        command: click.Command = importlib.import_module(f"{commands.__name__}.{cmd_name}").command
+        return command
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except (SetupError, PermissionError) as error:
+            raise click.ClickException(str(error)) from error
+        except Unavailable as error:
+            raise click.ClickException(
+                f"The cluster did not answer ({error}). See cairn status."
+            ) from error
+
+
+@click.group(cls=_Commands, context_settings={"show_default": True, "max_content_width": 100})
+@click.version_option(package_name="cairn-homeserver")
+def main() -> None:
+    """A Matrix homeserver that runs as a cluster and keeps to a disk budget."""

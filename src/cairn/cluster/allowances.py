@@ -1,0 +1,40 @@
+"""How much of the disk budget a node's fixed overhead may take."""
+
+from dataclasses import dataclass
+
+import humanfriendly
+
+from cairn.cluster.home import Charter, SetupError
+
+MIN_EMBEDDED_BUDGET_BYTES = 20_000_000
+MIN_ETCD_NODE_BUDGET_BYTES = 400_000_000
+"""etcd's write-ahead log alone takes up to four files of 64 MB, a size that cannot be set."""
+
+
+@dataclass(frozen=True, slots=True)
+class Allowances:
+    """In bytes, for each node."""
+
+    log: int
+    engines: int
+    process_logs: int
+
+
+def allowances(charter: Charter) -> Allowances:
+    share = charter.budget_bytes // len(charter.roster.storage())
+    least_log = 64 << 20 if charter.has_etcd else 4 << 20
+    return Allowances(
+        log=min(max(share // 8, least_log), 4 << 30),
+        engines=share // 4,
+        process_logs=min(max(share // 200, 128 << 10), 64 << 20),
+    )
+
+
+def check_budget(budget_bytes: int, storage_nodes: int, has_etcd: bool) -> None:
+    each = MIN_ETCD_NODE_BUDGET_BYTES if has_etcd else MIN_EMBEDDED_BUDGET_BYTES
+    if budget_bytes < each * storage_nodes:
+        size = humanfriendly.format_size
+        raise SetupError(
+            f"A budget of {size(budget_bytes)} is too small: each storage node needs "
+            f"{size(each)}, so give at least {size(each * storage_nodes)}."
+        )

@@ -1,0 +1,69 @@
+"""Judging a cluster's health from its nodes' reports and the view in its log."""
+
+import asyncio
+from dataclasses import dataclass
+
+from cairn.cluster.access import Access
+from cairn.cluster.directory import VIEW_SPAN, View, parse_view
+from cairn.cluster.reports import NodeReport, gather_reports
+from cairn.cluster.roster import Roster
+from cairn.storage.errors import Unavailable
+
+VIEW_ATTEMPTS = 3
+
+
+@dataclass(frozen=True, slots=True)
+class Health:
+    roster: Roster
+    reports: dict[str, NodeReport | None]
+    view: View | None
+    """None if the log did not answer."""
+
+    def is_ready(self) -> bool:
+        """Whether every shard is served, and the nodes that are up have finished joining."""
+        return not self.obstacles()
+
+    def down(self) -> list[str]:
+        return [name for name, report in self.reports.items() if report is None]
+
+    def spare_nodes(self) -> int:
+        """How many more storage nodes can fail before the log loses its majority."""
+        voting = sum(1 for report in self.reports.values() if report and report.is_voting)
+        return max(0, voting - len(self.roster.storage()) // 2 - 1)
+
+    def obstacles(self) -> list[str]:
+        """What keeps the cluster from being ready, in words."""
+        up = {name: report for name, report in self.reports.items() if report}
+        if not up:
+            return ["No node is running."]
+        found = [
+            f"{node.name} is not voting: {up[node.name].log_state}."
+            for node in self.roster.storage()
+            if node.name in up and not up[node.name].is_voting and not node.is_leaving
+        ]
+        if self.view is None:
+            return [*found, "The log does not answer. It needs a majority of the storage nodes."]
+        listed = {*self.view.workers, *self.view.fronts()}
+        for name, report in up.items():
+            if not (report.is_serving and listed >= {*report.shard_workers, *report.fronts}):
+                found.append(f"The workers of {name} are starting or stopping.")
+        is_stale = any(worker.node not in up for worker in self.view.workers.values())
+        if is_stale or not self.view.is_settled():
+            found.append("Shards are being handed over.")
+        return found
+
+
+async def examine(access: Access) -> Health:
+    reports = await gather_reports(access)
+    has_voter = any(report and report.is_voting for report in reports.values())
+    return Health(access.charter.roster, reports, await _read_view(access) if has_voter else None)
+
+
+async def _read_view(access: Access) -> View | None:
+    for _ in range(VIEW_ATTEMPTS):
+        try:
+            return parse_view((await access.log.read([VIEW_SPAN]))[0])
+        except Unavailable:
+            # The first member that is tried may be down. By now another has been chosen.
+            await asyncio.sleep(0.15)
+    return None

@@ -1,0 +1,53 @@
+"""The nodes of a cluster. The log holds the roster, and each machine keeps a copy to start from."""
+
+import msgspec
+
+ROSTER_KEY = b"n/roster"
+
+_LOG_CLIENT, _LOG_PEER, _FIRST_WORKER = 1, 2, 10
+
+
+class NodeEntry(msgspec.Struct, frozen=True):
+    name: str
+    host: str
+    internal_port: int
+    """The first of the ports on which the node talks to the others."""
+    port: int
+    federation_port: int
+    is_storage: bool = True
+    is_leaving: bool = False
+    """Its data is being moved to the others."""
+
+    def address(self, offset: int = 0) -> str:
+        """Without an offset, where the supervisor answers."""
+        host = f"[{self.host}]" if ":" in self.host else self.host
+        return f"{host}:{self.internal_port + offset}"
+
+    @property
+    def log_address(self) -> str:
+        return self.address(_LOG_CLIENT)
+
+    @property
+    def log_peer_address(self) -> str:
+        return self.address(_LOG_PEER)
+
+    def worker_address(self, index: int) -> str:
+        return self.address(_FIRST_WORKER + index)
+
+
+class Roster(msgspec.Struct, frozen=True):
+    version: int
+    nodes: list[NodeEntry]
+
+    def find(self, name: str) -> NodeEntry | None:
+        return next((node for node in self.nodes if node.name == name), None)
+
+    def storage(self) -> list[NodeEntry]:
+        return [node for node in self.nodes if node.is_storage]
+
+    def staying(self) -> list[str]:
+        """The addresses at which the vault keeps fragments."""
+        return [node.address() for node in self.storage() if not node.is_leaving]
+
+    def leaving(self) -> list[str]:
+        return [node.address() for node in self.storage() if node.is_leaving]

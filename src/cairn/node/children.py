@@ -1,0 +1,126 @@
+"""Child processes that never outlive their parent, and are started again when they die."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import IO
+
+logger = logging.getLogger(__name__)
+
+POLL_S = 0.03
+FIRST_REST_S, LAST_REST_S = 0.1, 5.0
+SETTLED_S = 10.0
+"""A child that lived this long is restarted without delay."""
+MAX_LINE_BYTES = 64 << 10
+_TETHER = str(Path(__file__).with_name("tether.py"))
+
+
+@dataclass(frozen=True, slots=True)
+class Program:
+    name: str
+    command: Sequence[str]
+    input: bytes = b""
+    descriptors: Sequence[int] = ()
+    environment: Mapping[str, str] = field(default_factory=dict)
+    leads_group: bool = False
+
+
+def python_module(name: str) -> list[str]:
+    # -P keeps the working directory off the import path.
+    return [sys.executable, "-P", "-m", name]
+
+
+class Child:
+    """A child says that it is serving by writing to its standard output. The rest is its log."""
+
+    def __init__(self, program: Program, on_line: Callable[[str, bytes], None]) -> None:
+        self.program = program
+        self.is_serving = False
+        self._on_line = on_line
+        self._process: subprocess.Popen[bytes] | None = None
+        self._is_wanted = True
+
+    @property
+    def is_running(self) -> bool:
+        return self._process is not None and self._process.poll() is None
+
+    async def run_once(self) -> int:
+        program = self.program
+        with open(os.memfd_create("input"), "w+b") as source:
+            source.write(program.input)
+            source.seek(0)
+            self._process = process = subprocess.Popen(
+                [sys.executable, "-I", "-S", _TETHER, str(os.getpid()), *program.command],
+                stdin=source,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.PIPE,
+                pass_fds=program.descriptors,
+                env={**os.environ, **program.environment},
+                process_group=0 if program.leads_group else None,
+            )
+        _read_lines(process.stdout, self._note_serving)
+        _read_lines(process.stderr, lambda line: self._on_line(program.name, line))
+        await self._exit()
+        self.is_serving = False
+        return process.returncode
+
+    async def keep_running(self) -> None:
+        rest_s = FIRST_REST_S
+        while self._is_wanted:
+            started = time.monotonic()
+            code = await self.run_once()
+            if self._is_wanted:
+                logger.warning("%s ended with code %d; starting it again", self.program.name, code)
+                is_settled = time.monotonic() - started > SETTLED_S
+                rest_s = FIRST_REST_S if is_settled else min(rest_s * 2, LAST_REST_S)
+                await asyncio.sleep(rest_s)
+
+    async def stop(self, patience_s: float, request: signal.Signals = signal.SIGTERM) -> None:
+        self._is_wanted = False
+        self.send(request)
+        self.send(signal.SIGCONT)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._exit(), patience_s)
+        self.send(signal.SIGKILL)
+        await self._exit()
+
+    def send(self, number: signal.Signals) -> None:
+        if self._process is not None:
+            self._process.send_signal(number)
+
+    async def _exit(self) -> None:
+        while self.is_running:
+            await asyncio.sleep(POLL_S)
+
+    def _note_serving(self, _line: bytes) -> None:
+        self.is_serving = self.is_running
+
+
+def _read_lines(pipe: IO[bytes] | None, on_line: Callable[[bytes], None]) -> None:
+    if pipe is None:
+        raise ValueError("The stream was not piped")
+    loop = asyncio.get_running_loop()
+    unfinished = b""
+
+    def read() -> None:
+        nonlocal unfinished
+        data = os.read(pipe.fileno(), MAX_LINE_BYTES)
+        *lines, unfinished = (unfinished + data).split(b"\n")
+        if not data or len(unfinished) > MAX_LINE_BYTES:
+            lines.append(unfinished)
+            unfinished = b""
+        if not data:
+            loop.remove_reader(pipe.fileno())
+            pipe.close()
+        for line in filter(None, lines):
+            on_line(line)
+
+    loop.add_reader(pipe.fileno(), read)

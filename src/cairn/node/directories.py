@@ -1,0 +1,75 @@
+"""Directories that one running process holds: a node's, and that of `cairn up`."""
+
+import fcntl
+import os
+import time
+from pathlib import Path
+
+import psutil
+
+from cairn.cluster.home import Home, SetupError
+
+MAX_SOCKET_PATH_BYTES = 100
+LOCK_PATIENCE_S = 1.0
+"""Others take the lock for an instant, to see whether it is held."""
+
+
+class RunDirectory:
+    """Private to the owner. It holds a lock, sockets and this run's keys."""
+
+    def __init__(self, parent: Path) -> None:
+        self.path = parent / "run"
+        self._lock_file = self.path / "pid"
+        self._descriptor: int | None = None
+
+    def claim(self) -> None:
+        """Hold the directory until this process ends."""
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        descriptor = os.open(self._lock_file, os.O_RDWR | os.O_CREAT, 0o600)
+        deadline = time.monotonic() + LOCK_PATIENCE_S
+        while not _try_lock(descriptor, fcntl.LOCK_EX):
+            if time.monotonic() > deadline:
+                raise SetupError(f"{self.path.parent} is in use by process {self.holder()}.")
+            time.sleep(0.02)
+        os.write(descriptor, b"%10d\n" % os.getpid())
+
+    def holder(self) -> int | None:
+        try:
+            with self._lock_file.open("rb") as file:
+                return None if _try_lock(file.fileno(), fcntl.LOCK_SH) else int(file.read())
+        except (FileNotFoundError, ValueError):
+            return None
+
+    def is_awake(self) -> bool:
+        """Whether a process holds the directory and is not paused."""
+        try:
+            pid = self.holder()
+            return pid is not None and psutil.Process(pid).status() != psutil.STATUS_STOPPED
+        except psutil.NoSuchProcess:
+            return False
+
+    def socket_path(self, name: str) -> str:
+        """A path that is short enough for a socket. It is valid while this process lives."""
+        if len(os.fsencode(self.path / name)) <= MAX_SOCKET_PATH_BYTES:
+            return str(self.path / name)
+        if self._descriptor is None:
+            self._descriptor = os.open(self.path, os.O_PATH)
+        return f"/proc/{os.getpid()}/fd/{self._descriptor}/{name}"
+
+
+class NodeDirectory:
+    def __init__(self, home: Home, name: str) -> None:
+        self.path = home.nodes / name
+        self.run = RunDirectory(self.path)
+        self.log = self.path / "log"
+        self.engines = self.path / "engines"
+        self.vault = self.path / "vault"
+        self.process_logs = self.path / "process-logs"
+
+
+def _try_lock(descriptor: int, kind: int) -> bool:
+    try:
+        fcntl.flock(descriptor, kind | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True

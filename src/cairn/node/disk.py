@@ -1,0 +1,57 @@
+"""Measuring a node's use of disk, as `du` would."""
+
+import asyncio
+import contextlib
+import os
+import time
+from pathlib import Path
+
+PARTS = ("log", "engines", "vault", "process-logs")
+FRESH_S = 0.2
+REST_FACTOR = 20
+"""A measurement is reused for this many times as long as it took."""
+
+
+class DiskMeter:
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._parts: dict[str, int] = {}
+        self._stale_at = 0.0
+        self._measuring: asyncio.Task[None] | None = None
+
+    async def parts(self) -> dict[str, int]:
+        """Waits only a moment for a new measurement, as a large disk takes long to walk."""
+        if time.monotonic() > self._stale_at and (not self._measuring or self._measuring.done()):
+            self._measuring = asyncio.create_task(self._measure())
+        if self._measuring:
+            await asyncio.wait([self._measuring], timeout=FRESH_S if self._parts else None)
+        return self._parts
+
+    async def _measure(self) -> None:
+        started = time.monotonic()
+        self._parts = await asyncio.to_thread(measure_parts, self._directory)
+        now = time.monotonic()
+        self._stale_at = now + max(FRESH_S, (now - started) * REST_FACTOR)
+
+
+def measure_parts(directory: Path) -> dict[str, int]:
+    parts = dict.fromkeys((*PARTS, "other"), 0)
+    with contextlib.suppress(FileNotFoundError):
+        parts["other"] = directory.stat().st_blocks * 512
+        for child in directory.iterdir():
+            parts[child.name if child.name in PARTS else "other"] += allocated_bytes(child)
+    return parts
+
+
+def allocated_bytes(path: Path) -> int:
+    blocks, waiting = 0, [str(path)]
+    with contextlib.suppress(FileNotFoundError):
+        blocks += path.lstat().st_blocks
+    while waiting:
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            for entry in list(os.scandir(waiting.pop())):
+                with contextlib.suppress(FileNotFoundError):
+                    blocks += entry.stat(follow_symlinks=False).st_blocks
+                    if entry.is_dir(follow_symlinks=False):
+                        waiting.append(entry.path)
+    return blocks * 512

@@ -1,0 +1,1 @@
+"""A node's member of etcd: when it may vote, and keeping it small."""

@@ -1,0 +1,74 @@
+"""The etcd program and its flags."""
+
+import os
+import shutil
+import sys
+from collections.abc import Mapping
+from pathlib import Path
+
+from cairn.cluster.access import Access
+from cairn.cluster.allowances import allowances
+from cairn.cluster.home import SetupError, write_whole
+from cairn.node.children import Program
+from cairn.node.directories import NodeDirectory
+from cairn.node.ports import bind_address
+
+SNAPSHOT_ENTRIES = 2000
+"""Write-ahead files can be deleted only behind a snapshot."""
+
+
+def find_etcd() -> str:
+    places = os.pathsep.join([os.environ.get("PATH", ""), str(Path(sys.executable).parent)])
+    path = shutil.which("etcd", path=places)
+    if path is None:
+        raise SetupError(
+            "A cluster needs etcd 3.4 on the PATH. In a checkout, run scripts/install-etcd. "
+            "Otherwise install Debian's etcd-server, and disable the service that it starts."
+        )
+    return path
+
+
+def etcd_program(
+    access: Access, directory: NodeDirectory, peers: Mapping[str, str], *flags: str
+) -> Program:
+    """`peers` gives members' names and peer addresses. It matters only on an empty directory."""
+    from cairn.storage.logs.etcd import REQUIRED_FLAGS
+
+    node, charter = access.entry(), access.charter
+    options = {
+        "name": node.name,
+        "data-dir": directory.log / "etcd",
+        "listen-client-urls": f"https://{bind_address(charter, node.log_address)}",
+        "advertise-client-urls": f"https://{node.log_address}",
+        "listen-peer-urls": f"https://{bind_address(charter, node.log_peer_address)}",
+        "initial-advertise-peer-urls": f"https://{node.log_peer_address}",
+        "initial-cluster": ",".join(f"{name}=https://{at}" for name, at in peers.items()),
+        "initial-cluster-token": charter.cluster_id,
+        "pre-vote": "true",
+        # The supervisors decide which changes of membership are safe.
+        "strict-reconfig-check": "false",
+        "quota-backend-bytes": allowances(charter).log,
+        "snapshot-count": SNAPSHOT_ENTRIES,
+        "max-wals": 1,
+        "max-snapshots": 2,
+        "enable-v2": "false",
+        "enable-grpc-gateway": "false",
+        "logger": "zap",
+        "log-level": "warn",
+        **_tls_options(access, directory),
+    }
+    arguments = [f"--{name}={value}" for name, value in options.items()]
+    command = [find_etcd(), *arguments, *REQUIRED_FLAGS, *flags]
+    return Program("etcd", command, environment={"GOMAXPROCS": "4"})
+
+
+def _tls_options(access: Access, directory: NodeDirectory) -> dict[str, object]:
+    own = access.credentials
+    # Membership is shown by the certificate. Source addresses may be translated on the way.
+    options: dict[str, object] = {"experimental-peer-skip-client-san-verification": "true"}
+    files = {"trusted-ca-file": own.authority, "cert-file": own.certificate, "key-file": own.key}
+    for name, content in files.items():
+        path = directory.run.path / f"etcd-{name}.pem"
+        write_whole(path, content)
+        options[name] = options[f"peer-{name}"] = path
+    return {**options, "client-cert-auth": "true", "peer-client-cert-auth": "true"}

@@ -1,0 +1,103 @@
+"""Creating a cluster's directory."""
+
+import secrets
+import shutil
+from dataclasses import dataclass
+from typing import Any
+
+import humanfriendly
+import tomli_w
+
+from cairn.cluster.allowances import check_budget
+from cairn.cluster.certificates import create_authority
+from cairn.cluster.home import Charter, Home, SetupError, write_whole
+from cairn.cluster.roster import NodeEntry, Roster
+from cairn.protocol.identifiers import is_server_name
+from cairn.protocol.signing import SigningKey
+
+MAX_STORAGE_NODES = 31
+_SETTINGS_HEADING = (
+    "# Cairn's settings. docs/settings.md lists them. Restart a node to apply them.\n"
+)
+
+
+@dataclass(frozen=True, slots=True)
+class Founding:
+    server_name: str
+    engine: str
+    shard_count: int
+    budget_bytes: int | None
+    nodes: list[NodeEntry]
+    is_local: bool
+    is_standby: bool
+
+
+def found(home: Home, founding: Founding, settings: dict[str, Any]) -> Charter:
+    """The charter is written last, so a directory that has one is complete."""
+    if home.charter_file.exists():
+        raise SetupError(f"{home.path} already holds a cluster.")
+    if home.nodes.exists():
+        raise SetupError(
+            f"{home.path} holds data but no cluster.json. Copy that from another node."
+        )
+    charter = _charter(home, founding)
+    home.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    home.secrets.mkdir(mode=0o700, exist_ok=True)
+    create_authority(home, charter.cluster_id)
+    write_whole(home.admin_secret_file, f"{secrets.token_urlsafe(32)}\n".encode())
+    if not founding.is_standby and not home.key_file.exists():
+        write_whole(
+            home.key_file, f"{SigningKey.generate(charter.server_name).to_text()}\n".encode()
+        )
+    if settings or not home.settings_file.exists():
+        write_whole(home.settings_file, (_SETTINGS_HEADING + tomli_w.dumps(settings)).encode())
+    home.write_charter(charter)
+    return charter
+
+
+def parse_budget(text: str) -> int:
+    try:
+        return int(humanfriendly.parse_size(text))
+    except humanfriendly.InvalidSize as error:
+        raise SetupError(f"A budget is a size such as 600GB, which {text!r} is not.") from error
+
+
+def _charter(home: Home, founding: Founding) -> Charter:
+    if not is_server_name(founding.server_name):
+        raise SetupError(f"{founding.server_name!r} is not a server name, such as example.org.")
+    roster = Roster(1, founding.nodes)
+    check_roster(roster)
+    count = len(roster.storage())
+    budget_bytes = founding.budget_bytes
+    if budget_bytes is None:
+        existing = next(path for path in (home.path, *home.path.parents) if path.exists())
+        # Other machines are taken to have disks like this one's.
+        budget_bytes = shutil.disk_usage(existing).free // 2 * (1 if founding.is_local else count)
+    check_budget(budget_bytes, count, count > 1)
+    return Charter(
+        cluster_id=secrets.token_hex(8),
+        server_name=founding.server_name,
+        engine=founding.engine,
+        shard_count=founding.shard_count,
+        has_etcd=count > 1,
+        is_local=founding.is_local,
+        is_standby=founding.is_standby,
+        founders=[node.name for node in roster.storage()],
+        budget_bytes=budget_bytes,
+        roster=roster,
+    )
+
+
+def check_roster(roster: Roster) -> None:
+    if not 1 <= len(roster.staying()) <= len(roster.storage()) <= MAX_STORAGE_NODES:
+        raise SetupError(f"A cluster has from 1 to {MAX_STORAGE_NODES} storage nodes.")
+    seen: set[str] = set()
+    for node in roster.nodes:
+        if not (node.name.isascii() and node.name.replace("-", "").isalnum()):
+            raise SetupError(f"A node's name has letters, digits and dashes, unlike {node.name!r}.")
+        if not is_server_name(node.address()):
+            raise SetupError(f"{node.host!r} is not a host name or an IP address.")
+        for claim in (f"name {node.name}", f"address {node.address()}"):
+            if claim in seen:
+                raise SetupError(f"Two nodes have the {claim}.")
+            seen.add(claim)

@@ -1,0 +1,71 @@
+"""The process of a front worker."""
+
+import asyncio
+import contextlib
+import socket
+from pathlib import Path
+
+from cairn.api.http import ROUTES
+from cairn.api.router import Router
+from cairn.api.server import HttpServer
+from cairn.cluster.access import Access
+from cairn.cluster.client import Cluster
+from cairn.cluster.settings import Settings
+from cairn.cluster.viewing import POLL_INTERVAL_S, ViewFollower
+from cairn.node.assignment import (
+    REFRESH_INTERVAL_S,
+    Assignment,
+    Stopping,
+    announce_serving,
+    run_worker,
+)
+from cairn.services.front import Front
+from cairn.services.site import Site
+from cairn.storage.errors import Unavailable
+
+FIRST_VIEW_RETRY_S = 0.05
+DRAIN_PATIENCE_S, STOP_PATIENCE_S = 5.0, 0.5
+
+
+async def serve(assignment: Assignment) -> None:
+    access = assignment.access()
+    charter = access.charter
+    cluster = Cluster(assignment.node, charter.shard_count, access.dialer)
+    name = f"{assignment.node}/{assignment.name}"
+    settings = Settings(assignment.settings)
+    front = Front(name, charter.server_name, access.home.key_file, settings, cluster)
+    front.service(Site).access = access
+    server = HttpServer(front, Router(ROUTES))
+    follower = ViewFollower(cluster, name, _seeds(assignment, access))
+
+    # Until it can answer, a front leaves new connections to the others.
+    while not cluster.view.plan:
+        with contextlib.suppress(Unavailable):
+            await follower.refresh()
+        await asyncio.sleep(FIRST_VIEW_RETRY_S)
+    stopping = Stopping()
+    front.tasks.repeat(follower.refresh, POLL_INTERVAL_S)
+    front.tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
+    front.start()
+    certificate, key = map(Path, assignment.tls_files)
+    for descriptor in assignment.plain_listeners:
+        server.serve(socket.socket(fileno=descriptor), None)
+    for descriptor in assignment.tls_listeners:
+        server.serve(socket.socket(fileno=descriptor), (certificate, key))
+    announce_serving()
+
+    await stopping.is_requested.wait()
+    front.service(Site).is_stopping.set()
+    await server.drain(DRAIN_PATIENCE_S if stopping.is_gentle else STOP_PATIENCE_S)
+    front.stop()
+
+
+def _seeds(assignment: Assignment, access: Access) -> list[str]:
+    """Shard workers to ask for the view. Fronts start at different ones, to share the load."""
+    remote = [node.worker_address(0) for node in access.charter.roster.storage()]
+    nearest = assignment.shard_sockets or remote
+    return list(dict.fromkeys([nearest[assignment.index % len(nearest)], *remote]))
+
+
+if __name__ == "__main__":
+    run_worker(serve)

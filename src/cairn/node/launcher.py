@@ -1,0 +1,129 @@
+"""`cairn up`: every node on this machine, behind one pair of ports.
+
+The launcher lends its two listening sockets to each node, also to one that is started by hand. All
+fronts accept from the same queue, so a node that is dead or paused is simply passed over.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import signal
+import socket
+import sys
+from collections.abc import Coroutine
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from cairn.cluster.home import Home, SetupError
+from cairn.cluster.settings import Settings
+from cairn.cluster.tasks import Tasks
+from cairn.node.children import Child, Program, python_module
+from cairn.node.directories import NodeDirectory, RunDirectory
+from cairn.node.settings import UpSettings
+
+logger = logging.getLogger(__name__)
+
+STOP_AT_ONCE = signal.SIGINT
+"""Stops a node without draining it, which is pointless when the others are stopping too."""
+STOP_PATIENCE_S = 8.0
+TEND_INTERVAL_S = 0.3
+_SOCKET = "launcher"
+
+
+class Terms(msgspec.Struct, frozen=True):
+    settings: dict[str, Any]
+    working_directory: str
+    """What relative paths in the settings start from."""
+
+
+@dataclass(frozen=True, slots=True)
+class Loan:
+    terms: Terms
+    listeners: tuple[socket.socket, socket.socket]
+    line: socket.socket
+    """Becomes readable when the launcher ends."""
+
+
+def borrow(home: Home) -> Loan | None:
+    """None if no launcher is running."""
+    run = RunDirectory(home.path)
+    if run.holder() is None:
+        return None
+    line = socket.socket(socket.AF_UNIX)
+    try:
+        line.connect(run.socket_path(_SOCKET))
+        _, (plain, tls), _, _ = socket.recv_fds(line, 1, 2)
+        with line.makefile("rb") as stream:
+            terms = msgspec.json.decode(stream.readline(), type=Terms)
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise SetupError(f"The cairn up of {home.path} is starting or stopping.") from error
+    return Loan(terms, (socket.socket(fileno=plain), socket.socket(fileno=tls)), line)
+
+
+class Launcher:
+    """The caller has claimed the home's run directory."""
+
+    def __init__(
+        self, home: Home, settings: Settings, listeners: tuple[socket.socket, socket.socket]
+    ) -> None:
+        self._home = home
+        self._settings = settings
+        self._listeners = listeners
+        self._nodes: dict[str, Child] = {}
+        self._tasks = Tasks()
+        self._is_stopping = asyncio.Event()
+
+    async def run(self, alongside: Coroutine[Any, Any, None]) -> None:
+        loop = asyncio.get_running_loop()
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            loop.add_signal_handler(number, self._is_stopping.set)
+        path = RunDirectory(self._home.path).socket_path(_SOCKET)
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(path)
+        with socket.create_server(path, family=socket.AF_UNIX) as door:
+            door.setblocking(False)
+            self._tasks.repeat(lambda: self._lend(door), 0)
+            self._tasks.repeat(self._start_new_nodes, TEND_INTERVAL_S)
+            self._tasks.spawn(alongside)
+            await self._is_stopping.wait()
+            self._tasks.cancel()
+        await asyncio.gather(*[n.stop(STOP_PATIENCE_S, STOP_AT_ONCE) for n in self._nodes.values()])
+
+    async def _lend(self, door: socket.socket) -> None:
+        line, _ = await asyncio.get_running_loop().sock_accept(door)
+        self._tasks.spawn(self._keep_line(line))
+
+    async def _keep_line(self, line: socket.socket) -> None:
+        loop = asyncio.get_running_loop()
+        terms = Terms(dict(self._settings.tables), os.getcwd())
+        with line, contextlib.suppress(OSError):
+            socket.send_fds(line, [b"\0"], [listener.fileno() for listener in self._listeners])
+            await loop.sock_sendall(line, msgspec.json.encode(terms) + b"\n")
+            await loop.sock_recv(line, 1)
+
+    async def _start_new_nodes(self) -> None:
+        for node in self._home.read_charter().roster.nodes:
+            if node.name not in self._nodes:
+                command = [*python_module("cairn.node.start"), str(self._home.path), node.name]
+                self._nodes[node.name] = Child(Program(node.name, command, leads_group=True), _echo)
+                self._tasks.spawn(self._keep(node.name))
+
+    async def _keep(self, name: str) -> None:
+        run = NodeDirectory(self._home, name).run
+        while self._home.read_charter().roster.find(name):
+            if run.holder() is None:
+                code = await self._nodes[name].run_once()
+                logger.warning("%s ended with code %d", name, code)
+                if not self._settings.of(UpSettings).restart_nodes:
+                    return
+            await asyncio.sleep(1)
+        del self._nodes[name]
+
+
+def _echo(_node: str, line: bytes) -> None:
+    with contextlib.suppress(OSError):
+        sys.stderr.buffer.write(line + b"\n")
+        sys.stderr.buffer.flush()

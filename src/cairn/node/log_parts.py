@@ -1,0 +1,58 @@
+"""A node's part in the log: all of it, one member of etcd, or none."""
+
+from collections.abc import Callable
+from typing import Protocol
+
+from cairn.cluster.access import Access
+from cairn.cluster.allowances import allowances
+from cairn.cluster.log_service import serve_log
+from cairn.cluster.rpc import Server
+from cairn.node.directories import NodeDirectory
+from cairn.storage.logs.embedded import EmbeddedLog
+
+
+class LogPart(Protocol):
+    is_voting: bool
+    state: str
+
+    def start(self, server: Server) -> None: ...
+
+    async def stop(self, *, is_gentle: bool) -> None: ...
+
+
+class NoPart:
+    is_voting = False
+    state = "none"
+
+    def start(self, server: Server) -> None:
+        pass
+
+    async def stop(self, *, is_gentle: bool) -> None:
+        pass
+
+
+class WholeLog:
+    is_voting = True
+    state = "embedded"
+
+    def __init__(self, access: Access, directory: NodeDirectory) -> None:
+        self._log = EmbeddedLog(directory.log, allowances(access.charter).log)
+
+    def start(self, server: Server) -> None:
+        serve_log(server, self._log)
+
+    async def stop(self, *, is_gentle: bool) -> None:
+        await self._log.close()
+
+
+def log_part(
+    access: Access, directory: NodeDirectory, on_line: Callable[[str, bytes], None]
+) -> LogPart:
+    if not access.entry().is_storage:
+        return NoPart()
+    if not access.charter.has_etcd:
+        return WholeLog(access, directory)
+    # gRPC is slow to import, and a server of one node never needs it.
+    from cairn.node.etcd.member import Member
+
+    return Member(access, directory, on_line)

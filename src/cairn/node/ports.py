@@ -1,0 +1,65 @@
+"""Listening sockets, and addresses for nodes that share a machine."""
+
+import ipaddress
+import secrets
+import socket
+from collections.abc import Sequence
+
+from cairn.cluster.home import Charter, SetupError
+from cairn.cluster.roster import NodeEntry
+
+DEFAULT_INTERNAL_PORT = 7400
+BACKLOG = 16384
+_PORTS_PER_NODE = 100
+_OWN_PORT, _OWN_FEDERATION_PORT = 3, 4
+
+
+def listen(host: str, port: int) -> socket.socket:
+    """An empty host means every address, of both families if the machine has both."""
+    is_dual = not host and socket.has_dualstack_ipv6()
+    family = socket.AF_INET6 if is_dual or ":" in host else socket.AF_INET
+    try:
+        return socket.create_server(
+            (host, port), family=family, backlog=BACKLOG, dualstack_ipv6=is_dual
+        )
+    except OSError as error:
+        raise SetupError(
+            f"Cannot listen on {host or '*'}:{port}: {error.strerror}. "
+            "Stop what is using the port, or choose another."
+        ) from error
+
+
+def local_node(name: str, is_storage: bool, others: Sequence[NodeEntry]) -> NodeEntry:
+    """A node on a loopback address of its own, drawn at random for the cluster.
+
+    A port that is merely free could be taken while its node is down. Nothing else comes here.
+    """
+    if others:
+        host = str(max(ipaddress.IPv4Address(node.host) for node in others) + 1)
+    else:
+        host = f"127.{secrets.randbelow(200) + 16}.{secrets.randbelow(256)}.1"
+    for first in range(DEFAULT_INTERNAL_PORT, 10_000, _PORTS_PER_NODE):
+        if all(_is_free(host, port) for port in range(first, first + _PORTS_PER_NODE)):
+            ports = first + _OWN_PORT, first + _OWN_FEDERATION_PORT
+            return NodeEntry(name, host, first, *ports, is_storage)
+    raise SetupError(f"There are no free ports on {host}.")
+
+
+def _is_free(host: str, port: int) -> bool:
+    try:
+        socket.create_server((host, port)).close()
+    except OSError:
+        return False
+    return True
+
+
+def bind_address(charter: Charter, address: str) -> str:
+    """Where to listen, to be reached at an internal address. It may be a translated one."""
+    host, _, port = address.rpartition(":")
+    if charter.is_local or is_loopback(host):
+        return address
+    return f"[::]:{port}" if host.startswith("[") else f"0.0.0.0:{port}"
+
+
+def is_loopback(host: str) -> bool:
+    return host.startswith("127.") or host.strip("[]") == "::1"

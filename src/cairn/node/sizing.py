@@ -1,0 +1,43 @@
+"""How many workers a node runs."""
+
+import contextlib
+import math
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+from cairn.cluster.allowances import allowances
+from cairn.cluster.home import Charter
+from cairn.cluster.roster import NodeEntry
+from cairn.node.settings import ProcessSettings
+
+MAX_DEFAULT_SHARD_WORKERS, MAX_DEFAULT_FRONTS = 8, 12
+MIN_ENGINE_ALLOWANCE_BYTES = 16 << 20
+
+
+@dataclass(frozen=True, slots=True)
+class WorkerCounts:
+    shard_workers: int
+    fronts: int
+
+
+def worker_counts(charter: Charter, node: NodeEntry, settings: ProcessSettings) -> WorkerCounts:
+    cores = max(1, usable_cores() // (len(charter.roster.nodes) if charter.is_local else 1))
+    shard_workers = 0
+    if node.is_storage:
+        shard_workers = settings.shard_workers or min(
+            math.ceil(cores / 3),
+            MAX_DEFAULT_SHARD_WORKERS,
+            math.ceil(charter.shard_count / len(charter.roster.storage())),
+            math.ceil(allowances(charter).engines / MIN_ENGINE_ALLOWANCE_BYTES),
+        )
+    fronts = settings.fronts or min(max(1, cores - shard_workers), MAX_DEFAULT_FRONTS)
+    return WorkerCounts(shard_workers, fronts)
+
+
+def usable_cores() -> int:
+    cores = len(os.sched_getaffinity(0))
+    with contextlib.suppress(OSError, ValueError):
+        quota, period = Path("/sys/fs/cgroup/cpu.max").read_text().split()
+        cores = min(cores, math.ceil(int(quota) / int(period)))
+    return cores

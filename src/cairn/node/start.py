@@ -1,0 +1,42 @@
+"""Starting a node in this process. `cairn up` runs this module with a home and a node's name."""
+
+import contextlib
+import os
+import resource
+import sys
+from pathlib import Path
+
+import uvloop
+
+from cairn.cluster.home import Home, SetupError
+from cairn.cluster.settings import Settings
+from cairn.node.directories import NodeDirectory
+from cairn.node.launcher import Loan, borrow
+from cairn.node.supervisor import Supervisor
+
+
+def run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> None:
+    with contextlib.suppress(PermissionError):  # A session's leader already leads a group.
+        os.setpgid(0, 0)
+    os.umask(0o077)
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    directory = NodeDirectory(home, name)
+    directory.run.claim()
+
+    async def supervise() -> None:
+        await Supervisor(home, name, directory, settings, loan).run()
+
+    uvloop.run(supervise())
+
+
+def _run_for_launcher(home: Home, name: str) -> None:
+    if loan := borrow(home):
+        run_node(home, name, Settings(loan.terms.settings), loan)
+
+
+if __name__ == "__main__":
+    try:
+        _run_for_launcher(Home(Path(sys.argv[1])), sys.argv[2])
+    except SetupError as error:
+        sys.exit(f"{sys.argv[2]}: {error}")

@@ -1,0 +1,141 @@
+"""A node's first process. It keeps the others running, and serves the node's fragments."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import shutil
+import signal
+
+from cairn.cluster.access import Access
+from cairn.cluster.allowances import allowances
+from cairn.cluster.directory import BUDGET_KEY, decode, encode
+from cairn.cluster.fragments import serve_fragments
+from cairn.cluster.home import Home, SetupError
+from cairn.cluster.reports import NodeReport, node_report
+from cairn.cluster.roster import ROSTER_KEY, Roster
+from cairn.cluster.rpc import Server
+from cairn.cluster.settings import Settings
+from cairn.cluster.tasks import Tasks
+from cairn.node.directories import NodeDirectory
+from cairn.node.disk import DiskMeter
+from cairn.node.launcher import STOP_AT_ONCE, Loan
+from cairn.node.log_parts import log_part
+from cairn.node.ports import bind_address, is_loopback, listen
+from cairn.node.process_logs import NodeLog, start_logging
+from cairn.node.settings import HttpSettings, ProcessSettings
+from cairn.node.workers import Listeners, Workers
+from cairn.storage.log import Change, single
+from cairn.storage.vault.fragment_files import FragmentFiles
+
+logger = logging.getLogger("cairn.node.supervisor")
+
+FOLLOW_INTERVAL_S = 0.5
+SCRUB_INTERVAL_S = 60.0
+
+
+class Supervisor:
+    def __init__(
+        self, home: Home, name: str, directory: NodeDirectory, settings: Settings, loan: Loan | None
+    ) -> None:
+        self._access = Access(home, name, f"unix:{directory.run.socket_path('supervisor')}")
+        self._entry = self._access.entry()
+        self._directory = directory
+        self._loan = loan
+        log = NodeLog(name, directory.process_logs, allowances(self._access.charter).process_logs)
+        start_logging("supervisor", settings.of(ProcessSettings).log_level, log.write)
+        listeners = [self._listen(settings.of(HttpSettings)), *([loan.listeners] if loan else [])]
+        self._workers = Workers(self._access, directory, settings, listeners, log.take_line)
+        self._log_part = log_part(self._access, directory, log.take_line)
+        self._meter = DiskMeter(directory.path)
+        self._server = Server()
+        self._tasks = Tasks()
+        self._stop: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        """Its result says whether to drain first."""
+
+    async def run(self) -> None:
+        self._watch_for_stop()
+        self._server.provide(self, node_report)
+        files = FragmentFiles(self._directory.vault) if self._entry.is_storage else None
+        if files:
+            serve_fragments(self._server, files)
+            self._tasks.repeat(files.scrub, SCRUB_INTERVAL_S)
+        self._log_part.start(self._server)
+        await self._open_ports()
+        self._tasks.repeat(self._follow_log, FOLLOW_INTERVAL_S)
+        self._workers.start()
+        logger.info("Started as process %d", os.getpid())
+
+        is_gentle = await self._stop
+        logger.info("Draining" if is_gentle else "Stopping")
+        await self._workers.stop(is_gentle=is_gentle)
+        self._tasks.cancel()
+        await self._log_part.stop(is_gentle=is_gentle)
+        self._server.close()
+        if files:
+            files.close()
+        await self._access.close()
+
+    async def report(self) -> NodeReport:
+        prefix, workers = f"{self._entry.name}/", self._workers
+        return NodeReport(
+            pid=os.getpid(),
+            directory=str(self._directory.path),
+            disk=await self._meter.parts(),
+            free_bytes=shutil.disk_usage(self._access.home.path).free,
+            is_voting=self._log_part.is_voting,
+            log_state=self._log_part.state,
+            shard_workers=[prefix + child.program.name for child in workers.shard_workers],
+            fronts=[prefix + child.program.name for child in workers.fronts],
+            is_serving=workers.is_serving and not self._stop.done(),
+        )
+
+    def _listen(self, http: HttpSettings) -> Listeners:
+        plain_host, tls_host = http.plain_host, http.tls_host
+        if self._access.charter.is_local or is_loopback(self._entry.host):
+            plain_host = tls_host = self._entry.host
+        return listen(plain_host, self._entry.port), listen(tls_host, self._entry.federation_port)
+
+    async def _open_ports(self) -> None:
+        access = self._access
+        await self._server.listen(access.address_of(self._entry), None)
+        address = bind_address(access.charter, self._entry.address())
+        try:
+            await self._server.listen(address, access.credentials.context(is_server=True))
+        except OSError as error:
+            raise SetupError(f"Cannot listen on {address}: {error.strerror}.") from error
+
+    def _watch_for_stop(self) -> None:
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGTERM, self._request_stop, True)
+        loop.add_signal_handler(STOP_AT_ONCE, self._request_stop, False)
+        if self._loan:
+            self._tasks.spawn(self._stop_with_launcher(self._loan))
+
+    async def _stop_with_launcher(self, loan: Loan) -> None:
+        loan.line.setblocking(False)
+        with contextlib.suppress(OSError):
+            await asyncio.get_running_loop().sock_recv(loan.line, 1)
+        self._request_stop(False)
+
+    def _request_stop(self, is_gentle: bool) -> None:
+        if not self._stop.done():
+            self._stop.set_result(is_gentle)
+
+    async def _follow_log(self) -> None:
+        """Give a new log its roster and budget, and keep this machine's copy of them fresh."""
+        access = self._access
+        await access.refresh()
+        rosters, budgets = await access.log.read([single(ROSTER_KEY), single(BUDGET_KEY)])
+        if not (rosters and budgets):
+            first = {
+                ROSTER_KEY: encode(access.charter.roster),
+                BUDGET_KEY: b"%d" % access.charter.budget_bytes,
+            }
+            await access.log.commit([Change([(k, None)], [(k, v)]) for k, v in first.items()])
+            return
+        roster, budget_bytes = decode(rosters[0][1], type=Roster), int(budgets[0][1])
+        if (roster, budget_bytes) != (access.charter.roster, access.charter.budget_bytes):
+            with contextlib.suppress(BlockingIOError):
+                await asyncio.to_thread(access.home.remember, roster, budget_bytes)
+            await access.refresh()

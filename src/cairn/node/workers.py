@@ -1,0 +1,108 @@
+"""A node's shard workers and fronts, as its supervisor sees them."""
+
+import asyncio
+import shutil
+import socket
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import msgspec
+
+from cairn.cluster.access import Access
+from cairn.cluster.certificates import self_signed
+from cairn.cluster.home import write_whole
+from cairn.cluster.settings import Settings
+from cairn.cluster.tasks import Tasks
+from cairn.node.assignment import DRAIN_SIGNAL, STOP_SIGNAL, Assignment
+from cairn.node.children import Child, Program, python_module
+from cairn.node.directories import NodeDirectory
+from cairn.node.settings import ProcessSettings, TlsSettings
+from cairn.node.sizing import worker_counts
+from cairn.protocol.identifiers import split_server_name
+
+EXIT_PATIENCE_S = 6.0
+_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "2", "GRPC_VERBOSITY": "NONE"}
+
+Listeners = tuple[socket.socket, socket.socket]
+"""A plain port and a port for TLS."""
+
+
+class Workers:
+    def __init__(
+        self,
+        access: Access,
+        directory: NodeDirectory,
+        settings: Settings,
+        listeners: Sequence[Listeners],
+        on_line: Callable[[str, bytes], None],
+    ) -> None:
+        self._settings = settings.of(ProcessSettings)
+        self._on_line = on_line
+        self._listeners = listeners
+        self._tasks = Tasks()
+        counts = worker_counts(access.charter, access.entry(), self._settings)
+        _drop_unused_engines(directory, counts.shard_workers)
+        sockets = [directory.run.socket_path(f"shards{n}") for n in range(counts.shard_workers)]
+        self._common: dict[str, Any] = {
+            "home": str(access.home.path),
+            "node": access.node,
+            "settings": settings.tables,
+            "supervisor_socket": access.address_of(access.entry()),
+            "shard_sockets": [f"unix:{path}" for path in sockets],
+        }
+        ports = {
+            "plain_listeners": [plain.fileno() for plain, _ in listeners],
+            "tls_listeners": [tls.fileno() for _, tls in listeners],
+            "tls_files": _tls_files(access, directory, settings.of(TlsSettings)),
+        }
+        self.shard_workers = [self._child("shard", n) for n in range(counts.shard_workers)]
+        self.fronts = [self._child("front", n, **ports) for n in range(counts.fronts)]
+
+    @property
+    def is_serving(self) -> bool:
+        return all(child.is_serving for child in (*self.shard_workers, *self.fronts))
+
+    def start(self) -> None:
+        for child in (*self.shard_workers, *self.fronts):
+            self._tasks.spawn(child.keep_running())
+
+    async def stop(self, *, is_gentle: bool) -> None:
+        """Fronts go first, since their open requests may need this node's shards."""
+        for pair in self._listeners:
+            for listener in pair:
+                listener.close()
+        request = DRAIN_SIGNAL if is_gentle else STOP_SIGNAL
+        await asyncio.gather(*[child.stop(EXIT_PATIENCE_S, request) for child in self.fronts])
+        await self.stop_shard_workers(is_gentle=is_gentle)
+
+    async def stop_shard_workers(self, *, is_gentle: bool) -> None:
+        request = DRAIN_SIGNAL if is_gentle else STOP_SIGNAL
+        patience_s = EXIT_PATIENCE_S + (self._settings.drain_timeout if is_gentle else 0)
+        await asyncio.gather(*[child.stop(patience_s, request) for child in self.shard_workers])
+
+    def _child(self, kind: str, index: int, **ports: Any) -> Child:
+        assignment = Assignment(name=f"{kind}{index}", index=index, **self._common, **ports)
+        program = Program(
+            assignment.name,
+            python_module(f"cairn.node.{kind}_worker"),
+            msgspec.json.encode(assignment),
+            (*assignment.plain_listeners, *assignment.tls_listeners),
+            _ENVIRONMENT,
+        )
+        return Child(program, self._on_line)
+
+
+def _drop_unused_engines(directory: NodeDirectory, count: int) -> None:
+    """An engine is only a cache, so that of a worker that no longer runs is waste."""
+    for engine in directory.engines.glob("[0-9]*"):
+        if int(engine.name) >= count:
+            shutil.rmtree(engine)
+
+
+def _tls_files(access: Access, directory: NodeDirectory, tls: TlsSettings) -> list[str]:
+    if tls.certificate:
+        return [tls.certificate, tls.key]
+    host, _ = split_server_name(access.charter.server_name)
+    file = directory.run.path / "self-signed.pem"
+    write_whole(file, self_signed(host, access.entry().host))
+    return [str(file), str(file)]

@@ -1,0 +1,11 @@
+import pytest
+
+from sim.servers.authority import Authority
+
+pytest_plugins = ["tests.rigs.cairn", "tests.rigs.synapse"]
+
+
+@pytest.fixture(scope="session")
+def authority(tmp_path_factory):
+    """The certificate authority that every server in the tests trusts."""
+    return Authority(tmp_path_factory.mktemp("authority"))
