@@ -1,0 +1,1 @@
+"""Moving the whole server to another cluster while it runs: copy, verify, cut over."""
