@@ -22,7 +22,7 @@ Entry = tuple[str, str, bytes]
 
 _RETENTION = Retention(Keep.FLOOR, "The latest of each type, up to 16 MiB a user.")
 POSITIONS = Records(93, "account data index", int, _RETENTION)
-ENTRIES = Records(94, "account data", Entry, _RETENTION)
+ENTRIES = Records(94, "account data", tuple[str, str, bytes], _RETENTION)
 """By user and position, so that a sync reads only what changed."""
 
 

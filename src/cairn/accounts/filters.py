@@ -7,7 +7,6 @@ from cairn.cluster.shard import Shard, now_ms
 from cairn.cluster.tables import Keep, Records, Retention, parts_of
 
 MAX_FILTERS = 100
-MAX_FILTER_BYTES = 64 << 10
 
 FILTERS = Records(
     104, "filters", tuple[int, bytes], Retention(Keep.EXPIRES, f"A user's last {MAX_FILTERS}.")

@@ -1,13 +1,76 @@
-"""Users' public profiles."""
+"""Users' public profiles, and the index of words by which the user directory finds them."""
 
-from cairn.cluster.operations import operation
+import re
+import unicodedata
+from collections.abc import Iterator
+
+from cairn.accounts.errands import Errand, add_errand
+from cairn.cluster.operations import command, operation
 from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.tables import Keep, Records, Retention, key_of, parts_of
+from cairn.protocol.canonical import JsonObject, decode_json, decode_object, encode_canonical
+from cairn.protocol.errors import MatrixError, not_found
+from cairn.protocol.identifiers import localpart_of
+
+MAX_PROFILE_BYTES = 64 << 10
+MAX_WORDS = 16
+MEMBER_FIELDS = ("displayname", "avatar_url")
+"""The fields that are copied into membership events."""
+SPREAD_PROFILE = "spread profile"
 
 PROFILES = Records(103, "profiles", bytes, Retention(Keep.FLOOR, "Up to 64 KiB a user."))
+WORDS = Records(112, "user directory", bool, Retention(Keep.FLOOR, "Up to 16 rows a user."))
 
 
 @operation
 def read_profile(shard: Shard, user_id: str) -> bytes | None:
     """The profile as JSON, or None if there is no such user."""
     return PROFILES.get(shard, user_id)
+
+
+@command
+def set_profile_field(shard: Shard, user_id: str, field: str, value: bytes | None) -> None:
+    """Set a field to a JSON value, or with none remove it."""
+    stored = PROFILES.get(shard, user_id)
+    if stored is None:
+        raise not_found("There is no such user")
+    profile = decode_object(stored)
+    if value is None:
+        profile.pop(field, None)
+    else:
+        profile[field] = decode_json(value)
+    put_profile(shard, user_id, profile)
+    if field in MEMBER_FIELDS and profile != decode_object(stored):
+        add_errand(shard, Errand(SPREAD_PROFILE, user_id))
+
+
+def put_profile(shard: Shard, user_id: str, profile: JsonObject) -> None:
+    encoded = encode_canonical(profile)
+    if len(encoded) > MAX_PROFILE_BYTES:
+        message = f"A profile may be at most {MAX_PROFILE_BYTES} bytes"
+        raise MatrixError(400, "M_PROFILE_TOO_LARGE", message)
+    unlist(shard, user_id)
+    PROFILES.put(shard, user_id, value=encoded)
+    for word in _indexed_words(user_id, profile):
+        WORDS.put(shard, word, user_id, value=True)
+
+
+def unlist(shard: Shard, user_id: str) -> None:
+    """Take a user out of the directory."""
+    if stored := PROFILES.get(shard, user_id):
+        for word in _indexed_words(user_id, decode_object(stored)):
+            WORDS.delete(shard, word, user_id)
+
+
+def words_in(text: str) -> list[str]:
+    return re.findall(r"[^\W_]+", unicodedata.normalize("NFKC", text).casefold())
+
+
+def users_with_word(shard: Shard, start_of_word: str) -> Iterator[str]:
+    """Whole-word matches come first. A user may come more than once."""
+    unterminated = key_of(start_of_word)[:-1]
+    return (parts_of(key, str, str)[1] for key, _ in WORDS.table.under(shard, unterminated))
+
+
+def _indexed_words(user_id: str, profile: JsonObject) -> set[str]:
+    return set(words_in(f"{localpart_of(user_id)} {profile.get('displayname', '')}")[:MAX_WORDS])

@@ -7,6 +7,7 @@ from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard, now_ms
 from cairn.cluster.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.topics import Topic
+from cairn.protocol.canonical import JsonObject
 
 MAX_DEVICES = 500
 
@@ -17,6 +18,12 @@ class Device(msgspec.Struct, array_like=True):
     name: str | None
     seen_ms: int
     seen_address: str
+
+    def shown(self, device_id: str) -> JsonObject:
+        """As its owner and the server's admins see it."""
+        seen = {"last_seen_ts": self.seen_ms, "last_seen_ip": self.seen_address}
+        named = {} if self.name is None else {"display_name": self.name}
+        return {"device_id": device_id, **named, **seen}
 
 
 class Sessions(msgspec.Struct, array_like=True):

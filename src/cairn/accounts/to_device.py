@@ -7,9 +7,11 @@ from cairn.accounts.stream import announce
 from cairn.cluster.operations import job, operation
 from cairn.cluster.shard import Shard, now_ms
 from cairn.cluster.tables import Keep, Records, Retention, Table, key_of, parts_of
+from cairn.protocol.errors import too_large
 
 ALL_DEVICES = "*"
 MAX_MESSAGE_BYTES = 64 << 10
+MAX_DELIVERY_BYTES = 2 << 20
 MAX_INBOX_BYTES = 32 << 20
 MAX_PAGE_BYTES = 1 << 20
 MESSAGE_LIFETIME_MS = 90 * 86_400_000
@@ -32,18 +34,26 @@ def deliver_messages(
     shard: Shard, user_id: str, transaction: bytes, messages: dict[str, bytes]
 ) -> None:
     """Put events in the inboxes of a user's devices, once for each `transaction` digest."""
-    with shard.lock(("to-device", user_id)):
-        if DELIVERED.get(shard, transaction) is not None:
-            shard.await_effects()
-            return
-        if ALL_DEVICES in messages:
-            to_all = dict.fromkeys(list_devices(shard, user_id), messages[ALL_DEVICES])
-            messages = to_all | messages
-        known = [device for device in messages if DEVICES.get(shard, user_id, device)]
-        for device_id in known:
-            _append(shard, user_id, device_id, messages[device_id])
-        if known:
-            DELIVERED.put(shard, transaction, now_ms().to_bytes(8))
+    if is_repeat(shard, transaction):
+        shard.await_effects()
+        return
+    if ALL_DEVICES in messages:
+        messages = dict.fromkeys(list_devices(shard, user_id), messages[ALL_DEVICES]) | messages
+    known = [device_id for device_id in messages if DEVICES.get(shard, user_id, device_id)]
+    if sum(len(messages[device_id]) for device_id in known) > MAX_DELIVERY_BYTES:
+        raise too_large("The message is too large to copy to all of that user's devices")
+    for device_id in known:
+        _append(shard, user_id, device_id, messages[device_id])
+    if known:
+        remember(shard, transaction)
+
+
+def is_repeat(shard: Shard, transaction: bytes) -> bool:
+    return DELIVERED.get(shard, transaction) is not None
+
+
+def remember(shard: Shard, transaction: bytes) -> None:
+    DELIVERED.put(shard, transaction, now_ms().to_bytes(8))
 
 
 def read_messages(

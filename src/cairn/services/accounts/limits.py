@@ -32,9 +32,12 @@ JOIN = Rate(0.5, 20)
 INVITE = Rate(1, 50)
 CREATE_ROOM = Rate(0.2, 20)
 LOGIN = Rate(0.1, 10)
+WRONG_PASSWORD = Rate(0.05, 10)
 REGISTER = Rate(0.05, 10)
 PROFILE = Rate(0.1, 10)
 UPLOAD = Rate(1, 50)
+KEY_CHANGE = Rate(1, 50)
+TO_DEVICE = Rate(20, 500)
 LOOKUP = Rate(10, 100)
 
 
@@ -53,6 +56,10 @@ class Limiter:
         if wait_s > 1e-6:
             raise retry_later("Too many requests", math.ceil(wait_s * 1000))
         self._rested_at[rate, caller] = rested_at
+
+    def refund(self, rate: Rate, caller: str) -> None:
+        if (rate, caller) in self._rested_at:
+            self._rested_at[rate, caller] -= 1 / rate.per_second
 
 
 def limit_rate(front: Front, rate: Rate, caller: str) -> None:

@@ -1,0 +1,59 @@
+"""The identity keys that a user's devices publish."""
+
+from cairn.accounts.device_lists import device_changed
+from cairn.accounts.one_time_keys import Keys, add_keys
+from cairn.accounts.sessions import DEVICES
+from cairn.cluster.operations import command
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import Keep, Records, Retention
+from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
+from cairn.protocol.errors import forbidden
+from cairn.protocol.signing import signatures_by, signed_bytes
+
+MAX_KEY_BYTES = 8 << 10
+
+DEVICE_KEYS = Records(105, "device keys", bytes, Retention(Keep.FLOOR, "Until logout, 8 KiB each."))
+
+
+@command
+def upload_keys(
+    shard: Shard, user_id: str, device_id: str, identity: bytes | None, once: Keys, fallback: Keys
+) -> dict[str, int]:
+    """Store what a device uploaded, and return its one-time key counts."""
+    if DEVICES.get(shard, user_id, device_id) is None:
+        raise forbidden("This device has been signed out")
+    stock = add_keys(shard, user_id, device_id, once, fallback)
+    if identity is not None:
+        old = device_keys_of(shard, user_id, device_id)
+        keys = keep_signatures(decode_object(identity), old, user_id)
+        if keys != old:
+            put_device_keys(shard, user_id, device_id, keys)
+    return stock.reported_counts()
+
+
+def device_keys_of(shard: Shard, user_id: str, device_id: str) -> JsonObject | None:
+    stored = DEVICE_KEYS.get(shard, user_id, device_id)
+    return None if stored is None else decode_object(stored)
+
+
+def put_device_keys(shard: Shard, user_id: str, device_id: str, keys: JsonObject) -> None:
+    DEVICE_KEYS.put(shard, user_id, device_id, value=encode_canonical(keys))
+    device_changed(shard, user_id, device_id, {"keys": keys})
+
+
+def key_details(shard: Shard, user_id: str, device_id: str) -> JsonObject:
+    """What other servers are told of a device. Its name is not among it."""
+    keys = device_keys_of(shard, user_id, device_id)
+    return {} if keys is None else {"keys": keys}
+
+
+def keep_signatures(new: JsonObject, old: JsonObject | None, user_id: str) -> JsonObject:
+    """Uploading the same key again must not undo its verification."""
+    if old is None or signed_bytes(old) != signed_bytes(new) or not signatures_by(old, user_id):
+        return new
+    own = signatures_by(old, user_id) | signatures_by(new, user_id)
+    return new | {"signatures": new.get("signatures", {}) | {user_id: own}}
+
+
+def forget_device_keys(shard: Shard, user_id: str, device_id: str) -> None:
+    DEVICE_KEYS.delete(shard, user_id, device_id)

@@ -1,0 +1,89 @@
+"""Signing devices in and out."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from cairn.accounts.device_keys import forget_device_keys, key_details
+from cairn.accounts.device_lists import device_changed
+from cairn.accounts.one_time_keys import forget_keys
+from cairn.accounts.sessions import DEVICES, MAX_DEVICES, SESSIONS, Device, Sessions, list_devices
+from cairn.accounts.to_device import empty_inbox
+from cairn.accounts.users import require_account
+from cairn.cluster.operations import command, operation
+from cairn.cluster.shard import Shard, now_ms
+from cairn.protocol.errors import forbidden, not_found
+
+ON_REMOVAL: list[Callable[[Shard, str, str], None]] = [forget_keys, forget_device_keys]
+"""Each drops what it keeps for a user's device, in the step that removes it, with no pause."""
+
+
+class NewDevice(msgspec.Struct, array_like=True):
+    device_id: str
+    token_hash: bytes
+    name: str | None
+    address: str
+
+
+@command
+def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | None) -> None:
+    """`password_hash` is the one that the front checked. It may have been changed since."""
+    with shard.lock(("devices", user_id)):
+        account = require_account(shard, user_id)
+        if account.is_deactivated or password_hash not in (None, account.password_hash):
+            raise forbidden("Invalid username or password")
+        devices = list_devices(shard, user_id)
+        old = devices.get(new.device_id)
+        device = Device(new.token_hash, old.name if old else new.name, now_ms(), new.address)
+        DEVICES.put(shard, user_id, new.device_id, value=device)
+        started = [(new.token_hash, new.device_id, device.seen_ms)]
+        update = Sessions(account.is_admin, started, [old.token_hash] if old else [])
+        SESSIONS.publish(shard, user_id, update, urgent=True)
+        if old is None:
+            device_changed(shard, user_id, new.device_id, {})
+            if len(devices) >= MAX_DEVICES:
+                remove_devices(shard, user_id, [min(devices, key=lambda d: devices[d].seen_ms)])
+
+
+@command
+def remove_devices(shard: Shard, user_id: str, device_ids: list[str]) -> None:
+    with shard.lock(("devices", user_id)):
+        for device_id in device_ids:
+            _remove(shard, user_id, device_id)
+            shard.pause()
+        # A run that was cut short may have left its urgent update still on its way.
+        shard.await_effects()
+
+
+@command
+def remove_other_devices(shard: Shard, user_id: str, keep: str | None) -> None:
+    with shard.lock(("devices", user_id)):
+        remove_devices(shard, user_id, [d for d in list_devices(shard, user_id) if d != keep])
+
+
+@operation
+def read_device(shard: Shard, user_id: str, device_id: str) -> Device:
+    device = DEVICES.get(shard, user_id, device_id)
+    if device is None:
+        raise not_found("There is no such device")
+    return device
+
+
+@command
+def rename_device(shard: Shard, user_id: str, device_id: str, name: str | None) -> None:
+    device = read_device(shard, user_id, device_id)
+    if name is not None and name != device.name:
+        device.name = name
+        DEVICES.put(shard, user_id, device_id, value=device)
+        device_changed(shard, user_id, device_id, key_details(shard, user_id, device_id))
+
+
+def _remove(shard: Shard, user_id: str, device_id: str) -> None:
+    if device := DEVICES.get(shard, user_id, device_id):
+        DEVICES.delete(shard, user_id, device_id)
+        update = Sessions(require_account(shard, user_id).is_admin, ended=[device.token_hash])
+        SESSIONS.publish(shard, user_id, update, urgent=True)
+        for forget in ON_REMOVAL:
+            forget(shard, user_id, device_id)
+        device_changed(shard, user_id, device_id, {"deleted": True})
+    empty_inbox(shard, user_id, device_id)

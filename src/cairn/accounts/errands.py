@@ -1,0 +1,51 @@
+"""Work that a change to an account leaves for a front, such as updating each of its rooms.
+
+An errand is committed with its cause, and stays until a front has finished it. So it is done at
+least once, whichever process dies.
+"""
+
+from functools import cache
+from itertools import count, islice
+
+import msgspec
+
+from cairn.cluster.operations import operation, shard_of
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.topics import Topic
+
+PAGE = 256
+
+
+class Errand(msgspec.Struct, array_like=True, frozen=True):
+    kind: str
+    user_id: str
+    details: bytes = b""
+
+
+ERRANDS = Records(113, "account errands", Errand, Retention(Keep.QUEUE, "Until done."))
+DOORBELL = Topic("errands", bool, lambda shard, _: True)
+"""Rings whenever a shard may have errands."""
+
+
+@cache
+def doorbell_of(index: int, shard_count: int) -> str:
+    """A topic key that lives on the given shard."""
+    return next(key for key in map(str, count()) if shard_of(key, shard_count) == index)
+
+
+def add_errand(shard: Shard, errand: Errand) -> None:
+    ERRANDS.put(shard, shard.next_position(), value=errand)
+    DOORBELL.publish(shard, doorbell_of(shard.index, shard.host.shard_count), True)
+
+
+@operation
+def pending_errands(shard: Shard, index: int, after: int) -> list[tuple[int, Errand]]:
+    rows = islice(ERRANDS.under(shard, start=(after + 1,)), PAGE)
+    return [(int.from_bytes(number), errand) for number, errand in rows]
+
+
+@operation
+def finish_errands(shard: Shard, index: int, numbers: list[int]) -> None:
+    for number in numbers:
+        ERRANDS.delete(shard, number)

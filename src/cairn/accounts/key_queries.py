@@ -1,0 +1,35 @@
+"""Reading many users' published keys at once."""
+
+import msgspec
+
+from cairn.accounts.cross_signing import SIGNING_KEYS
+from cairn.accounts.device_keys import DEVICE_KEYS
+from cairn.accounts.device_lists import VERSIONS
+from cairn.accounts.sessions import list_devices
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import parts_of
+
+
+class PublishedKeys(msgspec.Struct, array_like=True):
+    version: int
+    devices: dict[str, tuple[bytes, str | None]]
+    """Each device's keys as JSON, and its name."""
+    signing: dict[str, bytes]
+
+
+@operation
+def published_keys(shard: Shard, index: int, user_ids: list[str]) -> dict[str, PublishedKeys]:
+    found = {}
+    for user_id in user_ids:
+        devices = {
+            device_id: (keys, device.name)
+            for device_id, device in list_devices(shard, user_id).items()
+            if (keys := DEVICE_KEYS.get(shard, user_id, device_id))
+        }
+        signing = {
+            parts_of(usage, str)[0]: key for usage, key in SIGNING_KEYS.under(shard, user_id)
+        }
+        found[user_id] = PublishedKeys(VERSIONS.get(shard, user_id) or 0, devices, signing)
+        shard.pause()
+    return found

@@ -1,0 +1,83 @@
+"""Creating, changing and closing accounts."""
+
+from cairn.accounts import account_data
+from cairn.accounts.backups import delete_all_backups
+from cairn.accounts.cross_signing import TRUSTED, forget_signing_keys
+from cairn.accounts.device_lists import OWN_CHANGES
+from cairn.accounts.devices import NewDevice, remove_other_devices, sign_in
+from cairn.accounts.errands import Errand, add_errand
+from cairn.accounts.filters import FILTERS
+from cairn.accounts.profiles import PROFILES, put_profile, unlist
+from cairn.accounts.purging import purge
+from cairn.accounts.quotas import USED
+from cairn.accounts.sessions import SESSIONS, Sessions
+from cairn.accounts.users import ACCOUNTS, Account, require_account
+from cairn.cluster.operations import command
+from cairn.cluster.shard import Shard
+from cairn.protocol.canonical import decode_object
+from cairn.protocol.errors import MatrixError
+
+LEAVE_ROOMS = "leave rooms"
+
+
+def user_in_use() -> MatrixError:
+    return MatrixError(400, "M_USER_IN_USE", "That username is taken")
+
+
+@command
+def create_account(
+    shard: Shard, user_id: str, account: Account, display_name: str, device: NewDevice | None
+) -> None:
+    if ACCOUNTS.get(shard, user_id) is not None:
+        raise user_in_use()
+    put_profile(shard, user_id, {"displayname": display_name})
+    ACCOUNTS.put(shard, user_id, value=account)
+    if device is not None:
+        sign_in(shard, user_id, device, None)
+
+
+@command
+def set_password(
+    shard: Shard, user_id: str, password_hash: str, sign_out: bool, keep_device: str | None
+) -> None:
+    account = require_account(shard, user_id)
+    if account.is_deactivated:
+        raise MatrixError(403, "M_USER_DEACTIVATED", "This account has been deactivated")
+    account.password_hash = password_hash
+    ACCOUNTS.put(shard, user_id, value=account)
+    if sign_out:
+        remove_other_devices(shard, user_id, keep_device)
+
+
+@command
+def set_admin(shard: Shard, user_id: str, is_admin: bool) -> None:
+    account = require_account(shard, user_id)
+    account.is_admin = is_admin
+    ACCOUNTS.put(shard, user_id, value=account)
+    SESSIONS.publish(shard, user_id, Sessions(is_admin), urgent=True)
+
+
+@command
+def deactivate(shard: Shard, user_id: str, erase: bool) -> None:
+    """Close an account and drop its private data. With `erase`, its profile goes too."""
+    account = require_account(shard, user_id)
+    account.is_deactivated, account.password_hash = True, ""
+    ACCOUNTS.put(shard, user_id, value=account)
+    add_errand(shard, Errand(LEAVE_ROOMS, user_id))
+    unlist(shard, user_id)
+    if erase:
+        PROFILES.put(shard, user_id, value=b"{}")
+    remove_other_devices(shard, user_id, None)
+    forget_signing_keys(shard, user_id)
+    delete_all_backups(shard, user_id)
+    for records in (account_data.POSITIONS, account_data.ENTRIES, FILTERS, TRUSTED, OWN_CHANGES):
+        purge(shard, records, user_id)
+    USED.delete(shard, user_id, account_data.QUOTA.name)
+
+
+@command
+def reactivate(shard: Shard, user_id: str) -> None:
+    account = require_account(shard, user_id)
+    account.is_deactivated = False
+    ACCOUNTS.put(shard, user_id, value=account)
+    put_profile(shard, user_id, decode_object(PROFILES.get(shard, user_id) or b"{}"))

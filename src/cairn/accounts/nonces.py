@@ -1,0 +1,26 @@
+"""Nonces that have been used, remembered until well after they expire."""
+
+from cairn.cluster.operations import command, job
+from cairn.cluster.shard import Shard, now_ms
+from cairn.cluster.tables import Keep, Retention, Table
+
+MEMORY_MS = 600_000
+
+SPENT = Table(114, "spent nonces", Retention(Keep.EXPIRES, "Ten to twenty minutes."))
+
+
+@command
+def spend_nonce(shard: Shard, nonce: str) -> bool:
+    """False if it was spent before."""
+    if SPENT.get(shard, nonce.encode()) is not None:
+        return False
+    SPENT.put(shard, nonce.encode(), now_ms().to_bytes(8))
+    return True
+
+
+@job(MEMORY_MS / 1000)
+def expire_nonces(shard: Shard) -> None:
+    for nonce, spent_ms in SPENT.under(shard):
+        if int.from_bytes(spent_ms) < now_ms() - MEMORY_MS:
+            SPENT.delete(shard, nonce)
+        shard.pause()

@@ -1,0 +1,20 @@
+"""Who may use the admin API: the server's admins, and whoever holds the operator's secret."""
+
+import hmac
+
+from cairn.api.client.auth import access_token, authenticate
+from cairn.api.http import Request
+from cairn.protocol.errors import forbidden
+from cairn.services.site import Site
+
+
+async def require_admin(request: Request) -> str | None:
+    """The admin's user ID, or None for the operator."""
+    token = access_token(request)
+    secret = request.front.service(Site).access.home.admin_secret()
+    if token and hmac.compare_digest(token.encode(errors="replace"), secret.encode()):
+        return None
+    requester = await authenticate(request)
+    if not requester.is_admin:
+        raise forbidden("You are not a server admin")
+    return requester.user_id

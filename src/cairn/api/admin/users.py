@@ -1,0 +1,175 @@
+"""Managing accounts, at the paths that Synapse's admin tools use."""
+
+import heapq
+
+import msgspec
+
+from cairn.accounts import lifecycle
+from cairn.accounts.devices import remove_devices
+from cairn.accounts.memberships import rooms_of
+from cairn.accounts.roll import Search, find_members, read_member
+from cairn.accounts.sessions import list_devices
+from cairn.accounts.users import read_account
+from cairn.api.admin.auth import require_admin
+from cairn.api.client.devices import Removal
+from cairn.api.http import Reply, Request, Response, route
+from cairn.protocol.errors import invalid_param
+from cairn.protocol.identifiers import is_user_id, localpart_of
+from cairn.services.accounts.passwords import hash_password
+from cairn.services.accounts.profiles import change_profile
+from cairn.services.accounts.registration import new_user_id, register
+from cairn.services.front import Front
+
+V1, V2 = "/_synapse/admin/v1", "/_synapse/admin/v2"
+MAX_PAGE = 1000
+
+
+class Changes(msgspec.Struct):
+    password: str | None = None
+    logout_devices: bool = True
+    displayname: str | None = None
+    avatar_url: str | None = None
+    admin: bool | None = None
+    deactivated: bool | None = None
+    locked: bool | None = None
+    threepids: list[object] | None = None
+
+
+class Reset(msgspec.Struct):
+    new_password: str
+    logout_devices: bool = True
+
+
+class Deactivation(msgspec.Struct):
+    erase: bool = False
+
+
+class Standing(msgspec.Struct):
+    admin: bool
+
+
+@route("GET", V2 + "/users")
+async def get_users(request: Request) -> Reply:
+    await require_admin(request)
+    start = request.count("from", 0)
+    end = start + min(request.count("limit", 100), MAX_PAGE)
+    admins = None if request.param("admins") is None else request.flag("admins")
+    texts = request.param("user_id") or "", request.param("name") or ""
+    search = Search(*texts, request.flag("deactivated"), admins)
+    parts = await request.front.cluster.call_all(find_members, search, end)
+    members = list(heapq.merge(*[first for first, _ in parts], key=lambda member: member.name))
+    total = sum(count for _, count in parts)
+    following = {"next_token": str(end)} if end < total else {}
+    return {"users": members[start:end], "total": total, **following}
+
+
+@route("GET", V2 + "/users/{user_id}")
+async def get_user(request: Request, user_id: str) -> Reply:
+    await _require_admin_for(request, user_id)
+    return await _details(request.front, user_id)
+
+
+@route("PUT", V2 + "/users/{user_id}")
+async def put_user(request: Request, user_id: str) -> Reply:
+    front, admin = request.front, await _require_admin_for(request, user_id)
+    changes = await request.json(Changes)
+    if changes.locked or changes.threepids:
+        raise invalid_param("This server has no locked accounts, email addresses or phone numbers")
+    _check_not_demoting_self(admin, user_id, changes.admin)
+    is_new = await front.cluster.call(read_account, user_id) is None
+    if is_new:
+        if new_user_id(front, localpart_of(user_id)) != user_id:
+            raise invalid_param("A username must be in lower case")
+        await register(front, user_id, changes.password, None)
+        changes.password = None
+    await _apply(front, user_id, changes)
+    return Response(await _details(front, user_id), 201 if is_new else 200)
+
+
+@route("POST", V1 + "/reset_password/{user_id}")
+async def post_reset_password(request: Request, user_id: str) -> Reply:
+    await _require_admin_for(request, user_id)
+    reset = await request.json(Reset)
+    await _apply(request.front, user_id, Changes(reset.new_password, reset.logout_devices))
+    return {}
+
+
+@route("POST", V1 + "/deactivate/{user_id}")
+async def post_deactivate(request: Request, user_id: str) -> Reply:
+    await _require_admin_for(request, user_id)
+    body = await request.json(Deactivation, empty=b"{}")
+    await request.front.cluster.call(lifecycle.deactivate, user_id, body.erase)
+    return {"id_server_unbind_result": "success"}
+
+
+@route("GET", V1 + "/users/{user_id}/admin")
+async def get_admin(request: Request, user_id: str) -> Reply:
+    await _require_admin_for(request, user_id)
+    return Standing((await request.front.cluster.call(read_member, user_id)).admin)
+
+
+@route("PUT", V1 + "/users/{user_id}/admin")
+async def put_admin(request: Request, user_id: str) -> Reply:
+    admin = await _require_admin_for(request, user_id)
+    standing = await request.json(Standing)
+    _check_not_demoting_self(admin, user_id, standing.admin)
+    await _apply(request.front, user_id, Changes(admin=standing.admin))
+    return {}
+
+
+@route("GET", V1 + "/users/{user_id}/joined_rooms")
+async def get_joined_rooms(request: Request, user_id: str) -> Reply:
+    await _require_admin_for(request, user_id)
+    rooms = await request.front.cluster.call(rooms_of, user_id)
+    return {"joined_rooms": rooms, "total": len(rooms)}
+
+
+@route("GET", V2 + "/users/{user_id}/devices")
+async def get_devices(request: Request, user_id: str) -> Reply:
+    await _require_admin_for(request, user_id)
+    devices = await request.front.cluster.call(list_devices, user_id)
+    shown = [device.shown(name) | {"user_id": user_id} for name, device in devices.items()]
+    return {"devices": shown, "total": len(shown)}
+
+
+@route("POST", V2 + "/users/{user_id}/delete_devices")
+async def post_delete_devices(request: Request, user_id: str) -> Reply:
+    await _require_admin_for(request, user_id)
+    await request.front.cluster.call(remove_devices, user_id, (await request.json(Removal)).devices)
+    return {}
+
+
+async def _require_admin_for(request: Request, user_id: str) -> str | None:
+    admin = await require_admin(request)
+    if not is_user_id(user_id) or not request.front.is_local(user_id):
+        raise invalid_param("That is not the ID of a user of this server")
+    return admin
+
+
+def _check_not_demoting_self(admin: str | None, user_id: str, stays_admin: bool | None) -> None:
+    if admin == user_id and stays_admin is False:
+        raise invalid_param("You may not demote yourself")
+
+
+async def _details(front: Front, user_id: str) -> bytes:
+    member = await front.cluster.call(read_member, user_id)
+    # Here the tools expect seconds, and in the list milliseconds.
+    extra = {"creation_ts": member.creation_ts // 1000, "threepids": [], "external_ids": []}
+    return msgspec.json.encode(msgspec.structs.asdict(member) | extra)
+
+
+async def _apply(front: Front, user_id: str, changes: Changes) -> None:
+    call = front.cluster.call
+    if changes.deactivated is False:
+        await call(lifecycle.reactivate, user_id)
+    if changes.password is not None:
+        new_hash = await hash_password(changes.password)
+        await call(lifecycle.set_password, user_id, new_hash, changes.logout_devices, None)
+    if changes.admin is not None:
+        await call(lifecycle.set_admin, user_id, changes.admin)
+    if changes.displayname is not None:
+        await change_profile(front, user_id, "displayname", changes.displayname)
+    if changes.avatar_url is not None:
+        await change_profile(front, user_id, "avatar_url", changes.avatar_url)
+    if changes.deactivated:
+        await call(lifecycle.deactivate, user_id, False)

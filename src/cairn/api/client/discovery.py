@@ -1,0 +1,50 @@
+"""What a client learns about the server before and just after it signs in."""
+
+from typing import ClassVar
+
+from cairn.api.client.auth import authenticate
+from cairn.api.http import Reply, Request, route
+from cairn.cluster.settings import Section
+from cairn.protocol.errors import not_found
+from cairn.protocol.versions import DEFAULT_ROOM_VERSION, ROOM_VERSIONS
+
+VERSIONS = ["r0.6.1", *(f"v1.{minor}" for minor in range(1, 13))]
+UNSTABLE_FEATURES: dict[str, bool] = {}
+"""A module that implements a proposal names it here, so that nothing absent is claimed."""
+
+
+class ClientSettings(Section, frozen=True):
+    table: ClassVar[str] = "client"
+
+    base_url: str = ""
+    """The address that `/.well-known/matrix/client` gives to clients. Empty serves no such file."""
+
+
+@route("GET", "/_matrix/client/versions")
+async def get_versions(request: Request) -> Reply:
+    return {"versions": VERSIONS, "unstable_features": UNSTABLE_FEATURES}
+
+
+@route("GET", "/_matrix/client/v3/capabilities")
+async def get_capabilities(request: Request) -> Reply:
+    await authenticate(request)
+    available = dict.fromkeys(ROOM_VERSIONS, "stable")
+    return {
+        "capabilities": {
+            "m.room_versions": {"default": DEFAULT_ROOM_VERSION.identifier, "available": available},
+            "m.change_password": {"enabled": True},
+            "m.set_displayname": {"enabled": True},
+            "m.set_avatar_url": {"enabled": True},
+            "m.profile_fields": {"enabled": True},
+            "m.3pid_changes": {"enabled": False},
+            "m.get_login_token": {"enabled": False},
+        }
+    }
+
+
+@route("GET", "/.well-known/matrix/client")
+async def get_well_known(request: Request) -> Reply:
+    base_url = request.front.settings.of(ClientSettings).base_url
+    if not base_url:
+        raise not_found("The setting client.base_url is empty")
+    return {"m.homeserver": {"base_url": base_url}}

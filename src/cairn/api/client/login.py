@@ -1,0 +1,48 @@
+"""Signing in and out."""
+
+from cairn.accounts.devices import remove_devices, remove_other_devices
+from cairn.api.client.auth import authenticate
+from cairn.api.client.interactive import PASSWORD, Credentials
+from cairn.api.http import Reply, Request, route
+from cairn.protocol.errors import MatrixError
+from cairn.services.accounts.limits import LOGIN, limit_rate
+from cairn.services.accounts.login import DeviceId, DeviceName, Login, log_in
+
+MAX_BODY_BYTES = 16 << 10
+
+
+class Attempt(Credentials):
+    device_id: DeviceId | None = None
+    initial_device_display_name: DeviceName | None = None
+
+
+@route("GET", "/_matrix/client/v3/login")
+async def get_login(request: Request) -> Reply:
+    return {"flows": [{"type": PASSWORD}]}
+
+
+@route("POST", "/_matrix/client/v3/login")
+async def post_login(request: Request) -> Reply:
+    address = request.peer_address()
+    limit_rate(request.front, LOGIN, address)
+    attempt = await request.json(Attempt, MAX_BODY_BYTES)
+    if attempt.type != PASSWORD:
+        raise MatrixError(400, "M_UNKNOWN", f"The only login type is {PASSWORD}")
+    user_id = attempt.user_id(request.front)
+    login = Login(user_id, address, attempt.device_id, attempt.initial_device_display_name)
+    await log_in(request.front, login, attempt.required_password())
+    return login.reply()
+
+
+@route("POST", "/_matrix/client/v3/logout")
+async def post_logout(request: Request) -> Reply:
+    who = await authenticate(request)
+    await request.front.cluster.call(remove_devices, who.user_id, [who.device_id])
+    return {}
+
+
+@route("POST", "/_matrix/client/v3/logout/all")
+async def post_logout_all(request: Request) -> Reply:
+    who = await authenticate(request)
+    await request.front.cluster.call(remove_other_devices, who.user_id, None)
+    return {}

@@ -1,0 +1,104 @@
+"""Running the errands that account shards leave. The fronts share the shards out among them."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+from cairn.accounts.errands import (
+    DOORBELL,
+    Errand,
+    doorbell_of,
+    finish_errands,
+    pending_errands,
+)
+from cairn.protocol.errors import MatrixError
+from cairn.services.front import Front, standing
+from cairn.storage.errors import Unavailable
+
+logger = logging.getLogger(__name__)
+
+Runner = Callable[[Front, Errand], Awaitable[None]]
+
+MAX_RUNNING = 64
+ADOPT_INTERVAL_S = 0.25
+FIRST_RETRY_S, LAST_RETRY_S = 0.5, 300.0
+
+_RUNNERS: dict[str, Runner] = {}
+
+
+def errand(kind: str) -> Callable[[Runner], Runner]:
+    """Say how a kind of errand is done. It must be harmless to repeat, even at the same time."""
+
+    def register(runner: Runner) -> Runner:
+        _RUNNERS[kind] = runner
+        return runner
+
+    return register
+
+
+@standing
+class Errands:
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        count = front.cluster.shard_count
+        self._shards = {doorbell_of(index, count): index for index in range(count)}
+        self._bells = {key: asyncio.Event() for key in self._shards}
+        self._watchers: dict[str, asyncio.Task[None]] = {}
+        self._slots = asyncio.Semaphore(MAX_RUNNING)
+        self._last: dict[tuple[str, str], asyncio.Task[None]] = {}
+        self._feed = front.feeds.open(DOORBELL, lambda key, *_: self._ring(key), self._ring)
+        front.tasks.repeat(self._adopt, ADOPT_INTERVAL_S)
+
+    def _ring(self, key: str) -> None:
+        self._bells[key].set()
+
+    async def _adopt(self) -> None:
+        fronts = sorted(self._front.cluster.view.fronts())
+        for key, index in self._shards.items():
+            is_ours = bool(fronts) and fronts[index % len(fronts)] == self._front.name
+            watcher = self._watchers.get(key)
+            if is_ours and (watcher is None or watcher.done()):
+                self._watchers[key] = self._front.tasks.spawn(self._watch(key, index))
+            elif watcher is not None and not is_ours:
+                self._watchers.pop(key).cancel()
+                self._feed.drop(key)
+
+    async def _watch(self, key: str, index: int) -> None:
+        started = 0
+        while True:
+            await self._feed.follow([key])
+            self._bells[key].clear()
+            while page := await self._front.cluster.call(pending_errands, index, started):
+                for number, pending in page:
+                    await self._slots.acquire()
+                    self._start(index, number, pending)
+                started = page[-1][0]
+            await self._bells[key].wait()
+
+    def _start(self, index: int, number: int, pending: Errand) -> None:
+        """One user's errands of one kind run in order."""
+        lane = (pending.user_id, pending.kind)
+        work = self._run(index, number, pending, self._last.get(lane))
+        task = self._last[lane] = self._front.tasks.spawn(work)
+
+        def finished(_: object) -> None:
+            self._slots.release()
+            if self._last[lane] is task:
+                del self._last[lane]
+
+        task.add_done_callback(finished)
+
+    async def _run(
+        self, index: int, number: int, pending: Errand, previous: asyncio.Task[None] | None
+    ) -> None:
+        if previous is not None:
+            await asyncio.wait([previous])
+        rest_s = FIRST_RETRY_S
+        while True:
+            try:
+                await _RUNNERS[pending.kind](self._front, pending)
+                return await self._front.cluster.call(finish_errands, index, [number])
+            except (Unavailable, MatrixError) as error:
+                logger.info("Will try again to %s of %s: %s", pending.kind, pending.user_id, error)
+            await asyncio.sleep(rest_s)
+            rest_s = min(2 * rest_s, LAST_RETRY_S)

@@ -1,0 +1,47 @@
+"""Hashing and checking passwords."""
+
+import unicodedata
+
+from argon2 import PasswordHasher
+from argon2.exceptions import VerificationError
+
+from cairn.accounts.users import read_account
+from cairn.protocol.errors import MatrixError, invalid_param
+from cairn.services.accounts.limits import WRONG_PASSWORD, Limiter
+from cairn.services.accounts.threads import Threads
+from cairn.services.front import Front
+
+MAX_PASSWORD_LENGTH = 512
+
+# OWASP's Argon2id profile. Each hash records its own costs, so these can rise later.
+_HASHER = PasswordHasher(time_cost=2, memory_cost=19 << 10, parallelism=1)
+_THREADS = Threads("passwords", count=2, max_waiting=200)
+
+
+async def hash_password(password: str) -> str:
+    if not password:
+        raise MatrixError(400, "M_WEAK_PASSWORD", "The password is empty")
+    if len(password) > MAX_PASSWORD_LENGTH:
+        raise invalid_param(f"A password may have at most {MAX_PASSWORD_LENGTH} characters")
+    return await _THREADS.run(lambda: _HASHER.hash(_normalised(password)))
+
+
+async def check_password(front: Front, user_id: str, password: str) -> str | None:
+    """The stored hash, if this is the user's password."""
+    limiter = front.service(Limiter)
+    # Counted before the check, or guesses made at the same moment would all get through.
+    limiter.spend(WRONG_PASSWORD, user_id)
+    account = await front.cluster.call(read_account, user_id)
+    if account is None or not account.password_hash or len(password) > MAX_PASSWORD_LENGTH:
+        return None
+    try:
+        await _THREADS.run(lambda: _HASHER.verify(account.password_hash, _normalised(password)))
+    except VerificationError:
+        return None
+    limiter.refund(WRONG_PASSWORD, user_id)
+    return account.password_hash
+
+
+def _normalised(password: str) -> str:
+    """Keyboards differ in how they spell an accented letter."""
+    return unicodedata.normalize("NFKC", password)

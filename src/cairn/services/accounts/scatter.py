@@ -1,0 +1,20 @@
+"""Asking about many users or rooms with one call to each shard."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import TypeVar
+
+from cairn.cluster.operations import Operation
+from cairn.services.front import Front
+
+R = TypeVar("R")
+
+
+async def scatter(
+    front: Front, operation: Operation[[int, list[str]], R], keys: Iterable[str]
+) -> list[R]:
+    by_shard: dict[int, list[str]] = defaultdict(list)
+    for key in keys:
+        by_shard[front.cluster.shard_of(key)].append(key)
+    return await asyncio.gather(*[front.cluster.call(operation, *b) for b in by_shard.items()])

@@ -1,0 +1,25 @@
+"""Notes that a client carries from one front to another, and can neither read nor forge."""
+
+from hashlib import blake2b
+
+from cryptography.fernet import Fernet, InvalidToken
+
+from cairn.protocol.signing import encode_base64
+from cairn.services.front import Front
+
+
+class Seals:
+    def __init__(self, front: Front) -> None:
+        key = blake2b(front.key_file.read_bytes(), digest_size=32, person=b"cairn seals").digest()
+        self._fernet = Fernet(encode_base64(key, url_safe=True) + "=")
+
+    def seal(self, purpose: bytes, note: bytes) -> str:
+        return self._fernet.encrypt(purpose + b"\0" + note).decode().rstrip("=")
+
+    def open(self, purpose: bytes, sealed: str, lifetime_s: int) -> bytes | None:
+        try:
+            content = self._fernet.decrypt(sealed + "==", lifetime_s)
+        except (InvalidToken, ValueError):
+            return None
+        sealed_for, _, note = content.partition(b"\0")
+        return note if sealed_for == purpose else None

@@ -1,0 +1,72 @@
+"""Exchanging news of changed devices and signing keys with other servers."""
+
+import asyncio
+
+import msgspec
+
+from cairn.accounts.device_lists import LISTENERS, Change, publish_change
+from cairn.accounts.errands import Errand, add_errand
+from cairn.accounts.memberships import memberships_of, rooms_of
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.identifiers import is_user_id, server_of
+from cairn.rooms.remote.outbound import queue_edu
+from cairn.rooms.remote.servers import joined_servers
+from cairn.services.accounts.errands import errand
+from cairn.services.accounts.scatter import scatter
+from cairn.services.federation.edus import edu_handler
+from cairn.services.front import Front
+
+ANNOUNCE_KEYS = "announce keys"
+
+_decode_edu = msgspec.json.Decoder(tuple[str, JsonObject]).decode
+
+
+def _leave_errand(shard: Shard, change: Change) -> None:
+    if change.edu_type and any(memberships_of(shard, change.user_id)):
+        edu = msgspec.json.encode((change.edu_type, change.edu_content))
+        add_errand(shard, Errand(ANNOUNCE_KEYS, change.user_id, edu))
+
+
+LISTENERS.append(_leave_errand)
+
+
+@errand(ANNOUNCE_KEYS)
+async def announce_keys(front: Front, pending: Errand) -> None:
+    """Each server hears once, however many rooms it shares with the user."""
+    rooms = await front.cluster.call(rooms_of, pending.user_id)
+    servers = set[str]().union(*await scatter(front, servers_in, rooms)) - {front.server_name}
+    if servers:
+        await front.cluster.call(queue_update, pending.user_id, sorted(servers), pending.details)
+
+
+@operation
+def servers_in(shard: Shard, index: int, room_ids: list[str]) -> set[str]:
+    servers: set[str] = set()
+    for room_id in room_ids:
+        servers.update(joined_servers(shard, room_id))
+        shard.pause()
+    return servers
+
+
+@operation
+def queue_update(shard: Shard, user_id: str, servers: list[str], edu: bytes) -> None:
+    edu_type, content = _decode_edu(edu)
+    # A server that missed updates sees the gap in `prev_id`, and fetches the whole list.
+    queue_edu(shard, servers, edu_type, content, subject=f"{edu_type} {user_id}")
+
+
+@edu_handler("m.device_list_update", durable=True)
+@edu_handler("m.signing_key_update", durable=True)
+async def receive_updates(front: Front, origin: str, contents: list[JsonObject]) -> None:
+    """Remote keys are not stored, so all that matters is whose changed."""
+    users = {user_id for content in contents if is_user_id(user_id := content.get("user_id"))}
+    await asyncio.gather(
+        *[front.cluster.call(note_remote_change, u) for u in users if server_of(u) == origin]
+    )
+
+
+@operation
+def note_remote_change(shard: Shard, user_id: str) -> None:
+    publish_change(shard, Change(user_id))

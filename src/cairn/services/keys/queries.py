@@ -1,0 +1,112 @@
+"""Looking up users' device and cross-signing keys.
+
+Remote users' keys are fetched for each query. Clients keep what they learn and ask again only
+when told of a change, which is just when a copy here would have been out of date.
+"""
+
+import asyncio
+
+import msgspec
+from msgspec import Raw
+
+from cairn.accounts.cross_signing import MASTER, SELF_SIGNING, USER_SIGNING, trusted_keys
+from cairn.accounts.key_queries import PublishedKeys, published_keys
+from cairn.protocol.canonical import JsonObject, decode_object
+from cairn.protocol.signing import signatures_by, signed_bytes, with_signature
+from cairn.services.accounts.scatter import scatter
+from cairn.services.front import Front
+from cairn.services.keys.peers import ask_peers, by_server
+
+Wanted = dict[str, list[str]]
+"""Device IDs by user. None listed means all."""
+
+
+class Found(msgspec.Struct):
+    device_keys: dict[str, dict[str, JsonObject | Raw]] = {}
+    master_keys: dict[str, JsonObject] = {}
+    self_signing_keys: dict[str, JsonObject] = {}
+    user_signing_keys: dict[str, JsonObject] = {}
+    failures: JsonObject = {}
+
+
+class _PeerAnswer(msgspec.Struct):
+    device_keys: dict[str, dict[str, JsonObject]] = {}
+    master_keys: dict[str, JsonObject] = {}
+    self_signing_keys: dict[str, JsonObject] = {}
+
+
+async def query_keys(front: Front, requester: str, wanted: Wanted, timeout_ms: int) -> Found:
+    servers = by_server(wanted)
+    ours = servers.pop(front.server_name, {})
+    bodies: dict[str, JsonObject] = {s: {"device_keys": users} for s, users in servers.items()}
+    found, (answers, failures) = await asyncio.gather(
+        local_keys(front, ours, requester),
+        ask_peers(front, "v1/user/keys/query", bodies, _PeerAnswer, timeout_ms),
+    )
+    found.failures = failures
+    for server, answer in answers.items():
+        _add_answer(found, servers[server], answer)
+    await _add_own_signatures(front, requester, found)
+    return found
+
+
+async def local_keys(front: Front, wanted: Wanted, requester: str | None = None) -> Found:
+    """With no `requester` it is for another server, which is not told devices' names."""
+    found = Found()
+    for batch in await scatter(front, published_keys, filter(front.is_local, wanted)):
+        for user_id, keys in batch.items():
+            _add_published(found, user_id, keys, set(wanted[user_id]), requester)
+    return found
+
+
+async def device_list(front: Front, user_id: str) -> JsonObject:
+    """A local user's whole list, as another server fetches it after missing an update."""
+    [batch] = await scatter(front, published_keys, [user_id])
+    keys = batch[user_id]
+    devices = [{"device_id": name, "keys": Raw(key)} for name, (key, _) in keys.devices.items()]
+    signing = {f"{u}_key": Raw(key) for u, key in keys.signing.items() if u != USER_SIGNING}
+    return {"user_id": user_id, "stream_id": keys.version, "devices": devices, **signing}
+
+
+def _add_published(
+    found: Found, user_id: str, keys: PublishedKeys, devices: set[str], requester: str | None
+) -> None:
+    found.device_keys[user_id] = {
+        device_id: _with_name(key, name if requester else None)
+        for device_id, (key, name) in keys.devices.items()
+        if not devices or device_id in devices
+    }
+    shown = {MASTER: found.master_keys, SELF_SIGNING: found.self_signing_keys}
+    if user_id == requester:
+        shown[USER_SIGNING] = found.user_signing_keys
+    for usage in shown.keys() & keys.signing.keys():
+        shown[usage][user_id] = decode_object(keys.signing[usage])
+
+
+def _with_name(key: bytes, name: str | None) -> Raw:
+    """Stored keys are JSON objects that are never empty and have no `unsigned`."""
+    unsigned = msgspec.json.encode({} if name is None else {"device_display_name": name})
+    return Raw(b'%s,"unsigned":%s}' % (key[:-1], unsigned))
+
+
+def _add_answer(found: Found, asked: Wanted, answer: _PeerAnswer) -> None:
+    """A server speaks only for the users it was asked about, who are all its own."""
+    for user_id in asked:
+        found.device_keys[user_id] = dict(answer.device_keys.get(user_id, {}))
+        if user_id in answer.master_keys:
+            found.master_keys[user_id] = answer.master_keys[user_id]
+        if user_id in answer.self_signing_keys:
+            found.self_signing_keys[user_id] = answer.self_signing_keys[user_id]
+
+
+async def _add_own_signatures(front: Front, requester: str, found: Found) -> None:
+    others = [user_id for user_id in found.master_keys if user_id != requester]
+    trusted = await front.cluster.call(trusted_keys, requester, others) if others else {}
+    for user_id, stored in trusted.items():
+        signed, master = decode_object(stored), found.master_keys[user_id]
+        if isinstance(master.get("signatures", {}), dict) and (
+            signed_bytes(signed) == signed_bytes(master)
+        ):
+            for key_id, signature in signatures_by(signed, requester).items():
+                master = with_signature(master, requester, key_id, signature)
+            found.master_keys[user_id] = master
