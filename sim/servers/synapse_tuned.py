@@ -69,8 +69,13 @@ class TunedSynapse(Synapse):
         app = "synapse.app.generic_worker"
         shared = str(self.directory / "homeserver.yaml")
         for worker in self._workers:
-            config = {"worker_name": worker.name, "worker_listeners": [_listener(worker)]}
-            own = self._write_config(worker.name, config | {"worker_app": app})
+            config = {
+                "worker_app": app,
+                "worker_name": worker.name,
+                "worker_listeners": [_listener(worker)],
+                "worker_log_config": str(self.directory / "logging.yaml"),
+            }
+            own = self._write_config(worker.name, config)
             child = self.programs.start(
                 [sys.executable, "-m", app, "-c", shared, "-c", own], self.log
             )

@@ -1,5 +1,8 @@
 """Scripted servers and clients against a real Synapse, which judges what they send."""
 
+import asyncio
+import functools
+import os
 import secrets
 
 import pytest
@@ -7,6 +10,8 @@ import pytest
 from sim.clients import Client
 from sim.matrix.events import MEMBER, Event, is_authentic, is_intact
 from sim.remote.federation import Federation
+from sim.remote.scatter import scatter
+from sim.servers.ports import free_port
 from sim.target import Target
 
 
@@ -86,3 +91,19 @@ async def test_signed_reads_and_refusals(alice, federation):
     await alice.wait_for_event(room_id, fork.id)
     shown = {event["event_id"] for event in await alice.history(room_id)}
     assert not shown & {hidden.id, orphan.id}
+
+
+async def join_and_tell_pid(room_id, federation, remote):
+    await federation.link(remote).join(room_id, remote.user("bob"))
+    return os.getpid()
+
+
+async def test_servers_in_processes_of_their_own(alice, synapse, authority):
+    room_id = await alice.create_room()
+    names = [f"127.0.0.1:{free_port()}" for _ in range(3)]
+    script = functools.partial(join_and_tell_pid, room_id)
+
+    pids = await asyncio.to_thread(scatter, script, names, authority.issue(), Target.of(synapse))
+
+    assert len({os.getpid(), *pids}) == 4
+    assert {(MEMBER, f"@bob:{name}") for name in names} <= set(await alice.state(room_id))
