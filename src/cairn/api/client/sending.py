@@ -1,0 +1,83 @@
+"""Creating rooms and sending events into them."""
+
+from msgspec import Struct
+
+from cairn.api.client.auth import authenticate
+from cairn.api.http import Reply, Request, route
+from cairn.protocol import names
+from cairn.protocol.canonical import decode_object, encode_checked
+from cairn.protocol.parsing import MAX_EVENT_BYTES
+from cairn.protocol.versions import room_version
+from cairn.rooms.actions.founding import CANONICAL_ALIAS
+from cairn.rooms.actions.sending import send_message, send_state
+from cairn.services.accounts.limits import CREATE_ROOM, SEND
+from cairn.services.rooms.aliases import check_canonical_aliases
+from cairn.services.rooms.creation import NewRoom, create_room
+from cairn.services.rooms.membership import change_membership
+from cairn.services.rooms.upgrade import upgrade_room
+
+MAX_CONTENT_BYTES = 6 * MAX_EVENT_BYTES
+"""A client may escape every character, and the event's limit applies to the canonical form."""
+_ROOM = "/_matrix/client/v3/rooms/{room_id}"
+
+
+class _Upgrade(Struct):
+    new_version: str
+    additional_creators: list[str] = []
+
+
+@route("POST", "/_matrix/client/v3/createRoom")
+async def create(request: Request) -> Reply:
+    requester = await authenticate(request, CREATE_ROOM)
+    wish = await request.json(NewRoom, empty=b"{}")
+    return {"room_id": await create_room(request.front, requester.user_id, wish)}
+
+
+@route("POST", _ROOM + "/upgrade")
+async def upgrade(request: Request, room_id: str) -> Reply:
+    requester = await authenticate(request, CREATE_ROOM)
+    wish = await request.json(_Upgrade)
+    version = room_version(wish.new_version)
+    new_id = await upgrade_room(
+        request.front, requester.user_id, room_id, version, wish.additional_creators
+    )
+    return {"replacement_room": new_id}
+
+
+@route("PUT", _ROOM + "/send/{type}/{txn_id}")
+async def send(request: Request, room_id: str, type: str, txn_id: str) -> Reply:
+    who = await authenticate(request, SEND)
+    content = await request.body(MAX_CONTENT_BYTES)
+    event_id = await request.front.cluster.call(
+        send_message, room_id, who.user_id, who.device_id, f"send/{type}", txn_id, type, content
+    )
+    return {"event_id": event_id}
+
+
+@route("PUT", _ROOM + "/redact/{event_id}/{txn_id}")
+async def redact(request: Request, room_id: str, event_id: str, txn_id: str) -> Reply:
+    who = await authenticate(request, SEND)
+    fields = decode_object(await request.body(MAX_CONTENT_BYTES) or b"{}")
+    content = encode_checked(fields | {"redacts": event_id}, strict=False)
+    path = f"redact/{event_id}"
+    redaction_id = await request.front.cluster.call(
+        send_message, room_id, who.user_id, who.device_id, path, txn_id, names.REDACTION, content
+    )
+    return {"event_id": redaction_id}
+
+
+@route("PUT", _ROOM + "/state/{type}")
+@route("PUT", _ROOM + "/state/{type}/{state_key}")
+async def put_state(request: Request, room_id: str, type: str, state_key: str = "") -> Reply:
+    front, sender = request.front, (await authenticate(request, SEND)).user_id
+    body = await request.body(MAX_CONTENT_BYTES)
+    if type == names.MEMBER:
+        content = decode_object(body)
+        membership = content.get("membership")
+        event_id = await change_membership(front, sender, room_id, state_key, membership, content)
+        return {"event_id": event_id}
+    if type == CANONICAL_ALIAS:
+        await check_canonical_aliases(front, room_id, decode_object(body))
+    return {
+        "event_id": await front.cluster.call(send_state, room_id, sender, type, state_key, body)
+    }

@@ -1,0 +1,1 @@
+"""Operations by which local users change rooms."""

@@ -1,0 +1,26 @@
+"""Rooms that the operator has closed to local users."""
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import Keep, Records, Retention
+from cairn.protocol.errors import forbidden
+
+BLOCKED = Records(191, "blocked rooms", str, Retention(Keep.FLOOR, "Until it is unblocked."))
+
+
+@operation
+def set_blocked(shard: Shard, room_id: str, by: str | None) -> None:
+    if by is None:
+        BLOCKED.delete(shard, room_id)
+    else:
+        BLOCKED.put(shard, room_id, value=by)
+
+
+@operation
+def blocked_by(shard: Shard, room_id: str) -> str | None:
+    return BLOCKED.get(shard, room_id)
+
+
+def refuse_if_blocked(shard: Shard, room_id: str) -> None:
+    if blocked_by(shard, room_id) is not None:
+        raise forbidden("This room has been blocked on this server")

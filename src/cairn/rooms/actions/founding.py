@@ -1,0 +1,113 @@
+"""Starting a room, and closing one that has been replaced."""
+
+from itertools import islice
+
+from msgspec import Struct
+
+from cairn.cluster.operations import command, operation
+from cairn.cluster.shard import Shard
+from cairn.protocol import names
+from cairn.protocol.canonical import decode_object, encode_canonical
+from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import Event
+from cairn.protocol.power import privileged_creators
+from cairn.protocol.versions import room_version
+from cairn.rooms.actions.sending import room_of_member, set_state
+from cairn.rooms.registry import create_room, open_room, require_room
+
+TOMBSTONE = "m.room.tombstone"
+CANONICAL_ALIAS = "m.room.canonical_alias"
+BANS_PER_PAGE = 500
+_INHERITED = (
+    names.POWER_LEVELS,
+    names.JOIN_RULES,
+    names.HISTORY_VISIBILITY,
+    names.SERVER_ACL,
+    CANONICAL_ALIAS,
+    "m.room.avatar",
+    "m.room.encryption",
+    "m.room.guest_access",
+    "m.room.name",
+    "m.room.topic",
+    "m.space.child",
+    "m.space.parent",
+)
+
+
+class Setting(Struct, array_like=True):
+    type: str
+    state_key: str
+    content: bytes
+
+
+class Legacy(Struct):
+    """What a room hands on to its replacement."""
+
+    create: Event
+    creators: list[str]
+    last_event_id: str
+    settings: list[Setting]
+
+
+@command
+def found_room(shard: Shard, room_id: str, create: Event, version: str) -> bool:
+    """False if the ID is taken, as when one user makes two like rooms in one millisecond."""
+    if open_room(shard, room_id) is not None:
+        return False
+    create_room(shard, create, room_version(version))
+    return True
+
+
+@command
+def apply_settings(shard: Shard, room_id: str, sender: str, settings: list[Setting]) -> None:
+    room = require_room(shard, room_id)
+    with room.writing():
+        for setting in settings:
+            set_state(room, sender, setting.type, setting.state_key, decode_object(setting.content))
+            shard.pause()
+
+
+@operation
+def legacy_of(shard: Shard, room_id: str, sender: str) -> Legacy:
+    """Refuses a sender who may not replace the room."""
+    room = require_room(shard, room_id)
+    with room.writing():
+        room.build(sender, TOMBSTONE, {"replacement_room": "!new:room"}, "")
+        create = room.event(room.state_number(names.CREATE_KEY))
+        settings = [
+            Setting(*key, encode_canonical(content))
+            for type in _INHERITED
+            for key, number in room.state_items(type=type)
+            if (content := room.event(number).content)
+        ]
+        creators = privileged_creators(create, room.version)
+        return Legacy(create, creators, room.extremities[0], settings)
+
+
+@operation
+def bans_of(shard: Shard, room_id: str, after: str | None) -> list[Setting]:
+    room = require_room(shard, room_id)
+    return [
+        Setting(names.MEMBER, user_id, encode_canonical(room.event(number).content))
+        for user_id, number in islice(room.members("ban", after=after), BANS_PER_PAGE)
+    ]
+
+
+@command
+def retire_room(shard: Shard, room_id: str, sender: str, replacement: str) -> None:
+    """Point to the replacement, and as far as the sender may, stop further talk."""
+    room = room_of_member(shard, room_id)
+    with room.writing():
+        notice = {"body": "This room has been replaced", "replacement_room": replacement}
+        set_state(room, sender, TOMBSTONE, "", notice)
+        levels = room.power_levels()
+        floor = max(50, levels.needed("users_default") + 1)
+        raised = {key: max(floor, levels.needed(key)) for key in ("events_default", "invite")}
+        changes = {names.POWER_LEVELS: (levels.event.content if levels.event else {}) | raised}
+        if room.state_number((CANONICAL_ALIAS, "")):
+            changes = {CANONICAL_ALIAS: {}} | changes
+        for type, content in changes.items():
+            try:
+                set_state(room, sender, type, "", content)
+            except MatrixError:
+                continue

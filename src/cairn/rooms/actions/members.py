@@ -1,0 +1,85 @@
+"""Membership changes that local users ask for."""
+
+from itertools import islice
+
+from msgspec import Struct
+
+from cairn.cluster.operations import command
+from cairn.cluster.shard import Shard
+from cairn.protocol import names
+from cairn.protocol.canonical import JsonObject, decode_object
+from cairn.protocol.errors import MatrixError, forbidden
+from cairn.protocol.identifiers import server_of
+from cairn.rooms.actions import restricted
+from cairn.rooms.actions.blocking import refuse_if_blocked
+from cairn.rooms.actions.sending import room_of_member, set_state
+from cairn.rooms.registry import open_room
+from cairn.rooms.room import Room
+
+MAX_SUGGESTED_SERVERS = 20
+
+
+class Elsewhere(Struct, tag=True):
+    """Only another server can make this change."""
+
+    servers: list[str]
+
+
+class NeedsRooms(Struct, tag=True):
+    """The room is restricted, so ask again with the rooms that the user is in."""
+
+
+@command
+def change_own_membership(
+    shard: Shard, room_id: str, user_id: str, content: bytes, joined_rooms: list[str] | None
+) -> str | Elsewhere | NeedsRooms:
+    fields = decode_object(content)
+    if fields["membership"] in ("join", "knock"):
+        refuse_if_blocked(shard, room_id)
+    if (room := open_room(shard, room_id)) is None:
+        return Elsewhere([])
+    with room.writing():
+        if not room.is_joined:
+            return Elsewhere(other_servers(room))
+        allowed = restricted.allowed_rooms(room, user_id)
+        if fields["membership"] == "join" and allowed is not None:
+            if joined_rooms is None:
+                return NeedsRooms()
+            if (authoriser := restricted.local_authoriser(room)) is None:
+                return Elsewhere([*{*map(server_of, restricted.named_authorisers(room))}])
+            if set(allowed).isdisjoint(joined_rooms):
+                raise forbidden("You are in none of the rooms whose members may join this one")
+            fields[names.JOIN_AUTHORISER] = authoriser
+        return set_state(room, user_id, names.MEMBER, user_id, fields)
+
+
+@command
+def change_other_membership(
+    shard: Shard, room_id: str, sender: str, target: str, content: bytes, only_from: list[str]
+) -> str:
+    """`only_from` lists the memberships that the target may have now, if it matters."""
+    room, fields = room_of_member(shard, room_id), decode_object(content)
+    if fields["membership"] == "invite":
+        refuse_if_blocked(shard, room_id)
+    with room.writing():
+        is_member = room.membership(sender) == "join"
+        if is_member and only_from and room.membership(target) not in only_from:
+            expected = "banned" if only_from == ["ban"] else "in the room"
+            raise MatrixError(403, "M_FORBIDDEN", f"{target} is not {expected}")
+        return set_state(room, sender, names.MEMBER, target, fields)
+
+
+@command
+def show_profile(shard: Shard, room_id: str, user_id: str, profile: JsonObject) -> None:
+    """Never a join: a user who has left meanwhile stays out."""
+    if (room := open_room(shard, room_id)) is not None:
+        with room.writing():
+            if room.membership(user_id) == "join":
+                set_state(room, user_id, names.MEMBER, user_id, profile | {"membership": "join"})
+
+
+def other_servers(room: Room) -> list[str]:
+    servers = room.joined_servers
+    largest = sorted(servers, key=servers.__getitem__, reverse=True)
+    others = (server for server in largest if server != room.shard.server_name)
+    return list(islice(others, MAX_SUGGESTED_SERVERS))

@@ -1,0 +1,86 @@
+"""A local user's messages, state events and redactions."""
+
+from cairn.cluster.operations import command, operation
+from cairn.cluster.shard import Shard
+from cairn.protocol import names
+from cairn.protocol.canonical import JsonObject, decode_object
+from cairn.protocol.errors import MatrixError, forbidden
+from cairn.rooms.actions import transactions
+from cairn.rooms.model import Found
+from cairn.rooms.registry import open_room
+from cairn.rooms.room import Room
+
+
+@operation
+def send_message(
+    shard: Shard,
+    room_id: str,
+    sender: str,
+    device_id: str,
+    endpoint: str,
+    txn_id: str,
+    type: str,
+    content: bytes,
+) -> str:
+    """`endpoint` is the rest of the path, within which a device's transaction IDs are unique."""
+    room = room_of_member(shard, room_id)
+    transaction = transactions.fingerprint(room_id, sender, device_id, endpoint, txn_id)
+    with room.writing():
+        if (event_id := transactions.event_made_by(shard, transaction)) is not None:
+            return event_id
+        fields = decode_object(content)
+        if type == names.REDACTION:
+            _check_redaction(room, sender, fields)
+        event_id = room.send(sender, type, fields).event.event_id
+        transactions.remember(shard, transaction, event_id)
+        return event_id
+
+
+@command
+def send_state(
+    shard: Shard, room_id: str, sender: str, type: str, state_key: str, content: bytes
+) -> str:
+    room = room_of_member(shard, room_id)
+    with room.writing():
+        return set_state(room, sender, type, state_key, decode_object(content))
+
+
+@operation
+def state_content(shard: Shard, room_id: str, type: str, state_key: str) -> bytes | None:
+    """For the server's own use: nobody's right to see it is checked."""
+    room = open_room(shard, room_id)
+    event = room.state_event((type, state_key)) if room else None
+    return None if event is None else event.json
+
+
+def room_of_member(shard: Shard, room_id: str) -> Room:
+    """An outsider cannot tell a room that we lack from one that they are not in."""
+    if (room := open_room(shard, room_id)) is None:
+        raise forbidden("You are not in this room")
+    return room
+
+
+def set_state(room: Room, sender: str, type: str, state_key: str, content: JsonObject) -> str:
+    """Send a state event, unless it would repeat the current one. Needs `room.writing()`."""
+    if type == names.CREATE:
+        raise MatrixError(400, "M_BAD_JSON", "A room has only one create event")
+    known = room.state_event((type, state_key))
+    if known is None or known.sender != sender or known.content != content:
+        return room.send(sender, type, content, state_key).event.event_id
+    if content.get("membership") != "leave":
+        room.build(sender, type, content, state_key)  # refuses a sender who has lost the right
+    room.shard.await_effects()
+    return known.event_id
+
+
+def _check_redaction(room: Room, sender: str, content: JsonObject) -> None:
+    """Other servers would trust us here, since they compare only the senders' server names."""
+    target = content.get("redacts")
+    if not isinstance(target, str) or room.membership(sender) != "join":
+        return
+    found = room.lookup(target)
+    event = found.entry.event if isinstance(found, Found) else None
+    if event is not None and event.type == names.CREATE:
+        raise forbidden("The create event cannot be redacted")
+    if (event is None or event.sender != sender) and not room.power_levels().may(sender, "redact"):
+        raise forbidden("You may redact only your own events that this server still holds")

@@ -1,0 +1,158 @@
+"""What a room shows to those who have not joined: in the directory, in spaces, in previews."""
+
+from msgspec import Struct
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.protocol import names
+from cairn.protocol.acl import server_allowed
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.client_format import stripped_event
+from cairn.protocol.errors import not_found
+from cairn.rooms.actions.restricted import admitting_rooms
+from cairn.rooms.registry import open_room
+from cairn.rooms.room import Room
+
+SPACE_CHILD = "m.space.child"
+MAX_CHILDREN = 2000
+
+PUBLISHED = Records(194, "published rooms", bool, Retention(Keep.FLOOR, "Until it is withdrawn."))
+
+
+class Summary(Struct, omit_defaults=True):
+    """The specification's published room chunk."""
+
+    room_id: str
+    num_joined_members: int
+    world_readable: bool
+    guest_can_join: bool
+    name: str | None = None
+    topic: str | None = None
+    avatar_url: str | None = None
+    canonical_alias: str | None = None
+    join_rule: str | None = None
+    room_type: str | None = None
+    room_version: str | None = None
+    encryption: str | None = None
+    allowed_room_ids: list[str] = []
+    children_state: list[JsonObject] | None = None
+    membership: str | None = None
+
+    def is_open(self) -> bool:
+        return self.world_readable or self.join_rule in ("public", "knock", "knock_restricted")
+
+
+class Search(Struct):
+    generic_search_term: str | None = None
+    room_types: list[str | None] | None = None
+
+
+@operation
+def set_published(shard: Shard, room_id: str, is_published: bool) -> None:
+    if is_published:
+        PUBLISHED.put(shard, room_id, value=True)
+    else:
+        PUBLISHED.delete(shard, room_id)
+
+
+@operation
+def is_published(shard: Shard, room_id: str) -> bool:
+    if open_room(shard, room_id) is None:
+        raise not_found("This server does not know that room")
+    return PUBLISHED.get(shard, room_id) is not None
+
+
+@operation
+def published_rooms(
+    shard: Shard, index: int, search: Search, limit: int, for_peer: bool
+) -> tuple[int, list[Summary]]:
+    """How many match, and the largest of them."""
+    matches = []
+    for key, _ in PUBLISHED.under(shard):
+        room = open_room(shard, parts_of(key, str)[0])
+        if room is not None and room.is_joined and (not for_peer or _federates(room)):
+            summary = summarise(room)
+            if _matches(summary, search):
+                matches.append(summary)
+        shard.pause()
+    return len(matches), sorted(matches, key=directory_order)[:limit]
+
+
+@operation
+def describe_room(shard: Shard, room_id: str, viewer: str, with_children: bool) -> Summary | None:
+    """None unless we are in the room. The caller decides whether the viewer may see the result.
+
+    The viewer is a user or a server, and `membership` is theirs.
+    """
+    room = open_room(shard, room_id)
+    if room is None or not room.is_joined:
+        return None
+    summary = summarise(room)
+    if viewer.startswith("@"):
+        summary.membership = room.membership(viewer)
+    elif not _federates(room) or not server_allowed(room.state_event(names.SERVER_ACL_KEY), viewer):
+        return None
+    elif viewer in room.joined_servers:
+        summary.membership = "join"
+    elif next(room.members("invite", viewer), None):
+        summary.membership = "invite"
+    if with_children:
+        summary.children_state = _children(room) if summary.room_type == "m.space" else []
+    return summary
+
+
+def directory_order(summary: Summary) -> tuple[int, str]:
+    return -summary.num_joined_members, summary.room_id
+
+
+def is_world_readable(room: Room) -> bool:
+    return _text(room, names.HISTORY_VISIBILITY, "history_visibility") == "world_readable"
+
+
+def summarise(room: Room) -> Summary:
+    return Summary(
+        room_id=room.room_id,
+        num_joined_members=room.member_count("join"),
+        world_readable=is_world_readable(room),
+        guest_can_join=_text(room, "m.room.guest_access", "guest_access") == "can_join",
+        name=_text(room, "m.room.name", "name"),
+        topic=_text(room, "m.room.topic", "topic"),
+        avatar_url=_text(room, "m.room.avatar", "url"),
+        canonical_alias=_text(room, "m.room.canonical_alias", "alias"),
+        join_rule=_text(room, names.JOIN_RULES, "join_rule"),
+        room_type=_text(room, names.CREATE, "type"),
+        room_version=room.version.identifier,
+        encryption=_text(room, "m.room.encryption", "algorithm"),
+        allowed_room_ids=admitting_rooms(room) or [],
+    )
+
+
+def _text(room: Room, type: str, field: str) -> str | None:
+    event = room.state_event((type, ""))
+    value = event.content.get(field) if event else None
+    return value if isinstance(value, str) and value else None
+
+
+def _federates(room: Room) -> bool:
+    return room.event(room.state_number(names.CREATE_KEY)).content.get("m.federate", True) is True
+
+
+def _matches(summary: Summary, search: Search) -> bool:
+    if search.room_types and summary.room_type not in search.room_types:
+        return False
+    term = (search.generic_search_term or "").casefold()
+    texts = (summary.name, summary.topic, summary.canonical_alias)
+    return not term or any(term in text.casefold() for text in texts if text)
+
+
+def _children(room: Room) -> list[JsonObject]:
+    children: list[JsonObject] = []
+    for _, number in room.state_items(type=SPACE_CHILD):
+        event = room.event(number)
+        if (via := event.content.get("via")) and isinstance(via, list):
+            children.append(stripped_event(event) | {"origin_server_ts": event.origin_server_ts})
+        if len(children) == MAX_CHILDREN:
+            break
+        room.shard.pause()
+    return children

@@ -1,0 +1,1 @@
+"""Making, joining, finding and replacing rooms, for local users."""

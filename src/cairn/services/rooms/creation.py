@@ -1,0 +1,209 @@
+"""Creating a room."""
+
+import secrets
+from collections.abc import Sequence
+from typing import Literal
+
+from msgspec import Struct
+
+from cairn.cluster.shard import now_ms
+from cairn.protocol import names
+from cairn.protocol.auth import check_against_state
+from cairn.protocol.building import build_event
+from cairn.protocol.canonical import JsonObject, encode_canonical
+from cairn.protocol.errors import MatrixError, bad_json, invalid_param
+from cairn.protocol.events import Event
+from cairn.protocol.identifiers import is_user_id
+from cairn.protocol.local_checks import check_local_event
+from cairn.protocol.names import StateKey
+from cairn.protocol.versions import DEFAULT_ROOM_VERSION, RoomVersion, room_version
+from cairn.rooms.actions.aliases import Alias, swap_alias
+from cairn.rooms.actions.founding import (
+    CANONICAL_ALIAS,
+    TOMBSTONE,
+    Setting,
+    apply_settings,
+    found_room,
+)
+from cairn.rooms.actions.summaries import set_published
+from cairn.services.accounts.profiles import member_profile
+from cairn.services.front import Front
+from cairn.services.rooms.aliases import checked_alias
+from cairn.services.rooms.membership import change_membership
+
+MAX_INITIAL_STATE = 500
+MAX_INITIAL_INVITES = 500
+
+InitialState = dict[StateKey, JsonObject]
+
+
+class InitialEvent(Struct):
+    type: str
+    content: JsonObject
+    state_key: str = ""
+
+
+class NewRoom(Struct):
+    """The body of `/createRoom`."""
+
+    visibility: Literal["public", "private"] = "private"
+    preset: Literal["private_chat", "public_chat", "trusted_private_chat"] | None = None
+    room_version: str = DEFAULT_ROOM_VERSION.identifier
+    room_alias_name: str | None = None
+    name: str | None = None
+    topic: str | None = None
+    invite: list[str] = []
+    invite_3pid: list[JsonObject] = []
+    is_direct: bool = False
+    creation_content: JsonObject = {}
+    initial_state: list[InitialEvent] = []
+    power_level_content_override: JsonObject = {}
+
+
+async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
+    version = room_version(wish.room_version)
+    _check_limits(wish)
+    alias = None
+    if wish.room_alias_name:
+        alias = checked_alias(f"#{wish.room_alias_name}:{front.server_name}")
+        if ":" in wish.room_alias_name:
+            raise invalid_param("room_alias_name cannot contain a colon")
+    content = dict(wish.creation_content)
+    peers = wish.invite if wish.preset == "trusted_private_chat" else []
+    if version.privileged_creators and peers:
+        listed = content.get("additional_creators", [])
+        if isinstance(listed, list):
+            content["additional_creators"] = listed + [p for p in peers if p not in listed]
+    state = _initial_state(wish, version, [creator, *peers], alias)
+    room_id = await start_room(front, creator, version, content, state, alias)
+    if wish.visibility == "public":
+        await front.cluster.call(set_published, room_id, True)
+    for invitee in dict.fromkeys(wish.invite):
+        direct = {"is_direct": True} if wish.is_direct else {}
+        await change_membership(front, creator, room_id, invitee, "invite", direct)
+    return room_id
+
+
+async def start_room(
+    front: Front,
+    creator: str,
+    version: RoomVersion,
+    create_content: JsonObject,
+    state: InitialState,
+    alias: str | None = None,
+) -> str:
+    """Make a room with the creator joined and this state, in order; or refuse and make none."""
+    join = await member_profile(front, creator) | {"membership": "join"}
+    state = {(names.MEMBER, creator): join} | state
+    create = _create_event(front, creator, version, create_content, now_ms())
+    _rehearse(create, version, state)
+    while not await front.cluster.call(found_room, create.room_id, create, version.identifier):
+        later = create.origin_server_ts + 1
+        create = _create_event(front, creator, version, create_content, later)
+    target = Alias(create.room_id, creator)
+    if alias is not None and not await front.cluster.call(swap_alias, alias, None, target):
+        raise MatrixError(400, "M_ROOM_IN_USE", f"The alias {alias} is taken")
+    settings = [Setting(*key, encode_canonical(content)) for key, content in state.items()]
+    await front.cluster.call(apply_settings, create.room_id, creator, settings)
+    return create.room_id
+
+
+def _check_limits(wish: NewRoom) -> None:
+    if len(wish.initial_state) > MAX_INITIAL_STATE:
+        raise invalid_param(f"initial_state may hold at most {MAX_INITIAL_STATE} events")
+    if len(wish.invite) > MAX_INITIAL_INVITES:
+        raise invalid_param(f"At most {MAX_INITIAL_INVITES} users can be invited at creation")
+    if not all(map(is_user_id, wish.invite)):
+        raise invalid_param("invite must list user IDs")
+    if wish.invite_3pid:
+        raise invalid_param("This server does not send invites by email or phone")
+    if any(event.type in (names.CREATE, names.MEMBER) for event in wish.initial_state):
+        raise invalid_param("initial_state cannot hold create or member events")
+
+
+def _initial_state(
+    wish: NewRoom, version: RoomVersion, admins: Sequence[str], alias: str | None
+) -> InitialState:
+    """In the specification's order. A later value for a key takes the earlier one's place."""
+    is_public = wish.preset == "public_chat" or (not wish.preset and wish.visibility == "public")
+    state: InitialState = {names.POWER_LEVELS_KEY: _default_levels(version, admins, is_public)}
+    if alias is not None:
+        state[CANONICAL_ALIAS, ""] = {"alias": alias}
+    state[names.JOIN_RULES_KEY] = {"join_rule": "public" if is_public else "invite"}
+    state[names.HISTORY_VISIBILITY_KEY] = {"history_visibility": "shared"}
+    if not is_public:
+        state["m.room.guest_access", ""] = {"guest_access": "can_join"}
+    state |= {(event.type, event.state_key): event.content for event in wish.initial_state}
+    state[names.POWER_LEVELS_KEY] |= wish.power_level_content_override
+    if wish.name is not None:
+        state["m.room.name", ""] = {"name": wish.name}
+    if wish.topic is not None:
+        text = {"m.text": [{"body": wish.topic}]}
+        state["m.room.topic", ""] = {"topic": wish.topic, "m.topic": text}
+    return state
+
+
+def _default_levels(version: RoomVersion, admins: Sequence[str], is_public: bool) -> JsonObject:
+    guarded = (names.POWER_LEVELS, names.HISTORY_VISIBILITY, names.SERVER_ACL, "m.room.encryption")
+    events = dict.fromkeys(("m.room.name", "m.room.avatar", CANONICAL_ALIAS), 50)
+    events |= dict.fromkeys(guarded, 100)
+    events[TOMBSTONE] = 150 if version.privileged_creators else 100
+    return {
+        "users": {} if version.privileged_creators else dict.fromkeys(admins, 100),
+        "users_default": 0,
+        "events": events,
+        "events_default": 0,
+        "state_default": 50,
+        "ban": 50,
+        "kick": 50,
+        "redact": 50,
+        "invite": 50 if is_public else 0,
+    }
+
+
+def _create_event(
+    front: Front, creator: str, version: RoomVersion, content: JsonObject, at_ms: int
+) -> Event:
+    content = content | {"room_version": version.identifier, "creator": creator}
+    if version.implicit_creator:
+        del content["creator"]
+    room_id = None if version.hashed_room_ids else f"!{secrets.token_hex(9)}:{front.server_name}"
+    return build_event(
+        version,
+        room_id=room_id,
+        sender=creator,
+        type=names.CREATE,
+        content=content,
+        state_key="",
+        prev_events=[],
+        depth=1,
+        origin_server_ts=at_ms,
+        state_id=lambda key: None,
+    )
+
+
+def _rehearse(create: Event, version: RoomVersion, state: InitialState) -> None:
+    """Try the first events out, so that a bad request leaves no half-made room behind."""
+    others = create.content.get("additional_creators", [])
+    if version.privileged_creators and not (
+        isinstance(others, list) and all(map(is_user_id, others))
+    ):
+        raise bad_json("additional_creators must list user IDs")
+    made, last = {names.CREATE_KEY: create}, create
+    for (type, state_key), content in state.items():
+        last = build_event(
+            version,
+            room_id=create.room_id,
+            sender=create.sender,
+            type=type,
+            content=content,
+            state_key=state_key,
+            prev_events=[last.event_id],
+            depth=last.depth + 1,
+            origin_server_ts=create.origin_server_ts,
+            state_id=lambda key: made[key].event_id if key in made else None,
+        )
+        check_local_event(last, version, create)
+        if reason := check_against_state(last, version, made.get):
+            raise MatrixError(400, "M_INVALID_ROOM_STATE", f"Cannot set {type}: {reason}")
+        made[last.key] = last

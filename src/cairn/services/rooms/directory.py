@@ -1,0 +1,65 @@
+"""The public room directory."""
+
+import msgspec
+from msgspec import Struct
+
+from cairn.cluster.settings import Section
+from cairn.federation.client import endpoint
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import forbidden, invalid_param, not_found
+from cairn.rooms.actions.aliases import standing_in
+from cairn.rooms.actions.summaries import Search, directory_order, published_rooms, set_published
+from cairn.services.accounts.authenticator import Requester
+from cairn.services.federation.outside import remote
+from cairn.services.front import Front
+
+MAX_PAGE = 500
+
+
+class DirectorySettings(Section, frozen=True):
+    table = "directory"
+
+    public: bool = False
+    """Whether other servers, and visitors who are not signed in, may read the room directory."""
+
+
+class Listing(Struct, omit_defaults=True):
+    """A request for a page of a directory."""
+
+    limit: int = 0
+    since: str | None = None
+    filter: Search | None = None
+
+
+async def list_rooms(front: Front, listing: Listing, for_peer: bool = False) -> JsonObject:
+    since = listing.since or "0"
+    if not (since.isascii() and since.isdigit() and len(since) < 10) or listing.limit < 0:
+        raise invalid_param("since or limit is not valid")
+    start, limit = int(since), min(listing.limit or MAX_PAGE, MAX_PAGE)
+    search, end = listing.filter or Search(), start + limit
+    shares = await front.cluster.call_all(published_rooms, search, end, for_peer)
+    rooms = sorted((room for _, share in shares for room in share), key=directory_order)
+    total = sum(count for count, _ in shares)
+    page: JsonObject = {"chunk": rooms[start:end], "total_room_count_estimate": total}
+    if end < total:
+        page["next_batch"] = str(end)
+    if start:
+        page["prev_batch"] = str(max(0, start - limit))
+    return page
+
+
+async def list_remote_rooms(front: Front, server: str, listing: Listing) -> JsonObject:
+    body: JsonObject = msgspec.to_builtins(listing)
+    if listing.filter is not None:
+        return await remote(front).call(server, "POST", endpoint("v1/publicRooms"), dict, body)
+    query = {key: str(value) for key, value in body.items()}
+    return await remote(front).call(server, "GET", endpoint("v1/publicRooms", query=query), dict)
+
+
+async def publish(front: Front, requester: Requester, room_id: str, is_published: bool) -> None:
+    standing = await front.cluster.call(standing_in, room_id, requester.user_id)
+    if standing is None:
+        raise not_found("This server does not know that room")
+    if not standing.may_curate and not requester.is_admin:
+        raise forbidden("You may not change this room's listing")
+    await front.cluster.call(set_published, room_id, is_published)

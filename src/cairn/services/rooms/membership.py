@@ -1,0 +1,126 @@
+"""Changing a membership, in the room's shard if we are in the room and by handshake if not."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+
+from cairn.accounts.memberships import PENDING, membership_in, rooms_of
+from cairn.accounts.users import read_account
+from cairn.protocol import names
+from cairn.protocol.canonical import JsonObject, encode_checked
+from cairn.protocol.errors import MatrixError, bad_json, forbidden, invalid_param, not_found
+from cairn.protocol.identifiers import is_room_id, is_user_id, server_of
+from cairn.rooms.actions import members
+from cairn.rooms.actions.members import Elsewhere, NeedsRooms
+from cairn.services.accounts.profiles import member_profile
+from cairn.services.federation import membership as handshakes
+from cairn.services.front import Front
+
+logger = logging.getLogger(__name__)
+
+ROOMS_AT_ONCE = 32
+
+
+async def change_membership(
+    front: Front,
+    sender: str,
+    room_id: str,
+    target: str,
+    membership: object,
+    content: JsonObject,
+    via: Sequence[str] = (),
+    only_from: Sequence[str] = (),
+) -> str:
+    """Returns the ID of the member event that is then in force."""
+    if not is_room_id(room_id):
+        raise invalid_param(f"{room_id!r} is not a room ID")
+    if not is_user_id(target):
+        raise invalid_param(f"{target!r} is not a user ID")
+    if membership not in ("ban", "invite", "join", "knock", "leave"):
+        raise bad_json("Unknown membership")
+    content = content | {"membership": membership}
+    content.pop(names.JOIN_AUTHORISER, None)
+    if membership in ("invite", "join", "knock") and front.is_local(target):
+        if target != sender and await front.cluster.call(read_account, target) is None:
+            raise not_found(f"There is no user {target}")
+        content = await member_profile(front, target) | content
+    if target == sender:
+        return await _change_own(front, sender, room_id, content, via)
+    if membership == "invite" and not front.is_local(target):
+        return await handshakes.invite_remote(front, sender, room_id, target, content)
+    encoded = encode_checked(content, strict=False)
+    return await front.cluster.call(
+        members.change_other_membership, room_id, sender, target, encoded, list(only_from)
+    )
+
+
+async def refresh_profile(front: Front, user_id: str) -> None:
+    """Show the user's current name and avatar in each of their rooms."""
+
+    async def show(room_id: str) -> None:
+        # Read afresh, so that a slow change does not undo a later one in the remaining rooms.
+        profile = await member_profile(front, user_id)
+        await front.cluster.call(members.show_profile, room_id, user_id, profile)
+
+    await _in_each(await front.cluster.call(rooms_of, user_id), show)
+
+
+async def leave_everywhere(front: Front, user_id: str) -> None:
+    rooms = await front.cluster.call(rooms_of, user_id, ("join", *PENDING))
+    await _in_each(
+        rooms, lambda room: change_membership(front, user_id, room, user_id, "leave", {})
+    )
+
+
+async def _in_each(room_ids: list[str], action: Callable[[str], Awaitable[object]]) -> None:
+    async def attempt(room_id: str) -> None:
+        try:
+            await action(room_id)
+        except MatrixError as refusal:
+            logger.info("%s refused a member's change: %s", room_id, refusal.message)
+
+    for start in range(0, len(room_ids), ROOMS_AT_ONCE):
+        await asyncio.gather(*map(attempt, room_ids[start : start + ROOMS_AT_ONCE]))
+
+
+async def _change_own(
+    front: Front, user_id: str, room_id: str, content: JsonObject, via: Sequence[str]
+) -> str:
+    call, encoded = front.cluster.call, encode_checked(content, strict=False)
+    outcome = await call(members.change_own_membership, room_id, user_id, encoded, None)
+    if isinstance(outcome, NeedsRooms):
+        joined = await call(rooms_of, user_id)
+        outcome = await call(members.change_own_membership, room_id, user_id, encoded, joined)
+    if isinstance(outcome, Elsewhere):
+        return await _by_handshake(front, user_id, room_id, content, [*via, *outcome.servers])
+    if isinstance(outcome, NeedsRooms):
+        raise RuntimeError("The shard asked twice for the user's rooms")
+    return outcome
+
+
+async def _by_handshake(
+    front: Front, user_id: str, room_id: str, content: JsonObject, via: list[str]
+) -> str:
+    membership = content["membership"]
+    before = await front.cluster.call(membership_in, user_id, room_id)
+    is_pending = before is not None and before.membership in PENDING
+    if before is not None and is_pending:
+        via.insert(0, server_of(before.sender))
+    candidates = dict.fromkeys([*via, server_of(room_id)])
+    servers = [server for server in candidates if server and server != front.server_name]
+    if membership == "leave" and is_pending:
+        await handshakes.leave_remote(front, user_id, room_id, content, servers)
+    elif membership == "leave" and before is not None and before.membership == "leave":
+        return before.event_id
+    elif membership not in ("join", "knock"):
+        raise forbidden("You are not in this room")
+    elif not servers:
+        raise not_found("No server is known to be in that room")
+    elif membership == "join":
+        await handshakes.join_remote(front, user_id, room_id, servers, content)
+    else:
+        await handshakes.knock_remote(front, user_id, room_id, servers, content)
+    after = await front.cluster.call(membership_in, user_id, room_id)
+    if after is None:
+        raise RuntimeError("A handshake ended with no membership")
+    return after.event_id

@@ -1,0 +1,205 @@
+"""Walking a space's tree of rooms, and previewing one room, across servers."""
+
+import asyncio
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from lru import LRU
+from msgspec import Struct
+from msgspec.structs import replace
+
+from cairn.accounts.memberships import rooms_of
+from cairn.federation.client import endpoint
+from cairn.federation.errors import RemoteError
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import forbidden, not_found
+from cairn.protocol.identifiers import is_room_id, is_server_name
+from cairn.rooms.actions.summaries import Summary, describe_room
+from cairn.services.federation.outside import remote
+from cairn.services.front import Front
+
+MAX_ROOMS_WALKED = 5000
+MAX_CHILDREN_FOR_PEER = 50
+MAX_SERVERS_ASKED = 3
+MAX_PAUSED_WALKS = 200
+REMOTE_TIMEOUT_S = 10.0
+MAX_ORDER_LENGTH = 50
+
+
+class _RemoteAnswer(Struct):
+    room: Summary
+    children: list[Summary] = []
+    inaccessible_children: list[str] = []
+
+
+@dataclass(frozen=True, slots=True)
+class _Step:
+    room_id: str
+    via: Sequence[str] = ()
+    depth: int = 0
+    known: Summary | None = None
+    """What the parent's server said of this room."""
+
+
+class Walk:
+    """A depth-first walk, which can be resumed."""
+
+    def __init__(self, user_id: str, room_id: str, max_depth: int, only_suggested: bool) -> None:
+        self.stack = [_Step(room_id)]
+        self._seen: set[str] = set()
+        self._user_id = user_id
+        self._max_depth = max_depth
+        self._only_suggested = only_suggested
+
+    async def take(self, front: Front, count: int) -> list[Summary]:
+        joined = set(await front.cluster.call(rooms_of, self._user_id, ("join", "invite")))
+        rooms: list[Summary] = []
+        while self.stack and len(rooms) < count:
+            step = self.stack.pop()
+            if step.room_id not in self._seen and (room := await self._visit(front, step, joined)):
+                rooms.append(room)
+            if len(self._seen) > MAX_ROOMS_WALKED:
+                self.stack.clear()
+        return rooms
+
+    async def _visit(self, front: Front, step: _Step, joined: set[str]) -> Summary | None:
+        self._seen.add(step.room_id)
+        answer = await _describe(front, self._user_id, step, self._only_suggested)
+        if answer is None or not _is_visible(answer.room, joined):
+            return None
+        links = _links(answer.room, self._only_suggested)
+        if step.depth < self._max_depth:
+            known = {child.room_id: child for child in answer.children}
+            self.stack += [
+                _Step(link["state_key"], _via(link), step.depth + 1, known.get(link["state_key"]))
+                for link in reversed(links)
+                if link["state_key"] not in answer.inaccessible_children
+            ]
+        return replace(answer.room, children_state=links, membership=None)
+
+
+class Walks:
+    """Remembers where recent walks stopped. Any other front walks again from the top."""
+
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        self._paused: LRU[tuple[str, str, int, bool, int], Walk] = LRU(MAX_PAUSED_WALKS)
+
+    async def page(
+        self, user_id: str, room_id: str, depth: int, only_suggested: bool, start: int, limit: int
+    ) -> tuple[list[Summary], bool]:
+        """Rooms from `start` on, and whether more may follow."""
+        request = (user_id, room_id, depth, only_suggested)
+        walk = self._paused.pop((*request, start), None)
+        if walk is None:
+            walk = Walk(*request)
+            await walk.take(self._front, start)
+        rooms = await walk.take(self._front, limit)
+        if not rooms and not start:
+            raise forbidden("You may not see this room")
+        if walk.stack:
+            self._paused[*request, start + len(rooms)] = walk
+        return rooms, bool(walk.stack)
+
+
+async def preview_room(front: Front, user_id: str | None, room_id: str, via: list[str]) -> Summary:
+    """Only a signed-in user can make us ask other servers."""
+    answer = await _describe(front, user_id or "@", _Step(room_id, via if user_id else ()), False)
+    joined = await front.cluster.call(rooms_of, user_id, ("join", "invite")) if user_id else []
+    if answer is None or not _is_visible(answer.room, set(joined)):
+        raise not_found("That room is unknown, or you may not see it")
+    membership = (answer.room.membership or "leave") if user_id else None
+    return replace(answer.room, children_state=None, membership=membership)
+
+
+async def describe_for_peer(
+    front: Front, origin: str, room_id: str, only_suggested: bool
+) -> JsonObject:
+    room = await front.cluster.call(describe_room, room_id, origin, True)
+    if room is None or not await _peer_may_see(front, origin, room):
+        raise not_found("That room is unknown, or you may not see it")
+    links = _links(room, only_suggested)
+    found = await asyncio.gather(
+        *[
+            front.cluster.call(describe_room, link["state_key"], origin, True)
+            for link in links[:MAX_CHILDREN_FOR_PEER]
+        ]
+    )
+    children, hidden = [], []
+    for child in filter(None, found):
+        if await _peer_may_see(front, origin, child):
+            children.append(replace(child, membership=None))
+        else:
+            hidden.append(child.room_id)
+    room = replace(room, children_state=links, membership=None)
+    return {"room": room, "children": children, "inaccessible_children": hidden}
+
+
+async def _describe(
+    front: Front, user_id: str, step: _Step, only_suggested: bool
+) -> _RemoteAnswer | None:
+    if room := await front.cluster.call(describe_room, step.room_id, user_id, True):
+        return _RemoteAnswer(room)
+    if step.known is not None and step.known.room_type != "m.space":
+        return _RemoteAnswer(replace(step.known, membership=None))
+    query = {"suggested_only": "true" if only_suggested else "false"}
+    uri = endpoint("v1/hierarchy/{}", step.room_id, query=query)
+    for server in [name for name in step.via if name != front.server_name][:MAX_SERVERS_ASKED]:
+        try:
+            answer = await remote(front).call(
+                server, "GET", uri, _RemoteAnswer, timeout_s=REMOTE_TIMEOUT_S
+            )
+        except RemoteError:
+            continue
+        if answer.room.room_id == step.room_id:
+            answer.room.membership = None
+            return answer
+    return None
+
+
+def _is_visible(room: Summary, joined: set[str]) -> bool:
+    return room.is_open() or not joined.isdisjoint([room.room_id, *room.allowed_room_ids])
+
+
+async def _peer_may_see(front: Front, origin: str, room: Summary) -> bool:
+    if room.is_open() or room.membership:
+        return True
+    for room_id in room.allowed_room_ids[:MAX_CHILDREN_FOR_PEER]:
+        other = await front.cluster.call(describe_room, room_id, origin, False)
+        if other is not None and other.membership == "join":
+            return True
+    return False
+
+
+def _links(room: Summary, only_suggested: bool) -> list[JsonObject]:
+    """The well-formed child events, in the specification's order."""
+    links = [
+        link
+        for link in room.children_state or ()
+        if is_room_id(link.get("state_key"))
+        and isinstance(link.get("content"), dict)
+        and _via(link)
+        and (not only_suggested or link["content"].get("suggested") is True)
+    ]
+    return sorted(links, key=_link_order)
+
+
+def _via(link: JsonObject) -> list[str]:
+    via = link["content"].get("via")
+    return list(filter(is_server_name, via)) if isinstance(via, list) else []
+
+
+def _link_order(link: JsonObject) -> tuple[bool, str, int, str]:
+    order, sent = link["content"].get("order"), link.get("origin_server_ts")
+    is_ordered = (
+        isinstance(order, str)
+        and len(order) <= MAX_ORDER_LENGTH
+        and order.isascii()
+        and order.isprintable()
+    )
+    return (
+        not is_ordered,
+        order if is_ordered else "",
+        sent if isinstance(sent, int) else 0,
+        link["state_key"],
+    )

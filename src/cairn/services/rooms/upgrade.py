@@ -1,0 +1,84 @@
+"""Replacing a room with one of another version."""
+
+from cairn.protocol import names
+from cairn.protocol.canonical import MAX_INTEGER, JsonObject, decode_object, encode_canonical
+from cairn.protocol.identifiers import is_user_id
+from cairn.protocol.versions import RoomVersion
+from cairn.rooms.actions import founding
+from cairn.rooms.actions.aliases import Alias, aliases_of, read_alias, swap_alias
+from cairn.rooms.actions.founding import Legacy, Setting
+from cairn.rooms.actions.summaries import is_published, set_published
+from cairn.services.front import Front
+from cairn.services.rooms.creation import start_room
+
+_TABLES = ("events", "notifications", "users")
+_LEVELS = ("ban", "events_default", "invite", "kick", "redact", "state_default", "users_default")
+
+
+async def upgrade_room(
+    front: Front, user_id: str, old_id: str, version: RoomVersion, co_creators: list[str]
+) -> str:
+    call = front.cluster.call
+    legacy = await call(founding.legacy_of, old_id, user_id)
+    state = {(s.type, s.state_key): decode_object(s.content) for s in legacy.settings}
+    levels = _inherited_levels(state.pop(names.POWER_LEVELS_KEY, {}), legacy)
+    working = levels
+    if version.privileged_creators:
+        for creator in (user_id, *co_creators):
+            levels["users"].pop(creator, None)
+    else:
+        # The upgrader needs every power until the state and the bans have been copied.
+        working = levels | {"users": levels["users"] | {user_id: _highest(levels) + 1}}
+    content = _create_content(legacy, version, co_creators)
+    state = {names.POWER_LEVELS_KEY: working} | state
+    new_id = await start_room(front, user_id, version, content, state)
+    after = None
+    while bans := await call(founding.bans_of, old_id, after):
+        after = bans[-1].state_key
+        bans = [ban for ban in bans if ban.state_key not in co_creators]
+        await call(founding.apply_settings, new_id, user_id, bans)
+    final = Setting(*names.POWER_LEVELS_KEY, encode_canonical(levels))
+    await call(founding.apply_settings, new_id, user_id, [final])
+    await call(founding.retire_room, old_id, user_id, new_id)
+    await _move_listings(front, old_id, new_id)
+    return new_id
+
+
+def _create_content(legacy: Legacy, version: RoomVersion, co_creators: list[str]) -> JsonObject:
+    old = legacy.create
+    content: JsonObject = {k: v for k, v in old.content.items() if k in ("type", "m.federate")}
+    content["predecessor"] = {"room_id": old.room_id}
+    if not version.privileged_creators:
+        content["predecessor"]["event_id"] = legacy.last_event_id
+    elif co_creators:
+        content["additional_creators"] = co_creators
+    return content
+
+
+def _inherited_levels(old: JsonObject, legacy: Legacy) -> JsonObject:
+    """Old room versions allow levels as strings, and in version 12 creators have none."""
+    levels = dict(old)
+    levels.update({key: int(old[key]) for key in _LEVELS if old.get(key) is not None})
+    for table in _TABLES:
+        if table in old or table == "users":
+            levels[table] = {key: int(level) for key, level in (old.get(table) or {}).items()}
+    users = {user: level for user, level in levels["users"].items() if is_user_id(user)}
+    creators = legacy.creators or ([] if old else [legacy.create.sender])
+    levels["users"] = users | dict.fromkeys(creators, _highest(levels))
+    return levels
+
+
+def _highest(levels: JsonObject) -> int:
+    named = [levels[key] for key in _LEVELS if levels.get(key) is not None]
+    listed = [level for table in _TABLES for level in levels.get(table, {}).values()]
+    return int(min(max(100, 0, *named, *listed), MAX_INTEGER - 1))
+
+
+async def _move_listings(front: Front, old_id: str, new_id: str) -> None:
+    call = front.cluster.call
+    for alias in await call(aliases_of, old_id, None):
+        if (found := await call(read_alias, alias)) is not None:
+            await call(swap_alias, alias, old_id, Alias(new_id, found.creator))
+    if await call(is_published, old_id):
+        await call(set_published, new_id, True)
+        await call(set_published, old_id, False)
