@@ -6,6 +6,7 @@ from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.rooms.actions import transactions
+from cairn.rooms.client.own_events import sent_from
 from cairn.rooms.model import Found
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
@@ -31,7 +32,8 @@ def send_message(
         fields = decode_object(content)
         if type == names.REDACTION:
             _check_redaction(room, sender, fields)
-        event_id = room.send(sender, type, fields).event.event_id
+        with sent_from(room, device_id, txn_id):
+            event_id = room.send(sender, type, fields).event.event_id
         transactions.remember(shard, transaction, event_id)
         return event_id
 
