@@ -1,5 +1,6 @@
 import asyncio
 import random
+import sys
 from functools import partial
 
 import pytest
@@ -15,7 +16,7 @@ from tests.rigs.local import LocalCluster
 RULE = Retention(Keep.COMPACTED, "Only tests write here.")
 TINY = ColumnCodec(block_rows=8)
 PLAIN = SealedTable(16, "test plain", RULE, TINY, is_filtered=True)
-TIMELINE = SealedTable(17, "test timeline", RULE, TINY, is_timeline=True, is_expiring=True)
+TIMELINE = SealedTable(17, "test timeline", RULE, TINY, position_bytes=8, is_expiring=True)
 DEAD = {"test": None}
 ANCHORS = SealedTable(18, "test anchors", RULE, is_filtered=True, dead_rows=lambda _: DEAD["test"])
 
@@ -35,6 +36,11 @@ def small_parts(monkeypatch):
     monkeypatch.setattr(rewriting, "MAX_PART_ROWS", 60)
     monkeypatch.setattr(BLOCKS, "capacity_bytes", 5000)
     monkeypatch.setattr(INDEXES, "capacity_bytes", 20_000)
+    # The log's thread shares this process with a loop that is never idle.
+    usual = sys.getswitchinterval()
+    sys.setswitchinterval(0.0002)
+    yield
+    sys.setswitchinterval(usual)
 
 
 def some_key(rng):

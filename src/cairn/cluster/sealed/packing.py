@@ -9,8 +9,6 @@ from cairn.cluster.sealed.blocks import Block, Codec, Entry, encode_block
 from cairn.cluster.sealed.bloom import build_filter
 from cairn.cluster.sealed.index import Index, encode_index
 
-POSITION_BYTES = 8
-
 RowTest = Callable[[bytes, bytes], bool]
 KeyRange = tuple[bytes, bytes]
 
@@ -18,7 +16,7 @@ KeyRange = tuple[bytes, bytes]
 @dataclass(frozen=True, slots=True)
 class Recipe:
     codec: Codec
-    is_timeline: bool
+    position_bytes: int
     filter_bits: int
     """For each key, or 0 for no filter."""
     is_bottom: bool
@@ -132,8 +130,8 @@ class _Builder:
 
     def _append(self, data: bytes, keys: list[bytes]) -> None:
         index, extents = self._index, [keys]
-        if self._recipe.is_timeline:
-            extents = [list(group) for _, group in groupby(keys, lambda k: k[:-POSITION_BYTES])]
+        if width := self._recipe.position_bytes:
+            extents = [list(group) for _, group in groupby(keys, lambda k: k[:-width])]
         for extent in extents:
             index.firsts.append(extent[0])
             index.lasts.append(extent[-1])

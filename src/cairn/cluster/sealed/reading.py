@@ -84,7 +84,7 @@ class Reading:
         ]
         rows: list[Row] = []
         previous = None
-        for key, precedence, value in heapq.merge(*sources, key=_order, reverse=reverse):
+        for key, precedence, value in heapq.merge(*sources, reverse=reverse):
             if precedence and key != previous:
                 previous = key
                 if value is not None:
@@ -129,7 +129,3 @@ class Reading:
         if (part.blob, number) not in self._blocks:
             self._blocks[part.blob, number] = self._tree.block(part, index, number)
         return self._blocks[part.blob, number]
-
-
-def _order(item: _Item) -> tuple[bytes, int]:
-    return item[0], item[1]

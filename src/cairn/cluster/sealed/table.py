@@ -19,7 +19,7 @@ class SealedTable(Table):
     """A `Table` for what grows with history. A read may suspend, and is current when it returns.
 
     `is_filtered`: looking for an absent key should cost no I/O.
-    `is_timeline`: each key is a group, such as a room, and then an 8-byte number that grows.
+    `position_bytes`: each key is a group, such as a room, and then a growing number this wide.
     `is_expiring`: the oldest rows are dropped first.
     `dead_rows`: gives a test, which must pickle, for rows to leave out whenever rows are rewritten.
     Reads still find such a row until then. If a row is dead, its earlier values must be too.
@@ -32,12 +32,12 @@ class SealedTable(Table):
         retention: Retention,
         codec: Codec = COLUMNS,
         is_filtered: bool = False,
-        is_timeline: bool = False,
+        position_bytes: int = 0,
         is_expiring: bool = False,
         dead_rows: Callable[[Shard], RowTest | None] | None = None,
     ) -> None:
         super().__init__(number, name, retention)
-        shape = Shape(self.prefix, codec, is_filtered, is_timeline, is_expiring, dead_rows)
+        shape = Shape(self.prefix, codec, is_filtered, position_bytes, is_expiring, dead_rows)
         self._open_tree = partial(Tree, shape=shape)
         SEALED_TABLES.append(self)
 

@@ -1,5 +1,5 @@
-"""The block codec for event JSON."""
+"""The block codec for events."""
 
-from cairn.cluster.sealed import ColumnCodec
+from cairn.rooms.packs.codec import EventCodec
 
-EVENTS = ColumnCodec(block_rows=256, block_bytes=384 << 10)
+EVENTS = EventCodec()
