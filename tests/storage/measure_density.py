@@ -5,6 +5,7 @@ Run it with `python -m tests.storage.measure_density`.
 
 import random
 import time
+from itertools import pairwise
 
 from cairn.cluster.sealed import COLUMNS, ColumnCodec
 from cairn.cluster.sealed.blocks import Block
@@ -19,7 +20,7 @@ def report(name, codec, rows, position_bytes=0, filter_bits=0):
     packed = pack_rows(Recipe(codec, position_bytes, filter_bits, True, None), rows)
     packed_at = time.process_time()
     offsets = decode_index(packed.data[packed.index_offset :]).offsets
-    blocks = [Block(packed.data[a:b], codec) for a, b in zip(offsets, offsets[1:], strict=False)]
+    blocks = [Block(packed.data[a:b], codec) for a, b in pairwise(offsets)]
     assert [value for block in blocks for value in block.values] == [value for _, value in rows]
     pack_us, unpack_us = (
         1e6 * seconds / len(rows)

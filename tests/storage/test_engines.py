@@ -5,6 +5,7 @@ import sys
 import pytest
 
 from cairn.storage.engines import ENGINES, open_engine
+from cairn.storage.engines.directory import is_condemned
 from cairn.storage.errors import EngineCorrupt, Unavailable
 
 pytestmark = pytest.mark.parametrize("kind", ENGINES)
@@ -76,6 +77,9 @@ def test_damage_never_gives_a_wrong_answer(kind, tmp_path, seed):
     try:
         assert engine.scan(*EVERYTHING) in ([], rows)
     except EngineCorrupt:
+        assert is_condemned(tmp_path)
+        with pytest.raises(EngineCorrupt):
+            engine.get(b"any")
         engine.close()
         assert open_engine(kind, tmp_path, ALLOWANCE).scan(*EVERYTHING) == []
 

@@ -5,8 +5,9 @@ from dataclasses import dataclass
 
 MAX_PART_ROWS = 128 << 10
 FAN_IN = 4
-SMALL_RUN_BYTES = 256 << 10
-"""Every blob wastes part of a disk block on every node, so runs this small are merged at once."""
+LEAST_PART_BYTES = 128 << 10
+SMALL_RUN_BYTES = 96 << 10
+"""Every blob wastes part of a disk block on every node, so runs this small are merged early."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -23,8 +24,8 @@ class Limits:
         share = budget_bytes // shard_count
         return cls(
             hot_bytes=min(max(share // 64, 32 << 10), 16 << 20),
-            part_bytes=min(max(share // 32, SMALL_RUN_BYTES), 4 << 20),
-            expiring_run_bytes=max(share // 32, SMALL_RUN_BYTES),
+            part_bytes=min(max(share // 32, LEAST_PART_BYTES), 4 << 20),
+            expiring_run_bytes=max(share // 32, LEAST_PART_BYTES),
         )
 
 
@@ -39,7 +40,7 @@ def runs_to_merge(sizes: Sequence[int], most_bytes: float) -> slice | None:
             total, largest = total + size, max(largest, size)
             if total > most_bytes:
                 break
-            if stop - start > 1 and (total <= SMALL_RUN_BYTES or total > (FAN_IN - 1) * largest):
+            if stop - start > 2 and (total <= SMALL_RUN_BYTES or total > (FAN_IN - 1) * largest):
                 chosen = slice(start, stop)
         if chosen:
             return chosen

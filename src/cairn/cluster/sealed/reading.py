@@ -38,6 +38,10 @@ class Reading:
         return self._settled(lambda: self._get(key))
 
     def scan(self, start: bytes, end: bytes | None, limit: int, reverse: bool) -> list[Row]:
+        if not self._tree.manifest.runs:
+            page = self._tree.hot_page(start, end, limit, reverse)
+            if len(rows := [(k, value) for k, value in page if value is not None]) == len(page):
+                return rows
         return self._settled(lambda: self._scan(start, end, limit, reverse))
 
     def _settled(self, read: Callable[[], T]) -> T:

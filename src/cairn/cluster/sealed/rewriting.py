@@ -5,26 +5,30 @@ So the table reads the same between any two steps, a crash leaves nothing to res
 the scratch space is one part.
 """
 
+import asyncio
 import heapq
+import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
-from itertools import groupby, pairwise
+from itertools import groupby
 from operator import attrgetter
 
 from msgspec.structs import replace
 
-from cairn.cluster.blobs import read_blob, store_blob
+from cairn.cluster.blobs import store_blob
 from cairn.cluster.sealed.blocks import Entry
 from cairn.cluster.sealed.manifest import Part, Run
 from cairn.cluster.sealed.packer import PACKER
 from cairn.cluster.sealed.packing import Packed, Recipe, Source, merge_sources, pack_rows
-from cairn.cluster.sealed.policy import MAX_PART_ROWS, Limits
+from cairn.cluster.sealed.policy import MAX_PART_ROWS, Limits, runs_to_merge
 from cairn.cluster.sealed.tree import Sealing, Tree
 from cairn.cluster.shard import Shard
 from cairn.cluster.tables import PAGE_ROWS
 
 MAX_SEAL_BYTES = 16 << 20
+MAX_UNMERGED_RUNS = 16
+"""Past this, sealing waits for merging: every run slows every read."""
 BOTTOM_FILTER_BITS, UPPER_FILTER_BITS = 12, 18
 """Upper runs are many and small, so a rare false hit is cheaper to buy there."""
 
@@ -40,6 +44,8 @@ def seal(tree: Tree) -> None:
     with shard.lock((tree, "sealing")):
         start: bytes | None = b""
         while start is not None:
+            if tree.unmerged_runs >= MAX_UNMERGED_RUNS:
+                merge_due_runs(tree)
             tree.sealing = sealing = Sealing(tree.manifest.counter, set())
             try:
                 entries, start = _gather(tree, start)
@@ -49,15 +55,25 @@ def seal(tree: Tree) -> None:
                 tree.sealing = None
 
 
+def merge_due_runs(tree: Tree) -> None:
+    shard, manifest = tree.shard, tree.manifest
+    most_bytes = limits_of(shard).expiring_run_bytes if tree.shape.is_expiring else math.inf
+    shard.pause()
+    with shard.lock((tree, "merging")):
+        while chosen := runs_to_merge([sum(p.size for p in r) for r in manifest.runs], most_bytes):
+            merge(tree, manifest.runs[chosen])
+        tree.unmerged_runs = 0
+
+
 def merge(tree: Tree, runs: list[Run]) -> None:
     """Rewrite neighbouring runs, or a stretch of one, into the newest. Hold `merging`."""
     rank = runs[0][0].rank
     is_bottom = runs[-1][0].rank == tree.manifest.runs[-1][0].rank
     while runs := [run for run in runs if run]:
         spans, stop = _next_window(tree, runs)
-        sources = [_fetch(tree, list(group), stop) for _, group in groupby(spans, _PART)]
+        sources = _fetch(tree, spans, stop)
         gathered = tree.manifest.counter
-        work = partial(merge_sources, _recipe(tree, is_bottom), [s() for s in sources])
+        work = partial(merge_sources, _recipe(tree, is_bottom), sources)
         added = _store(tree, work, rank, gathered)
         touched = [part for run in runs for part in run if part.lower < stop]
         runs = [
@@ -86,6 +102,7 @@ def _gather(tree: Tree, start: bytes) -> tuple[list[Entry], bytes | None]:
 def _seal_entries(tree: Tree, sealing: Sealing, entries: list[Entry]) -> None:
     work = partial(pack_rows, _recipe(tree, is_bottom=not tree.manifest.runs), entries)
     tree.change_parts(_store(tree, work, tree.manifest.tick(), sealing.gathered), [])
+    tree.unmerged_runs += 1
     # Until it is removed, a hot row only repeats what the new part says.
     for start in range(0, len(entries), PAGE_ROWS):
         for key, value in entries[start : start + PAGE_ROWS]:
@@ -125,9 +142,6 @@ class _Span:
     rows: int
 
 
-_PART = attrgetter("part")
-
-
 def _spans(tree: Tree, run: Run) -> Iterator[_Span]:
     for part in run:
         index = tree.index(part)
@@ -153,15 +167,15 @@ def _next_window(tree: Tree, runs: list[Run]) -> tuple[list[_Span], bytes]:
     return sorted(spans, key=lambda span: (span.part.rank, span.first)), stop
 
 
-def _fetch(tree: Tree, spans: list[_Span], stop: bytes) -> Callable[[], Source]:
-    """Read one part's blocks. Its drops are looked up later, at one instant for all the parts."""
-    part, base = spans[0].part, spans[0].start
-    data = read_blob(tree.shard, part.blob, base, spans[-1].end - base)
-    borders = [0, *(span.end - base for span in spans)]
-    blocks = [data[start:end] for start, end in pairwise(borders)]
-
-    def source() -> Source:
+def _fetch(tree: Tree, spans: list[_Span], stop: bytes) -> list[Source]:
+    """Read each part's blocks at once. The drops are those of the instant that this returns."""
+    groups = [list(group) for _, group in groupby(spans, attrgetter("part"))]
+    read = tree.shard.host.vault.read
+    reads = (read(g[0].part.blob, g[0].start, g[-1].end - g[0].start) for g in groups)
+    sources = []
+    for group, data in zip(groups, tree.shard.wait(asyncio.gather(*reads)), strict=True):
+        part, base = group[0].part, group[0].start
+        blocks = [data[span.start - base : span.end - base] for span in group]
         drops = tree.manifest.drops_over(part, part.lower, min(stop, part.end))
-        return Source(blocks, part.lower, stop, [(drop.start, drop.end) for drop in drops])
-
-    return source
+        sources.append(Source(blocks, part.lower, stop, [(d.start, d.end) for d in drops]))
+    return sources

@@ -58,6 +58,8 @@ class Tree:
         """An estimate, which errs high until the next sealing."""
         self.is_measured = False
         self.reclaim_at = 0.0
+        self.unmerged_runs = min(len(self.manifest.runs), 1)
+        """Sealed since the merge policy last had nothing to do."""
         self._number = next(_tree_numbers)
         self._loading: dict[tuple[str, int], asyncio.Task[Any]] = {}
 

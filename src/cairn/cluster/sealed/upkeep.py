@@ -1,14 +1,12 @@
 """The jobs that keep a shard's sealed tables small, and their accounts."""
 
-import math
 import time
 
 import msgspec
 
 from cairn.cluster.operations import job
-from cairn.cluster.sealed.policy import runs_to_merge
 from cairn.cluster.sealed.reclaiming import reclaim
-from cairn.cluster.sealed.rewriting import limits_of, merge, seal
+from cairn.cluster.sealed.rewriting import limits_of, merge_due_runs, seal
 from cairn.cluster.sealed.table import SEALED_TABLES
 from cairn.cluster.sealed.tree import Tree
 from cairn.cluster.shard import Shard
@@ -42,7 +40,8 @@ def settle(shard: Shard) -> None:
     """Seal every hot row and give back all the space of dropped ones, now. It pauses."""
     for tree in _trees(shard):
         _seal_and_measure(tree)
-        _tidy(tree, is_thorough=True)
+        _reclaim(tree, is_thorough=True)
+        merge_due_runs(tree)
     shard.wants_snapshot = True
 
 
@@ -59,9 +58,17 @@ def seal_largest(shard: Shard) -> None:
 
 
 @job(1.0)
-def merge_and_reclaim(shard: Shard) -> None:
+def merge_runs(shard: Shard) -> None:
     for tree in _trees(shard):
-        _tidy(tree, is_thorough=False)
+        if tree.unmerged_runs:
+            merge_due_runs(tree)
+
+
+@job(1.0)
+def reclaim_dropped(shard: Shard) -> None:
+    """A job of its own, so that space does not wait for a long merge of another table."""
+    for tree in _trees(shard):
+        _reclaim(tree, is_thorough=False)
 
 
 def _trees(shard: Shard) -> list[Tree]:
@@ -81,21 +88,14 @@ def _measure(tree: Tree) -> None:
     tree.is_measured = True
 
 
-def _tidy(tree: Tree, is_thorough: bool) -> None:
-    shard, manifest = tree.shard, tree.manifest
-    most_bytes = limits_of(shard).expiring_run_bytes if tree.shape.is_expiring else math.inf
-    shard.pause()
-    with shard.lock((tree, "merging")):
-        if manifest.drops and (is_thorough or time.monotonic() >= tree.reclaim_at):
-            tree.reclaim_at = time.monotonic() + RECLAIM_INTERVAL_S
-            try:
-                reclaim(tree, is_thorough)
-            except Exception:
-                tree.reclaim_at = 0.0
-                raise
-        # Bounded, so that a table that is sealed without a break cannot starve the others.
-        for _ in range(len(manifest.runs)):
-            sizes = [sum(part.size for part in run) for run in manifest.runs]
-            if (chosen := runs_to_merge(sizes, most_bytes)) is None:
-                return
-            merge(tree, manifest.runs[chosen])
+def _reclaim(tree: Tree, is_thorough: bool) -> None:
+    if not tree.manifest.drops or not (is_thorough or time.monotonic() >= tree.reclaim_at):
+        return
+    tree.shard.pause()
+    with tree.shard.lock((tree, "merging")):
+        tree.reclaim_at = time.monotonic() + RECLAIM_INTERVAL_S
+        try:
+            reclaim(tree, is_thorough)
+        except Exception:
+            tree.reclaim_at = 0.0
+            raise

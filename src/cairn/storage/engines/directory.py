@@ -8,13 +8,21 @@ from pathlib import Path
 
 from cairn.storage.errors import EngineCorrupt, Unavailable
 
+_STAMP = "format"
+
+
+def is_condemned(path: Path) -> bool:
+    """Whether the open engine in this directory has failed, and needs to be reopened."""
+    return not (path / _STAMP).exists()
+
 
 class EngineDirectory:
     def __init__(self, path: Path, format_name: bytes) -> None:
         path.mkdir(parents=True, exist_ok=True)
         self.data = path / "data"
         self._format_name = format_name
-        self._stamp = path / "format"
+        self._stamp = path / _STAMP
+        self.has_failed = False
         self._lock = os.open(path, os.O_RDONLY)
         try:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -30,12 +38,19 @@ class EngineDirectory:
             shutil.rmtree(self.data)
         self.data.mkdir()
         self._stamp.write_bytes(self._format_name)
+        self.has_failed = False
 
     def condemn(self, reason: object) -> EngineCorrupt:
         """The error to raise. It removes a file rather than add one, as the disk may be full."""
+        self.has_failed = True
         with suppress(OSError):
             self._stamp.unlink()
         return EngineCorrupt(str(reason))
+
+    def check(self) -> None:
+        """After one failed write, any read could be stale."""
+        if self.has_failed:
+            raise EngineCorrupt("The engine has failed")
 
     def release(self) -> None:
         os.close(self._lock)

@@ -49,12 +49,14 @@ class RocksEngine:
             raise home.condemn(error) from error
 
     def get(self, key: bytes) -> bytes | None:
+        self._home.check()
         try:
             return self._db.get(key)  # type: ignore[no-any-return]
         except Exception as error:
             raise self._explain(error) from error
 
     def scan(self, start: bytes, end: bytes, limit: int, reverse: bool = False) -> list[Row]:
+        self._home.check()
         if start >= end or limit <= 0:
             return []
         try:
@@ -140,6 +142,7 @@ class RocksEngine:
         return _descend(self._cursor(end), lowest[0][0], limit) if lowest else []
 
     def _apply(self, batch: WriteBatch) -> None:
+        self._home.check()
         try:
             self._db.write(batch, self._unlogged)
         except Exception as error:

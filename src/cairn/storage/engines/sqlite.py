@@ -63,6 +63,7 @@ class SqliteEngine:
         return [self._checked(*row) for row in found]
 
     def write(self, writes: Iterable[Write]) -> None:
+        self._home.check()
         last = dict(writes).items()
         puts = [(key, crc32(value, crc32(key)), value) for key, value in last if value is not None]
         deletes = [(key,) for key, value in last if value is None]
@@ -100,6 +101,7 @@ class SqliteEngine:
         self._home.release()
 
     def _query(self, sql: str, *bindings: bytes | int) -> list[Any]:
+        self._home.check()
         try:
             return self._cursor.execute(sql, bindings).fetchall()
         except (apsw.Error, UnicodeDecodeError) as error:

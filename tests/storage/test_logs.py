@@ -1,0 +1,181 @@
+import asyncio
+import signal
+import subprocess
+import sys
+import time
+from contextlib import contextmanager, suppress
+
+import pytest
+
+from cairn.cluster import certificates
+from cairn.cluster.home import Home
+from cairn.cluster.log_service import RemoteLog, serve_log
+from cairn.cluster.rpc import Dialer, Server
+from cairn.node.etcd.program import find_etcd
+from cairn.storage.errors import Unavailable
+from cairn.storage.log import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, Change, Span, read_key
+from cairn.storage.logs.embedded import EmbeddedLog
+from cairn.storage.logs.etcd import REQUIRED_FLAGS, EtcdLog, EtcdTls
+from sim.servers.ports import free_port
+
+ALLOWANCE = 8 << 20
+ALL = (b"", b"\xff")
+
+
+@contextmanager
+def etcd_members(directory, count):
+    """Yields the members' processes by endpoint, and the credentials to reach them."""
+    home = Home(directory)
+    home.secrets.mkdir()
+    certificates.create_authority(home, "test")
+    issued = certificates.issue(home, "127.0.0.1")
+    files = {"trusted-ca": issued.authority, "cert": issued.certificate, "key": issued.key}
+    for name, pem in files.items():
+        (directory / name).write_bytes(pem)
+    peers = {f"m{number}": f"http://127.0.0.1:{free_port()}" for number in range(count)}
+    members = {}
+    for name, peer in peers.items():
+        endpoint = f"127.0.0.1:{free_port()}"
+        options = {f"{each}-file": directory / each for each in files} | {
+            "name": name,
+            "data-dir": directory / name,
+            "listen-client-urls": f"https://{endpoint}",
+            "advertise-client-urls": f"https://{endpoint}",
+            "listen-peer-urls": peer,
+            "initial-advertise-peer-urls": peer,
+            "initial-cluster": ",".join(f"{each}={url}" for each, url in peers.items()),
+        }
+        flags = [f"--{key}={value}" for key, value in options.items()]
+        command = [find_etcd(), *flags, *REQUIRED_FLAGS, "--pre-vote", "--client-cert-auth"]
+        members[endpoint] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+    try:
+        yield members, EtcdTls(issued.authority, issued.certificate, issued.key)
+    finally:
+        for process in members.values():
+            process.kill()
+            process.wait()
+
+
+async def until_answered(call):
+    async with asyncio.timeout(60):
+        while True:
+            with suppress(Unavailable):
+                return await call()
+
+
+@pytest.fixture(params=["embedded", "etcd"])
+async def log(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("log")
+    if request.param == "etcd":
+        with etcd_members(directory, 1) as (members, tls):
+            log = EtcdLog(lambda: list(members), tls, ALLOWANCE)
+            await until_answered(lambda: read_key(log, b"ready"))
+            yield log
+            await log.close()
+        return
+    log, server, dialer = EmbeddedLog(directory, ALLOWANCE), Server(), Dialer(None)
+    serve_log(server, log)
+    await server.listen(f"unix:{directory}/socket", None)
+    yield RemoteLog(dialer, f"unix:{directory}/socket")
+    dialer.close()
+    server.close()
+    await log.close()
+
+
+async def test_each_change_stands_on_its_own_guards(log):
+    assert await log.commit([]) == await log.read([]) == []
+    first = [Change([(b"a", None)], [(b"a", b""), (b"b", b"1"), (b"c", b"2")]), Change()]
+    assert await log.commit(first) == [True, True]
+    second = [
+        Change([(b"a", None)], [(b"x", b"")]),
+        Change([(b"z", b"")], [(b"y", b"")]),
+        Change([(b"a", b""), (b"b", b"1")], [(b"c", b"3")], [(b"b", b"d"), (b"q", b"q")]),
+    ]
+    assert await log.commit(second) == [False, False, True]
+    spans = [Span(*ALL), Span(*ALL, 1), Span(b"c", b"a"), Span(b"", b"\0"), Span(b"a", b"")]
+    assert await log.read(spans) == [[(b"a", b""), (b"c", b"3")], [(b"a", b"")], [], [], []]
+
+
+async def test_only_one_of_many_rivals_wins(log):
+    claims = [Change([(b"k", None)], [(b"k", b"%d" % number)]) for number in range(50)]
+    outcomes = await asyncio.gather(*(log.commit([claim]) for claim in claims))
+    assert outcomes.count([True]) == 1
+    assert await read_key(log, b"k") == b"%d" % outcomes.index([True])
+
+
+async def test_takes_the_largest_commit_and_is_then_crowded(log):
+    value = bytes(MAX_COMMIT_BYTES // MAX_COMMIT_OPERATIONS - 4)
+    changes = [Change(put=[(b"%04d" % n, value)]) for n in range(MAX_COMMIT_OPERATIONS)]
+    assert not log.is_crowded()
+    assert all(await until_answered(lambda: log.commit(changes)))
+    with pytest.raises(ValueError):
+        await log.commit([*changes, Change(put=[(b"more", b"")])])
+    async with asyncio.timeout(30):
+        while not log.is_crowded():
+            await until_answered(lambda: read_key(log, b"0000"))
+
+
+async def test_the_embedded_log_gives_space_back(tmp_path):
+    log = EmbeddedLog(tmp_path, ALLOWANCE)
+    for number in range(100):
+        await log.commit([Change(put=[(b"%d" % number, bytes(50_000))])])
+    assert log.is_crowded()
+    await log.commit([Change(delete=[ALL])])
+    assert not log.is_crowded()
+    for _ in range(30):
+        await log.commit([Change(put=[(b"k", time.time_ns().to_bytes(8) * 6000)])])
+    assert sum(path.stat().st_size for path in tmp_path.iterdir()) < ALLOWANCE // 4
+    await log.close()
+
+
+async def test_the_embedded_log_keeps_what_it_acknowledged_when_killed(tmp_path):
+    script = f"""
+import asyncio, pathlib
+from cairn.storage.log import Change
+from cairn.storage.logs.embedded import EmbeddedLog
+async def main():
+    log = EmbeddedLog(pathlib.Path({str(tmp_path)!r}), {ALLOWANCE})
+    for n in range(10**9):
+        await log.commit([Change(put=[(b"%09d" % n, bytes(5000))])])
+        print(n, flush=True)
+asyncio.run(main())
+"""
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as child:
+        acknowledged = [child.stdout.readline() for _ in range(300)]
+        child.kill()
+        acknowledged += child.stdout.readlines()
+    log = EmbeddedLog(tmp_path, ALLOWANCE)
+    (rows,) = await log.read([Span(*ALL)])
+    assert [int(key) for key, _ in rows[: len(acknowledged)]] == list(map(int, acknowledged))
+    await log.close()
+
+
+async def test_etcd_carries_on_whichever_member_freezes_or_dies(tmp_path):
+    with etcd_members(tmp_path, 3) as (members, tls):
+        log, count = EtcdLog(lambda: list(members), tls, ALLOWANCE), 0
+
+        async def advance():
+            nonlocal count
+            change = Change(
+                [(b"n", b"%d" % count if count else None)], [(b"n", b"%d" % (count + 1))]
+            )
+            await until_answered(lambda: log.commit([change]))
+            count += 1
+            assert await until_answered(lambda: read_key(log, b"n")) == b"%d" % count
+
+        await advance()
+        for process in members.values():
+            process.send_signal(signal.SIGSTOP)
+            started = time.monotonic()
+            await advance()
+            print(f"Resumed after {time.monotonic() - started:.2f} s")
+            process.send_signal(signal.SIGCONT)
+            await advance()
+        first, second, _ = members.values()
+        first.kill()
+        await advance()
+        second.kill()
+        second.wait()
+        with pytest.raises(Unavailable):
+            await read_key(log, b"n")
+        await log.close()
