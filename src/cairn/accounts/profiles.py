@@ -51,14 +51,14 @@ def put_profile(shard: Shard, user_id: str, profile: JsonObject) -> None:
         raise MatrixError(400, "M_PROFILE_TOO_LARGE", message)
     unlist(shard, user_id)
     PROFILES.put(shard, user_id, value=encoded)
-    for word in _indexed_words(user_id, profile):
+    for word in indexed_words(user_id, profile):
         WORDS.put(shard, word, user_id, value=True)
 
 
 def unlist(shard: Shard, user_id: str) -> None:
     """Take a user out of the directory."""
     if stored := PROFILES.get(shard, user_id):
-        for word in _indexed_words(user_id, decode_object(stored)):
+        for word in indexed_words(user_id, decode_object(stored)):
             WORDS.delete(shard, word, user_id)
 
 
@@ -72,5 +72,5 @@ def users_with_word(shard: Shard, start_of_word: str) -> Iterator[str]:
     return (parts_of(key, str, str)[1] for key, _ in WORDS.table.under(shard, unterminated))
 
 
-def _indexed_words(user_id: str, profile: JsonObject) -> set[str]:
+def indexed_words(user_id: str, profile: JsonObject) -> set[str]:
     return set(words_in(f"{localpart_of(user_id)} {profile.get('displayname', '')}")[:MAX_WORDS])

@@ -1,0 +1,1 @@
+"""The catalogue of media. The bytes themselves are blobs in the vault."""

@@ -1,0 +1,137 @@
+"""Stored files: uploads, which are kept, and thumbnails and remote files, which are a cache.
+
+A medium is named `server/media_id`. All that concerns one is on one shard.
+"""
+
+import enum
+
+import msgspec
+
+from cairn.accounts.media.settings import MediaSettings
+from cairn.accounts.quotas import Quota
+from cairn.cluster.blobs import condemn_blob
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard, now_ms
+from cairn.cluster.tables import Keep, Records, Retention, parts_of
+
+ORIGINAL = ""
+"""The variant that is the file itself. The others are its thumbnails."""
+USE_RESOLUTION_MS = 3_600_000
+LEAST_CHARGE_BYTES = 4096
+"""No file takes less disk than a block."""
+
+Chunk = tuple[str, int]
+"""A blob's name and size."""
+
+
+class File(msgspec.Struct, array_like=True):
+    content_type: str
+    name: str | None = None
+    uploader: str = ""
+    """Empty for a cached file."""
+    chunks: list[Chunk] = []
+    used_ms: int = 0
+    """When an upload was made, or a cached file last read."""
+
+    @property
+    def size(self) -> int:
+        return sum(size for _, size in self.chunks)
+
+
+class Absent(enum.Enum):
+    UNKNOWN = 0
+    AWAITED = 1
+    QUARANTINED = 2
+
+
+class Usage(msgspec.Struct, array_like=True):
+    """A shard's bytes of media, before erasure coding."""
+
+    uploaded: int = 0
+    cached: int = 0
+
+
+FILES = Records(
+    120, "media", File, Retention(Keep.FLOOR, "Uploads until deleted, the rest while cached.")
+)
+UPLOADS = Records(121, "media by uploader", bool, Retention(Keep.FLOOR, "A row an upload."))
+CACHED = Records(
+    122,
+    "media cache",
+    bool,
+    Retention(Keep.EXPIRES, "Least recently used first, by media.cache_age and media.cache_share."),
+)
+USAGE = Records(123, "media usage", Usage, Retention(Keep.FLOOR, "One row."))
+QUARANTINED = Records(124, "quarantined media", bool, Retention(Keep.FLOOR, "Until lifted."))
+RESERVED = Records(125, "reserved media IDs", tuple[str, int], Retention(Keep.EXPIRES, "One day."))
+"""By medium: who may upload it, and until when."""
+
+
+@operation
+def find_file(shard: Shard, index: int, medium: str, variant: str) -> tuple[File | None, Absent]:
+    """The file, or else why there is none."""
+    if QUARANTINED.get(shard, medium):
+        return None, Absent.QUARANTINED
+    file = FILES.get(shard, medium, variant)
+    if file is None:
+        _, until_ms = RESERVED.get(shard, medium) or ("", 0)
+        return None, Absent.AWAITED if until_ms > now_ms() else Absent.UNKNOWN
+    if not file.uploader and now_ms() > file.used_ms + USE_RESOLUTION_MS:
+        CACHED.delete(shard, file.used_ms, medium, variant)
+        list_file(shard, medium, variant, file)
+    return file, Absent.UNKNOWN
+
+
+@operation
+def media_usage(shard: Shard, index: int) -> Usage:
+    return USAGE.get(shard) or Usage()
+
+
+def list_file(shard: Shard, medium: str, variant: str, file: File) -> None:
+    file.used_ms = now_ms()
+    FILES.put(shard, medium, variant, value=file)
+    if file.uploader:
+        UPLOADS.put(shard, file.uploader, medium, value=True)
+    else:
+        CACHED.put(shard, file.used_ms, medium, variant, value=True)
+
+
+def remove_file(shard: Shard, medium: str, variant: str) -> int:
+    """Returns the bytes freed."""
+    file = FILES.get(shard, medium, variant)
+    if file is None:
+        return 0
+    FILES.delete(shard, medium, variant)
+    if file.uploader:
+        UPLOADS.delete(shard, file.uploader, medium)
+    else:
+        CACHED.delete(shard, file.used_ms, medium, variant)
+    return release(shard, file)
+
+
+def remove_medium(shard: Shard, medium: str) -> None:
+    for variant, _ in FILES.under(shard, medium):
+        remove_file(shard, medium, *parts_of(variant, str))
+
+
+def account_for(shard: Shard, uploader: str, size: int) -> None:
+    """Count more bytes, or fewer. Refuses an upload past its user's quota."""
+    usage = media_usage(shard, shard.index)
+    if uploader:
+        Quota("media", shard.settings.of(MediaSettings).quota).charge(shard, uploader, size)
+        usage.uploaded += size
+    else:
+        usage.cached += size
+    USAGE.put(shard, value=usage)
+
+
+def charge_for(chunk_size: int) -> int:
+    return max(chunk_size, LEAST_CHARGE_BYTES)
+
+
+def release(shard: Shard, file: File) -> int:
+    freed = sum(charge_for(size) for _, size in file.chunks)
+    account_for(shard, file.uploader, -freed)
+    for blob, _ in file.chunks:
+        condemn_blob(shard, blob)
+    return freed

@@ -1,0 +1,63 @@
+"""What admins do to media."""
+
+from itertools import islice
+
+from cairn.accounts.media.files import (
+    FILES,
+    ORIGINAL,
+    QUARANTINED,
+    UPLOADS,
+    File,
+    remove_medium,
+)
+from cairn.cluster.operations import command, operation
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import parts_of
+from cairn.protocol.errors import not_found
+
+
+@command
+def quarantine(shard: Shard, index: int, medium: str, is_on: bool) -> None:
+    """Refuse a medium to everyone. An upload's bytes stay, so that this can be undone."""
+    if is_on:
+        QUARANTINED.put(shard, medium, value=True)
+    else:
+        QUARANTINED.delete(shard, medium)
+
+
+@command
+def quarantine_uploads(shard: Shard, user_id: str) -> int:
+    count = 0
+    for medium in _uploaded_by(shard, user_id):
+        count += not QUARANTINED.get(shard, medium)
+        QUARANTINED.put(shard, medium, value=True)
+        shard.pause()
+    return count
+
+
+@command
+def delete_medium(shard: Shard, index: int, medium: str) -> None:
+    if FILES.get(shard, medium, ORIGINAL) is None:
+        raise not_found("There is no such media")
+    remove_medium(shard, medium)
+
+
+@operation
+def list_uploads(
+    shard: Shard, user_id: str, start: int, limit: int
+) -> tuple[list[tuple[str, File, bool]], int]:
+    """A page of a user's media, each with whether it is quarantined, and how many there are."""
+    media = _uploaded_by(shard, user_id)
+    return [
+        (medium, file, bool(QUARANTINED.get(shard, medium)))
+        for medium in islice(media, start, start + limit)
+        if (file := FILES.get(shard, medium, ORIGINAL))
+    ], len(media)
+
+
+def _uploaded_by(shard: Shard, user_id: str) -> list[str]:
+    media = []
+    for key, _ in UPLOADS.under(shard, user_id):
+        media.append(parts_of(key, str)[0])
+        shard.pause()
+    return media

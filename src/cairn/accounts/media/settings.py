@@ -1,0 +1,22 @@
+"""The `media` settings."""
+
+from typing import ClassVar
+
+from cairn.cluster.settings import Seconds, Section, Size
+
+
+class MediaSettings(Section, frozen=True):
+    table: ClassVar[str] = "media"
+
+    max_size: Size = Size(50 << 20)
+    """The largest file that may be uploaded or fetched from another server."""
+    quota: Size = Size(2 << 30)
+    """How much one user may have uploaded in all."""
+    max_pixels: int = 32_000_000
+    """Larger images get no thumbnails."""
+    cache_share: float = 0.1
+    """The most of the disk budget that thumbnails and other servers' files may take."""
+    cache_age: Seconds = Seconds(90 * 86_400)
+    """How long such a file is kept after its last use."""
+    unauthenticated: bool = False
+    """Also serve files to anyone, at the paths that clients used before Matrix 1.11."""

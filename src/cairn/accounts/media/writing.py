@@ -1,0 +1,141 @@
+"""Storing a file a chunk at a time. It appears whole, or not at all."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from cairn.accounts.media.files import (
+    FILES,
+    ORIGINAL,
+    QUARANTINED,
+    RESERVED,
+    File,
+    account_for,
+    charge_for,
+    list_file,
+    release,
+)
+from cairn.cluster.blobs import publish_blob, store_blob
+from cairn.cluster.operations import command, job, operation
+from cairn.cluster.shard import Shard, now_ms
+from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.protocol.errors import MatrixError, forbidden, not_found, retry_later
+
+DRAFT_LIFETIME_MS = 600_000
+RESERVATION_LIFETIME_MS = 86_400_000
+MAX_RESERVATIONS = 10
+
+GATES: list[Callable[[Shard], None]] = []
+"""Each may refuse a chunk, as when the disk budget has no room for it."""
+
+
+class Draft(msgspec.Struct, array_like=True):
+    draft_id: str
+    """Random, so that two attempts at one file do not mix."""
+    medium: str
+    variant: str
+    file: File
+    """With no chunks."""
+
+
+DRAFTS = Records(
+    126, "unfinished media", File, Retention(Keep.EXPIRES, "Ten minutes after the last chunk.")
+)
+RESERVATIONS = Records(127, "reservations by user", int, Retention(Keep.EXPIRES, "One day."))
+
+
+@command
+def write_chunk(
+    shard: Shard, index: int, draft: Draft, number: int, data: bytes, is_last: bool
+) -> File | None:
+    """Add the next chunk. After the last, return the file that is stored under the name."""
+    for gate in GATES:
+        gate(shard)
+    blob = store_blob(shard, data) if data else None
+    file = DRAFTS.get(shard, draft.draft_id) or draft.file
+    if len(file.chunks) != number:
+        raise MatrixError(408, "M_UNKNOWN", "The upload took too long")
+    if blob is not None:
+        account_for(shard, file.uploader, charge_for(len(data)))
+        publish_blob(shard, blob, len(data))
+        file.chunks.append((blob, len(data)))
+    if is_last:
+        DRAFTS.delete(shard, draft.draft_id)
+        return _finish(shard, draft.medium, draft.variant, file)
+    file.used_ms = now_ms()
+    DRAFTS.put(shard, draft.draft_id, value=file)
+    return None
+
+
+@operation
+def abandon_draft(shard: Shard, index: int, draft_id: str) -> None:
+    if file := DRAFTS.get(shard, draft_id):
+        DRAFTS.delete(shard, draft_id)
+        release(shard, file)
+
+
+@command
+def reserve(shard: Shard, user_id: str, medium: str) -> int:
+    """Let a user upload this medium later. Returns until when."""
+    now = now_ms()
+    pending = [until for _, until in RESERVATIONS.under(shard, user_id) if until > now]
+    if len(pending) >= MAX_RESERVATIONS:
+        raise retry_later("Too many uploads are pending", min(pending) - now)
+    until_ms = now + RESERVATION_LIFETIME_MS
+    RESERVED.put(shard, medium, value=(user_id, until_ms))
+    RESERVATIONS.put(shard, user_id, medium, value=until_ms)
+    return until_ms
+
+
+@operation
+def check_reservation(shard: Shard, index: int, medium: str, user_id: str) -> None:
+    if FILES.get(shard, medium, ORIGINAL):
+        raise _already_uploaded()
+    owner, until_ms = RESERVED.get(shard, medium) or ("", 0)
+    if until_ms <= now_ms():
+        raise not_found("That media ID is unknown or has expired")
+    if owner != user_id:
+        raise forbidden("That media ID is someone else's")
+
+
+@job(DRAFT_LIFETIME_MS / 10_000)
+def expire_unfinished_media(shard: Shard) -> None:
+    for key, _ in DRAFTS.under(shard):
+        [draft_id] = parts_of(key, str)
+        if (file := DRAFTS.get(shard, draft_id)) and file.used_ms < now_ms() - DRAFT_LIFETIME_MS:
+            abandon_draft(shard, shard.index, draft_id)
+        shard.pause()
+    for key, (user_id, until_ms) in RESERVED.under(shard):
+        if until_ms <= now_ms():
+            _unreserve(shard, user_id, *parts_of(key, str))
+        shard.pause()
+
+
+def _finish(shard: Shard, medium: str, variant: str, file: File) -> File:
+    if QUARANTINED.get(shard, medium) or _is_orphan(shard, medium, variant):
+        release(shard, file)
+        raise not_found("There is no such media")
+    if earlier := FILES.get(shard, medium, variant):
+        release(shard, file)
+        if file.uploader:
+            raise _already_uploaded()
+        return earlier
+    if RESERVED.get(shard, medium):
+        _unreserve(shard, file.uploader, medium)
+    list_file(shard, medium, variant, file)
+    return file
+
+
+def _is_orphan(shard: Shard, medium: str, variant: str) -> bool:
+    """Whether this is a thumbnail of an upload that was deleted while it was being made."""
+    is_ours = medium.partition("/")[0] == shard.server_name
+    return is_ours and variant != ORIGINAL and FILES.get(shard, medium, ORIGINAL) is None
+
+
+def _unreserve(shard: Shard, user_id: str, medium: str) -> None:
+    RESERVED.delete(shard, medium)
+    RESERVATIONS.delete(shard, user_id, medium)
+
+
+def _already_uploaded() -> MatrixError:
+    return MatrixError(409, "M_CANNOT_OVERWRITE_MEDIA", "That media ID already has content")

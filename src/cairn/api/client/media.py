@@ -1,0 +1,114 @@
+"""Uploading and downloading files."""
+
+import re
+
+from cairn.accounts.media.files import ORIGINAL, File
+from cairn.accounts.media.settings import MediaSettings
+from cairn.accounts.media.writing import check_reservation, reserve
+from cairn.api.client.auth import authenticate
+from cairn.api.http import Reply, Request, Response, route
+from cairn.api.media import disposition, requested_file, requested_thumbnail
+from cairn.protocol.errors import MatrixError, not_found
+from cairn.services.accounts.limits import UPLOAD
+from cairn.services.media.names import Medium, medium_named, new_medium
+from cairn.services.media.transfer import check_size, described, read, store
+
+CURRENT, LEGACY = "/_matrix/client/v1/media", "/_matrix/media/v3"
+
+_HEADERS = [
+    ("content-security-policy", "sandbox; default-src 'none'; style-src 'unsafe-inline'"),
+    ("x-content-type-options", "nosniff"),
+    ("cross-origin-resource-policy", "cross-origin"),
+    ("referrer-policy", "no-referrer"),
+    ("cache-control", "private, max-age=86400"),
+    ("accept-ranges", "bytes"),
+]
+_RANGE = re.compile(r"bytes=(?:([0-9]{1,18})-([0-9]{0,18})|-([0-9]{1,18}))")
+
+
+@route("GET", CURRENT + "/config")
+@route("GET", LEGACY + "/config")
+async def get_config(request: Request) -> Reply:
+    await authenticate(request)
+    return {"m.upload.size": int(request.front.settings.of(MediaSettings).max_size)}
+
+
+@route("POST", LEGACY + "/upload")
+async def post_upload(request: Request) -> Reply:
+    who = await authenticate(request, UPLOAD)
+    medium = new_medium(request.front, who.user_id)
+    await _receive(request, medium, who.user_id)
+    return {"content_uri": medium.uri}
+
+
+@route("POST", "/_matrix/media/v1/create")
+async def post_create(request: Request) -> Reply:
+    who = await authenticate(request, UPLOAD)
+    medium = new_medium(request.front, who.user_id)
+    until_ms = await request.front.cluster.call(reserve, who.user_id, medium.key)
+    return {"content_uri": medium.uri, "unused_expires_at": until_ms}
+
+
+@route("PUT", LEGACY + "/upload/{server}/{media_id}")
+async def put_upload(request: Request, server: str, media_id: str) -> Reply:
+    who = await authenticate(request, UPLOAD)
+    medium = medium_named(request.front, server, media_id)
+    await request.front.cluster.call(check_reservation, medium.shard, medium.key, who.user_id)
+    await _receive(request, medium, who.user_id)
+    return {}
+
+
+@route("GET", CURRENT + "/download/{server}/{media_id}")
+@route("GET", CURRENT + "/download/{server}/{media_id}/{name}")
+@route("GET", LEGACY + "/download/{server}/{media_id}")
+@route("GET", LEGACY + "/download/{server}/{media_id}/{name}")
+async def get_download(request: Request, server: str, media_id: str, name: str = "") -> Reply:
+    caller = await _caller(request)
+    file = await requested_file(request, medium_named(request.front, server, media_id), caller)
+    return _response(request, file, name)
+
+
+@route("GET", CURRENT + "/thumbnail/{server}/{media_id}")
+@route("GET", LEGACY + "/thumbnail/{server}/{media_id}")
+async def get_thumbnail(request: Request, server: str, media_id: str) -> Reply:
+    caller = await _caller(request)
+    medium = medium_named(request.front, server, media_id)
+    return _response(request, await requested_thumbnail(request, medium, caller))
+
+
+async def _caller(request: Request) -> str | None:
+    """Whom to charge for a fetch from another server. None if they asked for none."""
+    if request.path.startswith(CURRENT):
+        return (await authenticate(request)).user_id
+    if not request.front.settings.of(MediaSettings).unauthenticated:
+        raise not_found(f"Media is served only to signed-in users, under {CURRENT}")
+    return request.peer_address() if request.flag("allow_remote", True) else None
+
+
+async def _receive(request: Request, medium: Medium, user_id: str) -> None:
+    if (length := request.header("content-length") or "").isdigit():
+        check_size(request.front, int(length))
+    file = described(request.header("content-type"), request.param("filename"), user_id)
+    await store(request.front, medium, ORIGINAL, file, request.chunks())
+
+
+def _response(request: Request, file: File, name: str = "") -> Response:
+    headers = [*_HEADERS, ("content-disposition", disposition(file, name))]
+    span = _span(request.header("range") or "", file.size)
+    headers.append(("content-length", str(file.size if span is None else len(span))))
+    if span is not None:
+        headers.append(("content-range", f"bytes {span.start}-{span.stop - 1}/{file.size}"))
+    body = b"" if request.method == "HEAD" else read(request.front, file, span)
+    return Response(body, 200 if span is None else 206, file.content_type, headers)
+
+
+def _span(header: str, size: int) -> range | None:
+    """The one range that was asked for. HTTP lets a server ignore any other form."""
+    if (match := _RANGE.fullmatch(header)) is None:
+        return None
+    first, last, tail = match.groups()
+    start = max(size - int(tail), 0) if tail else int(first)
+    span = range(start, min(int(last) + 1, size) if last else size)
+    if not span:
+        raise MatrixError(416, "M_UNKNOWN", "The range is outside the file")
+    return span

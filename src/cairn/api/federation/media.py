@@ -1,0 +1,45 @@
+"""Serving our files to other servers, as the second part of a multipart body."""
+
+import secrets
+from collections.abc import AsyncIterator
+
+from cairn.accounts.media.files import File
+from cairn.api.federation.auth import authenticate
+from cairn.api.http import Reply, Request, Response, route
+from cairn.api.media import disposition, requested_file, requested_thumbnail
+from cairn.services.front import Front
+from cairn.services.media.names import medium_named
+from cairn.services.media.transfer import read
+
+
+@route("GET", "/_matrix/federation/v1/media/download/{media_id}")
+async def get_download(request: Request, media_id: str) -> Reply:
+    await authenticate(request)
+    medium = medium_named(request.front, request.front.server_name, media_id)
+    return _multipart(request.front, await requested_file(request, medium, None))
+
+
+@route("GET", "/_matrix/federation/v1/media/thumbnail/{media_id}")
+async def get_thumbnail(request: Request, media_id: str) -> Reply:
+    await authenticate(request)
+    medium = medium_named(request.front, request.front.server_name, media_id)
+    return _multipart(request.front, await requested_thumbnail(request, medium, None))
+
+
+def _multipart(front: Front, file: File) -> Response:
+    boundary = secrets.token_hex(16)
+    head = (
+        f"--{boundary}\r\nContent-Type: application/json\r\n\r\n{{}}\r\n"
+        f"--{boundary}\r\nContent-Type: {file.content_type}\r\n"
+        f"Content-Disposition: {disposition(file)}\r\n\r\n"
+    ).encode()
+    tail = f"\r\n--{boundary}--\r\n".encode()
+
+    async def body() -> AsyncIterator[bytes]:
+        yield head
+        async for chunk in read(front, file):
+            yield chunk
+        yield tail
+
+    length = ("content-length", str(len(head) + file.size + len(tail)))
+    return Response(body(), 200, f"multipart/mixed; boundary={boundary}", [length])

@@ -1,0 +1,98 @@
+"""Searching for users by name.
+
+A search finds this server's users who share a room with the searcher or are in a public room.
+That is worked out for the matches alone, so nothing is stored for each pair of users.
+"""
+
+from itertools import islice
+
+import msgspec
+
+from cairn.accounts.memberships import rooms_of
+from cairn.accounts.profiles import MAX_WORDS, PROFILES, indexed_words, users_with_word, words_in
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.protocol.canonical import JsonObject, decode_object
+from cairn.protocol.identifiers import localpart_of
+from cairn.rooms.registry import open_room
+from cairn.rooms.room import Room
+from cairn.services.accounts.scatter import scatter
+from cairn.services.front import Front
+
+MAX_RESULTS = 100
+MAX_SCANNED = 500
+"""Rows of the index that one search reads on a shard."""
+MAX_ROOMS_CHECKED = 50
+
+
+class Match(msgspec.Struct, array_like=True):
+    user_id: str
+    display_name: str | None
+    avatar_url: str | None
+    is_exact: bool
+    shares_room: bool
+    rooms: list[str]
+    """Some of the user's rooms, if they share none with the searcher."""
+
+    def rank(self) -> tuple[bool, bool, str]:
+        return not self.is_exact, not self.shares_room, self.user_id
+
+    def shown(self) -> JsonObject:
+        fields = {"display_name": self.display_name, "avatar_url": self.avatar_url}
+        return {"user_id": self.user_id} | {name: text for name, text in fields.items() if text}
+
+
+async def search_users(front: Front, searcher: str, term: str, limit: int) -> JsonObject:
+    words = words_in(localpart_of(term) if term.startswith("@") else term)[:MAX_WORDS]
+    if not words:
+        return {"results": [], "limited": False}
+    limit = min(limit, MAX_RESULTS)
+    own_rooms = await front.cluster.call(rooms_of, searcher)
+    parts = await front.cluster.call_all(match_users, words, searcher, own_rooms, limit + 1)
+    matches = [match for part, _ in parts for match in part]
+    rooms = {room_id for match in matches for room_id in match.rooms}
+    public = set[str]().union(*await scatter(front, public_among, rooms))
+    visible = [m for m in matches if m.shares_room or not public.isdisjoint(m.rooms)]
+    return {
+        "results": [match.shown() for match in sorted(visible, key=Match.rank)[:limit]],
+        "limited": len(visible) > limit or any(is_cut for _, is_cut in parts),
+    }
+
+
+@operation
+def match_users(
+    shard: Shard, index: int, words: list[str], searcher: str, own_rooms: list[str], limit: int
+) -> tuple[list[Match], bool]:
+    """The best matches on this shard, and whether some were left out."""
+    scanned = list(islice(users_with_word(shard, max(words, key=len)), MAX_SCANNED))
+    shared, matches = set(own_rooms), []
+    for user_id in set(scanned):
+        profile = decode_object(PROFILES.get(shard, user_id) or b"{}")
+        theirs = indexed_words(user_id, profile)
+        is_match = all(any(word.startswith(start) for word in theirs) for start in words)
+        if is_match and (rooms := rooms_of(shard, user_id)):
+            shares = user_id != searcher and not shared.isdisjoint(rooms)
+            name, avatar = profile.get("displayname"), profile.get("avatar_url")
+            sample = [] if shares else rooms[:MAX_ROOMS_CHECKED]
+            matches.append(Match(user_id, name, avatar, theirs.issuperset(words), shares, sample))
+        shard.pause()
+    is_cut = len(scanned) == MAX_SCANNED or len(matches) > limit
+    return sorted(matches, key=Match.rank)[:limit], is_cut
+
+
+@operation
+def public_among(shard: Shard, index: int, room_ids: list[str]) -> set[str]:
+    public = set()
+    for room_id in room_ids:
+        if (room := open_room(shard, room_id)) and _is_public(room):
+            public.add(room_id)
+        shard.pause()
+    return public
+
+
+def _is_public(room: Room) -> bool:
+    rules = room.state_event(("m.room.join_rules", ""))
+    history = room.state_event(("m.room.history_visibility", ""))
+    return (rules is not None and rules.content.get("join_rule") == "public") or (
+        history is not None and history.content.get("history_visibility") == "world_readable"
+    )

@@ -1,0 +1,82 @@
+"""Finding a file or a thumbnail, fetching or making it if need be."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator
+
+from cairn.accounts.media.files import ORIGINAL, Absent, File, find_file
+from cairn.accounts.media.settings import MediaSettings
+from cairn.federation.shared_work import SharedWork
+from cairn.protocol.errors import MatrixError, not_found
+from cairn.services.accounts.limits import Rate, limit_rate
+from cairn.services.accounts.threads import Threads
+from cairn.services.front import Front
+from cairn.services.media.names import Medium
+from cairn.services.media.remote import fetch
+from cairn.services.media.thumbnails import Shape, make_thumbnail
+from cairn.services.media.transfer import read, store
+
+DEFAULT_WAIT_MS, MAX_WAIT_MS = 20_000, 50_000
+POLL_S = 0.25
+MAX_FETCHES = 64
+THUMBNAILERS = 2
+FETCH = Rate(10, 500)
+
+_THREADS = Threads("thumbnails", THUMBNAILERS, max_waiting=0)
+
+
+class Library:
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        self._shared: SharedWork[File] = SharedWork()
+        self._fetches = asyncio.Semaphore(MAX_FETCHES)
+        self._thumbnailers = asyncio.Semaphore(THUMBNAILERS)
+
+    async def original(self, medium: Medium, wait_ms: int, caller: str | None) -> File:
+        """A fetch from another server counts against `caller`'s rate. With none there is none."""
+        wait_ms = min(wait_ms, MAX_WAIT_MS)
+        if file := await self._stored(medium, ORIGINAL, wait_ms):
+            return file
+        if medium.server == self._front.server_name or caller is None:
+            raise not_found("There is no such media")
+        limit_rate(self._front, FETCH, caller)
+        return await self._shared.run(medium, lambda: self._fetch(medium, wait_ms))
+
+    async def thumbnail(
+        self, medium: Medium, shape: Shape, wait_ms: int, caller: str | None
+    ) -> File:
+        if file := await self._stored(medium, shape.variant, min(wait_ms, MAX_WAIT_MS)):
+            return file
+        original = await self.original(medium, wait_ms, caller)
+        return await self._shared.run((medium, shape), lambda: self._make(medium, shape, original))
+
+    async def _stored(self, medium: Medium, variant: str, wait_ms: int) -> File | None:
+        deadline = time.monotonic() + wait_ms / 1000
+        while True:
+            file, why = await self._front.cluster.call(find_file, medium.shard, medium.key, variant)
+            if why is Absent.QUARANTINED:
+                raise not_found("There is no such media")
+            if why is not Absent.AWAITED:
+                return file
+            if time.monotonic() >= deadline:
+                raise MatrixError(504, "M_NOT_YET_UPLOADED", "The file has not been uploaded yet")
+            await asyncio.sleep(POLL_S)
+
+    async def _fetch(self, medium: Medium, wait_ms: int) -> File:
+        async with self._fetches:
+            return await fetch(self._front, medium, wait_ms)
+
+    async def _make(self, medium: Medium, shape: Shape, original: File) -> File:
+        max_pixels = self._front.settings.of(MediaSettings).max_pixels
+        # Taken before the read, so that only the images being worked on are in memory.
+        async with self._thumbnailers:
+            chunks = [chunk async for chunk in read(self._front, original)]
+            data, content_type = await _THREADS.run(
+                lambda: make_thumbnail(b"".join(chunks), shape, max_pixels)
+            )
+        file = File(content_type, f"thumbnail.{content_type.partition('/')[2]}")
+        return await store(self._front, medium, shape.variant, file, _once(data))
+
+
+async def _once(data: bytes) -> AsyncIterator[bytes]:
+    yield data

@@ -1,0 +1,111 @@
+"""Fetching another server's file into the cache."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from urllib.parse import quote
+
+import aiohttp
+from aiohttp import BodyPartReader, MultipartReader
+from aiohttp.http_exceptions import HttpProcessingError
+from aiohttp.multipart import content_disposition_filename, parse_content_disposition
+from multidict import CIMultiDictProxy
+
+from cairn.accounts.media.files import ORIGINAL, File
+from cairn.federation.client import endpoint
+from cairn.federation.errors import Refused, Unreachable
+from cairn.protocol.errors import MatrixError, not_found
+from cairn.services.federation.outside import remote, web
+from cairn.services.front import Front
+from cairn.services.media.names import Medium
+from cairn.services.media.transfer import described, store
+
+PIECE_BYTES = 256 << 10
+MAX_METADATA_BYTES = 64 << 10
+FETCH_TIMEOUT_S = 300.0
+
+
+async def fetch(front: Front, medium: Medium, wait_ms: int) -> File:
+    """`wait_ms` is how long the other server should wait for a file that is still uploading."""
+    try:
+        async with asyncio.timeout(FETCH_TIMEOUT_S):
+            try:
+                return await _fetch_signed(front, medium, wait_ms)
+            except Refused as refusal:
+                if not _lacks_endpoint(refusal):
+                    raise
+            return await _fetch_unsigned(front, medium, wait_ms)
+    except MatrixError as error:
+        raise _for_client(medium, error) from None
+    except (aiohttp.ClientError, HttpProcessingError, ValueError, TimeoutError) as error:
+        raise Unreachable(medium.server, f"The file did not arrive whole: {error!r}") from None
+
+
+async def _fetch_signed(front: Front, medium: Medium, wait_ms: int) -> File:
+    uri = endpoint("v1/media/download/{}", medium.media_id, query={"timeout_ms": wait_ms})
+    async with remote(front).stream(medium.server, "GET", uri) as response:
+        part = await _file_part(response)
+        location = part.headers.get("Location")
+        if location is None:
+            return await store(front, medium, ORIGINAL, _described(part.headers), _pieces(part))
+    async with web(front).stream("GET", location, follow_redirects=True) as response:
+        if response.status != 200:
+            raise Unreachable(medium.server, f"Its file's host answered {response.status}")
+        return await _store_body(front, medium, response)
+
+
+async def _fetch_unsigned(front: Front, medium: Medium, wait_ms: int) -> File:
+    """From a server older than Matrix 1.11."""
+    path = f"/_matrix/media/v3/download/{quote(medium.server, safe=':')}/{medium.media_id}"
+    uri = f"{path}?allow_remote=false&timeout_ms={wait_ms}"
+    async with remote(front).stream(medium.server, "GET", uri) as response:
+        return await _store_body(front, medium, response)
+
+
+async def _file_part(response: aiohttp.ClientResponse) -> BodyPartReader:
+    """The second of the answer's two parts. The first is JSON that says nothing yet."""
+    if response.content_type != "multipart/mixed":
+        raise ValueError("The answer is not multipart")
+    parts = MultipartReader(response.headers, response.content)
+    skipped = 0
+    async for piece in _pieces(await _next_part(parts)):
+        if (skipped := skipped + len(piece)) > MAX_METADATA_BYTES:
+            raise ValueError("The metadata is too large")
+    return await _next_part(parts)
+
+
+async def _next_part(parts: MultipartReader) -> BodyPartReader:
+    part = await parts.next()
+    if not isinstance(part, BodyPartReader):
+        raise ValueError("A part is missing")
+    return part
+
+
+async def _pieces(part: BodyPartReader) -> AsyncIterator[bytes]:
+    while not part.at_eof():
+        yield await part.read_chunk(PIECE_BYTES)
+
+
+async def _store_body(front: Front, medium: Medium, response: aiohttp.ClientResponse) -> File:
+    pieces = response.content.iter_chunked(PIECE_BYTES)
+    return await store(front, medium, ORIGINAL, _described(response.headers), pieces)
+
+
+def _described(headers: CIMultiDictProxy[str]) -> File:
+    _, parameters = parse_content_disposition(headers.get("Content-Disposition"))
+    name = content_disposition_filename(parameters)
+    return described(headers.get("Content-Type"), name if name and name.isprintable() else None)
+
+
+def _lacks_endpoint(refusal: Refused) -> bool:
+    is_unrecognised = refusal.body.get("errcode") in (None, "M_UNRECOGNIZED")
+    return is_unrecognised and refusal.remote_status in (400, 404, 405)
+
+
+def _for_client(medium: Medium, error: MatrixError) -> MatrixError:
+    if error.errcode == "M_TOO_LARGE":
+        return MatrixError(502, error.errcode, error.message)
+    if isinstance(error, Refused) and error.body.get("errcode") == "M_NOT_YET_UPLOADED":
+        return MatrixError(504, "M_NOT_YET_UPLOADED", error.message)
+    if isinstance(error, Refused) and error.remote_status == 404:
+        return not_found(f"{medium.server} has no such media")
+    return error

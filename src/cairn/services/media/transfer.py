@@ -1,0 +1,66 @@
+"""Moving a file's bytes to and from the vault, holding about one chunk in memory."""
+
+import re
+import secrets
+from collections.abc import AsyncIterator
+from typing import cast
+
+from cairn.accounts.media.files import File
+from cairn.accounts.media.settings import MediaSettings
+from cairn.accounts.media.writing import Draft, abandon_draft, write_chunk
+from cairn.protocol.errors import too_large
+from cairn.services.front import Front
+from cairn.services.media.names import Medium
+from cairn.services.site import Site
+
+CHUNK_BYTES = 2 << 20
+UNKNOWN_TYPE = "application/octet-stream"
+MAX_NAME_LENGTH = 255
+
+_CONTENT_TYPE = re.compile(r"[\w.+-]{1,100}/[\w.+-]{1,100}( *;[ -+\--~]{0,200})?", re.ASCII)
+"""No commas, since a browser would take what follows one for the real type."""
+
+
+def described(content_type: str | None, name: str | None, uploader: str = "") -> File:
+    """A file with no bytes yet, from what its sender says of it."""
+    if content_type is None or not _CONTENT_TYPE.fullmatch(content_type):
+        content_type = UNKNOWN_TYPE
+    return File(content_type, name[:MAX_NAME_LENGTH] if name else None, uploader)
+
+
+def check_size(front: Front, size: int) -> None:
+    if size > (limit := front.settings.of(MediaSettings).max_size):
+        raise too_large(f"A file may be at most {limit} bytes")
+
+
+async def store(
+    front: Front, medium: Medium, variant: str, file: File, pieces: AsyncIterator[bytes]
+) -> File:
+    draft, call = Draft(secrets.token_hex(12), medium.key, variant, file), front.cluster.call
+    buffer, number = bytearray(), 0
+    try:
+        async for piece in pieces:
+            buffer += piece
+            check_size(front, number * CHUNK_BYTES + len(buffer))
+            while len(buffer) > CHUNK_BYTES:
+                chunk = bytes(buffer[:CHUNK_BYTES])
+                del buffer[:CHUNK_BYTES]
+                await call(write_chunk, medium.shard, draft, number, chunk, False)
+                number += 1
+        return cast(File, await call(write_chunk, medium.shard, draft, number, bytes(buffer), True))
+    except Exception:
+        if number:
+            await call(abandon_draft, medium.shard, draft.draft_id)
+        raise
+
+
+async def read(front: Front, file: File, span: range | None = None) -> AsyncIterator[bytes]:
+    """Straight from the vault, so that a download costs the shard's owner nothing."""
+    vault = front.service(Site).access.vault
+    span = range(file.size) if span is None else span
+    offset = 0
+    for blob, size in file.chunks:
+        start, stop = max(span.start - offset, 0), min(span.stop - offset, size)
+        if start < stop:
+            yield await vault.read(blob, start, stop - start)
+        offset += size
