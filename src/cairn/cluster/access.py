@@ -1,5 +1,7 @@
 """A process's way into a cluster, given the cluster's directory."""
 
+import asyncio
+import contextlib
 from functools import cached_property
 
 from cairn.cluster.allowances import allowances
@@ -7,7 +9,7 @@ from cairn.cluster.certificates import MEMBER_NAME, issue
 from cairn.cluster.fragments import connect_vault
 from cairn.cluster.home import Home, SetupError
 from cairn.cluster.log_service import RemoteLog
-from cairn.cluster.roster import NodeEntry
+from cairn.cluster.roster import NodeEntry, Roster
 from cairn.cluster.rpc import Dialer
 from cairn.storage.log import Log
 from cairn.storage.vault.striped import StripedVault
@@ -28,6 +30,12 @@ class Access:
     async def refresh(self) -> None:
         """Take up the roster and budget that the supervisor last heard of."""
         self.charter = self.home.read_charter()
+
+    async def remember(self, roster: Roster, budget_bytes: int) -> None:
+        """Bring this machine's copy up to date, unless another process is doing so."""
+        with contextlib.suppress(BlockingIOError):
+            await asyncio.to_thread(self.home.remember, roster, budget_bytes)
+        await self.refresh()
 
     def entry(self) -> NodeEntry:
         entry = self.charter.roster.find(self.node)

@@ -1,12 +1,13 @@
 """Judging a cluster's health from its nodes' reports and the view in its log."""
 
 import asyncio
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from cairn.cluster.access import Access
 from cairn.cluster.directory import VIEW_SPAN, View, parse_view
+from cairn.cluster.repair import count_unrepaired
 from cairn.cluster.reports import NodeReport, gather_reports
-from cairn.cluster.roster import Roster
+from cairn.cluster.roster import NodeEntry, Roster
 from cairn.storage.errors import Unavailable
 
 VIEW_ATTEMPTS = 3
@@ -18,6 +19,8 @@ class Health:
     reports: dict[str, NodeReport | None]
     view: View | None
     """None if the log did not answer."""
+    unrepaired: int = 0
+    """Shards whose blobs lack spare fragments. Counted only when every storage node is up."""
 
     def is_ready(self) -> bool:
         """Whether every shard is served, and the nodes that are up have finished joining."""
@@ -25,6 +28,10 @@ class Health:
 
     def down(self) -> list[str]:
         return [name for name, report in self.reports.items() if report is None]
+
+    def absent(self) -> list[NodeEntry]:
+        """Storage nodes that are down, and are not on their way out."""
+        return [n for n in self.roster.storage() if not (self.reports[n.name] or n.is_leaving)]
 
     def spare_nodes(self) -> int:
         """How many more storage nodes can fail before the log loses its majority."""
@@ -50,13 +57,21 @@ class Health:
         is_stale = any(worker.node not in up for worker in self.view.workers.values())
         if is_stale or not self.view.is_settled():
             found.append("Shards are being handed over.")
+        if self.unrepaired:
+            found.append(f"The fragments of {self.unrepaired} shards are being checked or rebuilt.")
         return found
 
 
 async def examine(access: Access) -> Health:
-    reports = await gather_reports(access)
+    await access.refresh()
+    roster, reports = access.charter.roster, await gather_reports(access)
     has_voter = any(report and report.is_voting for report in reports.values())
-    return Health(access.charter.roster, reports, await _read_view(access) if has_voter else None)
+    health = Health(roster, reports, await _read_view(access) if has_voter else None)
+    if health.view and health.view.is_settled() and health.is_ready() and not health.absent():
+        runs = [report.run_id for report in reports.values() if report]
+        unrepaired = await count_unrepaired(access, health.view, f"{roster.version} {runs}")
+        return replace(health, unrepaired=unrepaired)
+    return health
 
 
 async def _read_view(access: Access) -> View | None:

@@ -15,6 +15,8 @@ REPORT_TIMEOUT_S = 1.5
 
 class NodeReport(msgspec.Struct, frozen=True):
     pid: int
+    run_id: str
+    """New at every start."""
     directory: str
     disk: dict[str, int]
     """Allocated bytes, by part: log, engines, vault, process-logs and other."""

@@ -4,7 +4,7 @@ import msgspec
 
 ROSTER_KEY = b"n/roster"
 
-_LOG_CLIENT, _LOG_PEER, _FIRST_WORKER = 1, 2, 10
+_LOG_CLIENT, _LOG_PEER, _LOG_SEED, _FIRST_WORKER = 1, 2, 9, 10
 
 
 class NodeEntry(msgspec.Struct, frozen=True):
@@ -17,6 +17,8 @@ class NodeEntry(msgspec.Struct, frozen=True):
     is_storage: bool = True
     is_leaving: bool = False
     """Its data is being moved to the others."""
+    generation: int = 0
+    """How many times it has been replaced."""
 
     def address(self, offset: int = 0) -> str:
         """Without an offset, where the supervisor answers."""
@@ -30,6 +32,10 @@ class NodeEntry(msgspec.Struct, frozen=True):
     @property
     def log_peer_address(self) -> str:
         return self.address(_LOG_PEER)
+
+    @property
+    def log_seed_address(self) -> str:
+        return self.address(_LOG_SEED)
 
     def worker_address(self, index: int) -> str:
         return self.address(_FIRST_WORKER + index)

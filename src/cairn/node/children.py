@@ -52,7 +52,8 @@ class Child:
     def is_running(self) -> bool:
         return self._process is not None and self._process.poll() is None
 
-    async def run_once(self) -> int:
+    def launch(self) -> asyncio.Task[int]:
+        """Start the program now. The task ends with its exit code."""
         program = self.program
         with open(os.memfd_create("input"), "w+b") as source:
             source.write(program.input)
@@ -68,15 +69,19 @@ class Child:
             )
         _read_lines(process.stdout, self._note_serving)
         _read_lines(process.stderr, lambda line: self._on_line(program.name, line))
+        return asyncio.create_task(self._outlive(process))
+
+    async def _outlive(self, process: subprocess.Popen[bytes]) -> int:
         await self._exit()
         self.is_serving = False
         return process.returncode
 
-    async def keep_running(self) -> None:
+    async def keep_running(self, on_exit: Callable[[int], None] = lambda code: None) -> None:
         rest_s = FIRST_REST_S
         while self._is_wanted:
             started = time.monotonic()
-            code = await self.run_once()
+            code = await self.launch()
+            on_exit(code)
             if self._is_wanted:
                 logger.warning("%s ended with code %d; starting it again", self.program.name, code)
                 is_settled = time.monotonic() - started > SETTLED_S

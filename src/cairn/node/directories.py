@@ -62,9 +62,13 @@ class NodeDirectory:
         self.path = home.nodes / name
         self.run = RunDirectory(self.path)
         self.log = self.path / "log"
+        self.etcd = self.log / "etcd"
         self.engines = self.path / "engines"
         self.vault = self.path / "vault"
         self.process_logs = self.path / "process-logs"
+
+    def has_fragments(self) -> bool:
+        return any(self.vault.glob("[!.]*/*"))
 
 
 def _try_lock(descriptor: int, kind: int) -> bool:

@@ -11,6 +11,7 @@ import os
 import signal
 import socket
 import sys
+import time
 from collections.abc import Coroutine
 from dataclasses import dataclass
 from typing import Any
@@ -30,6 +31,7 @@ STOP_AT_ONCE = signal.SIGINT
 """Stops a node without draining it, which is pointless when the others are stopping too."""
 STOP_PATIENCE_S = 8.0
 TEND_INTERVAL_S = 0.3
+RESTART_DELAY_S = 1.0
 _SOCKET = "launcher"
 
 
@@ -73,6 +75,8 @@ class Launcher:
         self._settings = settings
         self._listeners = listeners
         self._nodes: dict[str, Child] = {}
+        self._started: set[tuple[str, str, int]] = set()
+        self._due: dict[str, float] = {}
         self._tasks = Tasks()
         self._is_stopping = asyncio.Event()
 
@@ -86,7 +90,7 @@ class Launcher:
         with socket.create_server(path, family=socket.AF_UNIX) as door:
             door.setblocking(False)
             self._tasks.repeat(lambda: self._lend(door), 0)
-            self._tasks.repeat(self._start_new_nodes, TEND_INTERVAL_S)
+            self._tasks.repeat(self._start_nodes, TEND_INTERVAL_S)
             self._tasks.spawn(alongside)
             await self._is_stopping.wait()
             self._tasks.cancel()
@@ -104,23 +108,23 @@ class Launcher:
             await loop.sock_sendall(line, msgspec.json.encode(terms) + b"\n")
             await loop.sock_recv(line, 1)
 
-    async def _start_new_nodes(self) -> None:
+    async def _start_nodes(self) -> None:
+        """Start each node that is new or replaced, and, if so set, each that has died."""
+        restarts = self._settings.of(UpSettings).restart_nodes
         for node in self._home.read_charter().roster.nodes:
-            if node.name not in self._nodes:
-                command = [*python_module("cairn.node.start"), str(self._home.path), node.name]
-                self._nodes[node.name] = Child(Program(node.name, command, leads_group=True), _echo)
-                self._tasks.spawn(self._keep(node.name))
+            child = self._nodes.get(node.name)
+            if (child and child.is_running) or NodeDirectory(self._home, node.name).run.holder():
+                self._due[node.name] = time.monotonic() + RESTART_DELAY_S
+                continue
+            is_new = (node.name, node.host, node.generation) not in self._started
+            if is_new or (restarts and time.monotonic() > self._due.get(node.name, 0.0)):
+                self._started.add((node.name, node.host, node.generation))
+                self._tasks.spawn(self._run_node(node.name))
 
-    async def _keep(self, name: str) -> None:
-        run = NodeDirectory(self._home, name).run
-        while self._home.read_charter().roster.find(name):
-            if run.holder() is None:
-                code = await self._nodes[name].run_once()
-                logger.warning("%s ended with code %d", name, code)
-                if not self._settings.of(UpSettings).restart_nodes:
-                    return
-            await asyncio.sleep(1)
-        del self._nodes[name]
+    async def _run_node(self, name: str) -> None:
+        command = [*python_module("cairn.node.start"), str(self._home.path), name]
+        child = self._nodes[name] = Child(Program(name, command, leads_group=True), _echo)
+        logger.warning("%s ended with code %d", name, await child.launch())
 
 
 def _echo(_node: str, line: bytes) -> None:

@@ -5,6 +5,7 @@ from typing import Protocol
 
 from cairn.cluster.access import Access
 from cairn.cluster.allowances import allowances
+from cairn.cluster.home import SetupError
 from cairn.cluster.log_service import serve_log
 from cairn.cluster.rpc import Server
 from cairn.node.directories import NodeDirectory
@@ -12,8 +13,11 @@ from cairn.storage.logs.embedded import EmbeddedLog
 
 
 class LogPart(Protocol):
-    is_voting: bool
-    state: str
+    @property
+    def is_voting(self) -> bool: ...
+
+    @property
+    def state(self) -> str: ...
 
     def start(self, server: Server) -> None: ...
 
@@ -36,6 +40,8 @@ class WholeLog:
     state = "embedded"
 
     def __init__(self, access: Access, directory: NodeDirectory) -> None:
+        if directory.has_fragments() and not any(directory.log.glob("*")):
+            raise SetupError(f"{directory.log} is gone. Restore the node from a backup.")
         self._log = EmbeddedLog(directory.log, allowances(access.charter).log)
 
     def start(self, server: Server) -> None:

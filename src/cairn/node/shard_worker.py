@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 from cairn.cluster.allowances import allowances
+from cairn.cluster.repair import Inspector, whole_shards
 from cairn.cluster.rpc import Server
 from cairn.cluster.settings import Settings
 from cairn.cluster.tasks import Tasks
@@ -41,6 +42,7 @@ async def serve(assignment: Assignment) -> None:
     worker = Worker(identity, settings, access.log, access.vault, engine, access.dialer)
     server, tasks = Server(), Tasks()
     worker.start(server)
+    server.provide(Inspector(access, worker.keepers), whole_shards)
     await server.listen(identity.local_address, None)
     tls = access.credentials.context(is_server=True)
     await server.listen(bind_address(charter, identity.address), tls)

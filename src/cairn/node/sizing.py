@@ -24,7 +24,7 @@ class WorkerCounts:
 def worker_counts(charter: Charter, node: NodeEntry, settings: ProcessSettings) -> WorkerCounts:
     cores = max(1, usable_cores() // (len(charter.roster.nodes) if charter.is_local else 1))
     shard_workers = 0
-    if node.is_storage:
+    if node.is_storage and not node.is_leaving:
         shard_workers = settings.shard_workers or min(
             math.ceil(cores / 3),
             MAX_DEFAULT_SHARD_WORKERS,

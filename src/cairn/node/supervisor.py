@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import secrets
 import shutil
 import signal
 
@@ -42,6 +43,7 @@ class Supervisor:
         self._entry = self._access.entry()
         self._directory = directory
         self._loan = loan
+        self._run_id = secrets.token_hex(4)
         log = NodeLog(name, directory.process_logs, allowances(self._access.charter).process_logs)
         start_logging("supervisor", settings.of(ProcessSettings).log_level, log.write)
         listeners = [self._listen(settings.of(HttpSettings)), *([loan.listeners] if loan else [])]
@@ -64,6 +66,7 @@ class Supervisor:
         await self._open_ports()
         self._tasks.repeat(self._follow_log, FOLLOW_INTERVAL_S)
         self._workers.start()
+        self._tasks.repeat(self._obey_roster, FOLLOW_INTERVAL_S)
         logger.info("Started as process %d", os.getpid())
 
         is_gentle = await self._stop
@@ -80,6 +83,7 @@ class Supervisor:
         prefix, workers = f"{self._entry.name}/", self._workers
         return NodeReport(
             pid=os.getpid(),
+            run_id=self._run_id,
             directory=str(self._directory.path),
             disk=await self._meter.parts(),
             free_bytes=shutil.disk_usage(self._access.home.path).free,
@@ -122,6 +126,15 @@ class Supervisor:
         if not self._stop.done():
             self._stop.set_result(is_gentle)
 
+    async def _obey_roster(self) -> None:
+        entry = self._access.charter.roster.find(self._entry.name)
+        if entry is None or entry.generation != self._entry.generation:
+            if not self._stop.done():
+                logger.warning("This node has been %s", "replaced" if entry else "removed")
+            self._request_stop(True)
+        elif entry.is_leaving:
+            await self._workers.retire_shard_workers()
+
     async def _follow_log(self) -> None:
         """Give a new log its roster and budget, and keep this machine's copy of them fresh."""
         access = self._access
@@ -136,6 +149,4 @@ class Supervisor:
             return
         roster, budget_bytes = decode(rosters[0][1], type=Roster), int(budgets[0][1])
         if (roster, budget_bytes) != (access.charter.roster, access.charter.budget_bytes):
-            with contextlib.suppress(BlockingIOError):
-                await asyncio.to_thread(access.home.remember, roster, budget_bytes)
-            await access.refresh()
+            await access.remember(roster, budget_bytes)

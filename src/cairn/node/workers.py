@@ -2,8 +2,10 @@
 
 import asyncio
 import shutil
+import signal
 import socket
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -21,6 +23,7 @@ from cairn.node.sizing import worker_counts
 from cairn.protocol.identifiers import split_server_name
 
 EXIT_PATIENCE_S = 6.0
+_NATIVE_CRASHES = (signal.SIGSEGV, signal.SIGBUS, signal.SIGABRT)
 _ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "2", "GRPC_VERBOSITY": "NONE"}
 
 Listeners = tuple[socket.socket, socket.socket]
@@ -37,6 +40,7 @@ class Workers:
         on_line: Callable[[str, bytes], None],
     ) -> None:
         self._settings = settings.of(ProcessSettings)
+        self._directory = directory
         self._on_line = on_line
         self._listeners = listeners
         self._tasks = Tasks()
@@ -63,7 +67,9 @@ class Workers:
         return all(child.is_serving for child in (*self.shard_workers, *self.fronts))
 
     def start(self) -> None:
-        for child in (*self.shard_workers, *self.fronts):
+        for index, child in enumerate(self.shard_workers):
+            self._tasks.spawn(child.keep_running(partial(self._after_exit, index)))
+        for child in self.fronts:
             self._tasks.spawn(child.keep_running())
 
     async def stop(self, *, is_gentle: bool) -> None:
@@ -73,12 +79,21 @@ class Workers:
                 listener.close()
         request = DRAIN_SIGNAL if is_gentle else STOP_SIGNAL
         await asyncio.gather(*[child.stop(EXIT_PATIENCE_S, request) for child in self.fronts])
-        await self.stop_shard_workers(is_gentle=is_gentle)
+        await self._stop_shard_workers(is_gentle=is_gentle)
 
-    async def stop_shard_workers(self, *, is_gentle: bool) -> None:
+    async def retire_shard_workers(self) -> None:
+        await self._stop_shard_workers(is_gentle=True)
+        self.shard_workers = []
+
+    async def _stop_shard_workers(self, *, is_gentle: bool) -> None:
         request = DRAIN_SIGNAL if is_gentle else STOP_SIGNAL
         patience_s = EXIT_PATIENCE_S + (self._settings.drain_timeout if is_gentle else 0)
         await asyncio.gather(*[child.stop(patience_s, request) for child in self.shard_workers])
+
+    def _after_exit(self, index: int, code: int) -> None:
+        if -code in _NATIVE_CRASHES:
+            # Damaged files can crash an engine before it notices them, and it is only a cache.
+            shutil.rmtree(self._directory.engines / str(index), ignore_errors=True)
 
     def _child(self, kind: str, index: int, **ports: Any) -> Child:
         assignment = Assignment(name=f"{kind}{index}", index=index, **self._common, **ports)

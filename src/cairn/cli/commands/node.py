@@ -1,5 +1,6 @@
 """`cairn node`."""
 
+import itertools
 import os
 import socket
 from pathlib import Path
@@ -7,9 +8,15 @@ from pathlib import Path
 import click
 
 from cairn.cli import options
+from cairn.cli.connect import with_access
+from cairn.cli.progress import show_progress
 from cairn.cluster.home import Home, SetupError
+from cairn.cluster.roster import NodeEntry
 from cairn.cluster.settings import Settings
+from cairn.node import changes
+from cairn.node.directories import RunDirectory
 from cairn.node.launcher import borrow
+from cairn.node.ports import local_node
 from cairn.node.settings_file import apply_overrides, load_settings
 from cairn.node.start import run_node
 
@@ -34,6 +41,110 @@ def run(directory: Path, name: str | None, overrides: tuple[str, ...]) -> None:
     else:
         tables = load_settings(home.settings_file, overrides)
     run_node(home, name, Settings(tables), loan)
+
+
+export_option = click.option(
+    "--export",
+    type=click.Path(path_type=Path, file_okay=False),
+    help="Write a directory to start the new machine from.",
+)
+wait_option = click.option(
+    "--wait/--no-wait",
+    default=None,
+    show_default="wait under cairn up",
+    help="Return only when the node has started and caught up.",
+)
+
+
+@command.command()
+@click.argument("node", metavar="[[NAME=]HOST]", required=False)
+@click.option("--front", is_flag=True, help="Add a node that holds no data.")
+@options.directory_option
+@options.port_option
+@options.federation_port_option
+@options.internal_port_option
+@export_option
+@wait_option
+def add(
+    node: str | None,
+    front: bool,
+    directory: Path,
+    port: int,
+    federation_port: int,
+    internal_port: int,
+    export: Path | None,
+    wait: bool | None,
+) -> None:
+    """Add a node. Under cairn up, give only a name, or nothing."""
+    charter = Home.around(directory).read_charter()
+    _check_export(export)
+    if charter.is_local:
+        names = (f"node{number}" for number in itertools.count(len(charter.roster.nodes) + 1))
+        name = node or next(name for name in names if not charter.roster.find(name))
+        entry = local_node(name, not front, charter.roster.nodes)
+    elif node:
+        name, host = options.name_and_host(node)
+        entry = NodeEntry(name, host, internal_port, port, federation_port, not front)
+    else:
+        raise click.UsageError("Give the new machine's host name.")
+    with_access(directory, lambda access: changes.add_node(access, entry))
+    _welcome(directory, name, export, wait)
+
+
+@command.command()
+@click.argument("name")
+@options.directory_option
+def remove(name: str, directory: Path) -> None:
+    """Move a node's data to the others, then drop it. The node may be dead."""
+    with show_progress() as progress:
+        with_access(directory, lambda access: changes.remove_node(access, name, progress))
+    click.echo(f"Removed {name}. Its disk can be erased.")
+
+
+@command.command()
+@click.argument("name")
+@click.option("--host", help="The new machine's host name, if it differs.")
+@options.directory_option
+@export_option
+@wait_option
+def replace(
+    name: str, host: str | None, directory: Path, export: Path | None, wait: bool | None
+) -> None:
+    """Put an empty node in the place of a dead one."""
+    _check_export(export)
+    if host and Home.around(directory).read_charter().is_local:
+        raise click.UsageError("Under cairn up, every node is on this machine: leave --host out.")
+    with_access(directory, lambda access: changes.replace_node(access, name, host))
+    _welcome(directory, name, export, wait)
+
+
+@command.command()
+@click.argument("names", nargs=-1, required=True)
+@options.directory_option
+def lost(names: tuple[str, ...], directory: Path) -> None:
+    """Stop waiting for nodes that are gone for good. Use it when status asks for them."""
+    with show_progress() as progress:
+        with_access(directory, lambda access: changes.give_up_on(access, list(names), progress))
+    click.echo(f"The cluster is serving. Now replace or remove: {', '.join(names)}")
+
+
+def _check_export(export: Path | None) -> None:
+    if export and any(export.glob("*")):
+        raise SetupError(f"{export} is not empty. Give --export a new directory.")
+
+
+def _welcome(directory: Path, name: str, export: Path | None, wait: bool | None) -> None:
+    home = Home.around(directory)
+    if export:
+        changes.export_home(home, export)
+    is_launched = RunDirectory(home.path).holder() is not None
+    if not is_launched:
+        click.echo(f"Copy {export or f'{home.path}, without nodes/,'} privately to the machine.")
+        click.echo(f"There, run: cairn node run --dir COPY --name {name}")
+    if is_launched if wait is None else wait:
+        with show_progress() as progress:
+            with_access(directory, lambda access: changes.wait_until_joined(access, name, progress))
+        click.echo(f"{name} has joined.")
 
 
 def _own_name(home: Home, directory: Path, given: str | None) -> str:

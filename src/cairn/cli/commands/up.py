@@ -20,7 +20,7 @@ from cairn.cluster.home import Charter, Home, SetupError
 from cairn.cluster.roster import NodeEntry
 from cairn.cluster.settings import Settings
 from cairn.node.directories import RunDirectory
-from cairn.node.etcd.program import find_etcd
+from cairn.node.etcd.binary import find_etcd
 from cairn.node.founding import MAX_STORAGE_NODES, Founding, found, parse_budget
 from cairn.node.launcher import Launcher
 from cairn.node.ports import listen, local_node

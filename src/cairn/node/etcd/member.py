@@ -1,29 +1,236 @@
-"""Running a node's member of etcd."""
+"""A node's member of etcd, which runs only when its vote can do no harm.
 
+If the log has a leader, the node discards its copy and joins as a learner. If it has none, the
+supervisors compare their copies, and `recovery.decide` says who starts.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
 from collections.abc import Callable
 
 from cairn.cluster.access import Access
+from cairn.cluster.roster import ROSTER_KEY, NodeEntry
 from cairn.cluster.rpc import Server
 from cairn.cluster.tasks import Tasks
-from cairn.node.children import Child
 from cairn.node.directories import NodeDirectory
-from cairn.node.etcd.program import etcd_program
+from cairn.node.etcd import standing as calls
+from cairn.node.etcd.control import Control, is_leader
+from cairn.node.etcd.process import EtcdProcess
+from cairn.node.etcd.recovery import Found, Plan, Reseed, Testimony, Wait, decide
+from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each
+from cairn.node.etcd.upkeep import purge_released_files, shrink_database
+from cairn.node.etcd.warden import Warden
+from cairn.storage.errors import Unavailable
+
+logger = logging.getLogger(__name__)
+
+RETRY_S = 0.2
+UPKEEP_INTERVAL_S = 1.0
+TESTIMONY_TIMEOUT_S = 30.0
+FIRST_PATIENCE_S, LAST_PATIENCE_S = 15.0, 120.0
+"""How long a start may take. It doubles at each failure, in case the machine is only slow."""
+ENDORSEMENT_MARGIN_S = 2.0
+ELECTION_PATIENCE_S = 10.0
+LEADERLESS_ROUNDS = 5
+COMPLAIN_AFTER_S = 10.0
+LOSS_DECLARED_S = 10.0
+"""`cairn node lost` repeats itself until the log is back, so the word need not be kept."""
 
 
 class Member:
-    is_voting = True
-    state = "voting"
-
     def __init__(
         self, access: Access, directory: NodeDirectory, on_line: Callable[[str, bytes], None]
     ) -> None:
-        peers = {node.name: node.log_peer_address for node in access.charter.roster.storage()}
-        program = etcd_program(access, directory, peers, "--auto-compaction-retention=3s")
-        self._child = Child(program, on_line)
+        self.state = "looking for the others"
+        self._access = access
+        self._directory = directory
+        self._dialer = access.dialer
+        self._entry = access.entry()
+        self._process = EtcdProcess(access, directory, on_line)
+        self._control = Control(self._entry.log_address, access.credentials)
+        self._warden = Warden(access, self._control, lambda: self.is_voting)
+        self._phase = Phase.OUTSIDE
         self._tasks = Tasks()
+        self._patience_s = FIRST_PATIENCE_S
+        self._leader_seen_at = self._state_since = time.monotonic()
+        self._endorsed: tuple[Plan | None, float] = (None, 0.0)
+        self._lost: tuple[list[str], float] = ([], 0.0)
+
+    @property
+    def is_voting(self) -> bool:
+        return self._phase is Phase.VOTING and self._process.is_running
 
     def start(self, server: Server) -> None:
-        self._tasks.spawn(self._child.keep_running())
+        server.provide(self, calls.standing, calls.testimony, calls.endorse, calls.declare_lost)
+        server.provide(self._warden, calls.admit, calls.promote)
+        self._tasks.repeat(self._live_once, RETRY_S)
+        self._tasks.repeat(self._keep_small, UPKEEP_INTERVAL_S)
+        self._tasks.repeat(self._warden.tend, UPKEEP_INTERVAL_S)
 
     async def stop(self, *, is_gentle: bool) -> None:
-        await self._child.stop(0)
+        if is_gentle:
+            await self._process.resign()
+        self._tasks.cancel()
+        await self._process.kill()
+        await self._control.close()
+
+    async def standing(self) -> Standing:
+        has_leader = leads = False
+        if self._process.is_running:
+            with contextlib.suppress(Unavailable):
+                status = await self._control.status()
+                has_leader, leads = bool(status.leader), is_leader(status) and self.is_voting
+        return Standing(self._phase, has_leader, leads, self._access.charter.roster)
+
+    async def testimony(self) -> Testimony:
+        copy = await self._process.read_copy()
+        is_unreadable = copy is None and self._phase is Phase.OUTSIDE and self._process.has_files()
+        return Testimony(copy, self.is_voting, is_unreadable or self._directory.has_fragments())
+
+    async def endorse(self, plan: Plan, seconds: float) -> bool:
+        endorsed, until = self._endorsed
+        if plan != endorsed and time.monotonic() < until:
+            return False
+        self._endorsed = (plan, max(until, time.monotonic() + seconds))
+        if isinstance(plan, Reseed):
+            await self._process.kill()
+        return True
+
+    def declare_lost(self, names: list[str]) -> None:
+        self._lost = (names, time.monotonic() + LOSS_DECLARED_S)
+
+    async def _live_once(self) -> None:
+        """Try to get in, and if that works, stay until etcd ends."""
+        try:
+            await self._enter()
+            self._phase, self._endorsed = Phase.VOTING, (None, 0.0)
+            self._patience_s = FIRST_PATIENCE_S
+            self._say("voting")
+            await self._stay()
+            self._leader_seen_at = time.monotonic()
+            self._say("stopped")
+        except Unavailable as reason:
+            self._say(str(reason))
+        finally:
+            await self._process.kill()
+            self._phase = Phase.OUTSIDE
+
+    async def _stay(self) -> None:
+        """Return when etcd ends, or when it must stop because only its copy can revive the log."""
+        leaderless = 0
+        while await self._process.outlasts(UPKEEP_INTERVAL_S):
+            leaderless = 0 if (await self.standing()).has_leader else leaderless + 1
+            if leaderless >= LEADERLESS_ROUNDS:
+                with contextlib.suppress(Unavailable):
+                    plan, _ = await self._deliberate(await self._survey())
+                    if plan == Reseed(self._entry.name):
+                        return
+
+    async def _enter(self) -> None:
+        standings = await self._survey()
+        nodes = self._access.charter.roster.storage()
+        if any(each.has_leader for each in standings.values()):
+            self._leader_seen_at = time.monotonic()
+            await self._join(self._leader_among(standings))
+            return
+        voting = sum(each.phase is Phase.VOTING for each in standings.values())
+        is_recent = time.monotonic() - self._leader_seen_at < ELECTION_PATIENCE_S
+        if voting > len(nodes) // 2 and is_recent:
+            # Spares the others the reading of their logs in the middle of a failover.
+            raise Unavailable("waiting for an election")
+        await self._recover(standings)
+
+    async def _survey(self) -> dict[str, Standing]:
+        access = self._access
+        nodes = access.charter.roster.storage()
+        standings = await ask_each(nodes, lambda at: self._dialer.call(at, calls.standing))
+        for each in standings.values():
+            if each.roster.version > access.charter.roster.version:
+                await access.remember(each.roster, access.charter.budget_bytes)
+                raise Unavailable("learning of changes to the cluster")
+        return standings
+
+    def _leader_among(self, standings: dict[str, Standing]) -> str:
+        for node in self._access.charter.roster.storage():
+            if node.name in standings and standings[node.name].is_leader:
+                return node.address()
+        raise Unavailable("waiting for the leader")
+
+    async def _join(self, leader: str) -> None:
+        admission = await self._dialer.call(leader, calls.admit, self._entry)
+        self._phase = Phase.LEARNING
+        self._say("catching up")
+        # The old seat's removal has committed, so a quorum holds all that this copy acknowledged.
+        await self._process.start_empty(admission.peers, is_founding=False)
+        await self._process.persist(lambda: self._earn_vote(admission))
+
+    async def _earn_vote(self, admission: Admission) -> None:
+        status = await self._control.status()
+        if status.raftAppliedIndex < admission.index:
+            raise Unavailable("catching up")
+        if status.isLearner:
+            leader = self._leader_among(await self._survey())
+            await self._dialer.call(leader, calls.promote, admission.member_id)
+        await self._control.read(ROSTER_KEY)
+
+    async def _deliberate(self, standings: dict[str, Standing]) -> tuple[Plan, list[NodeEntry]]:
+        """The plan, and the nodes on whose word it rests."""
+        nodes, call = self._access.charter.roster.storage(), self._dialer.call
+        answering = [node for node in nodes if node.name in standings]
+        heard = await ask_each(answering, lambda at: call(at, calls.testimony), TESTIMONY_TIMEOUT_S)
+        lost, until = self._lost
+        plan = decide([n.name for n in nodes], heard, lost if time.monotonic() < until else ())
+        if isinstance(plan, Wait):
+            raise Unavailable(plan.reason)
+        return plan, [node for node in nodes if node.name in heard]
+
+    async def _recover(self, standings: dict[str, Standing]) -> None:
+        plan, witnesses = await self._deliberate(standings)
+        if not _has_part(plan, self._entry.name):
+            raise Unavailable("waiting for others to start the log")
+        patience_s, began = self._patience_s, time.monotonic()
+        call, seconds = self._dialer.call, patience_s + ENDORSEMENT_MARGIN_S
+        votes = await ask_each(witnesses, lambda at: call(at, calls.endorse, plan, seconds))
+        if sum(votes.values()) < len(witnesses):
+            raise Unavailable("waiting for the others to agree")
+        self._phase, self._patience_s = Phase.STARTING, min(patience_s * 2, LAST_PATIENCE_S)
+        self._say("starting")
+        logger.info("Starting the log: %s", plan)
+        try:
+            async with asyncio.timeout(began + patience_s - time.monotonic()):
+                await self._carry_out(plan, witnesses)
+        except TimeoutError:
+            raise Unavailable("the log did not start in time") from None
+
+    async def _carry_out(self, plan: Plan, nodes: list[NodeEntry]) -> None:
+        if isinstance(plan, Found):
+            peers = {node.name: node.log_peer_address for node in nodes}
+            await self._process.start_empty(peers, is_founding=True)
+        else:
+            if isinstance(plan, Reseed):
+                logger.warning("No quorum of the log is left. Rebuilding it from this node's copy.")
+                await self._process.make_seed()
+            await self._process.start_from_disk()
+        await self._process.persist(lambda: self._control.read(ROSTER_KEY))
+
+    async def _keep_small(self) -> None:
+        if self.is_voting:
+            await asyncio.to_thread(purge_released_files, self._process.data)
+            await shrink_database(self._control, self._process.quota_bytes)
+
+    def _say(self, state: str) -> None:
+        now = time.monotonic()
+        if state != self.state:
+            self.state, self._state_since = state, now
+            logger.info("The log's member: %s", state)
+        elif now - self._state_since > COMPLAIN_AFTER_S:
+            self._state_since = now + 6 * COMPLAIN_AFTER_S
+            logger.warning("The log's member is not voting: %s", state)
+
+
+def _has_part(plan: Plan, name: str) -> bool:
+    if isinstance(plan, Found):
+        return True
+    return name == plan.node if isinstance(plan, Reseed) else name in plan.nodes

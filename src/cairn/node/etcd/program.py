@@ -1,43 +1,28 @@
-"""The etcd program and its flags."""
+"""The flags that etcd runs with."""
 
-import os
-import shutil
-import sys
 from collections.abc import Mapping
-from pathlib import Path
 
 from cairn.cluster.access import Access
 from cairn.cluster.allowances import allowances
-from cairn.cluster.home import SetupError, write_whole
+from cairn.cluster.home import write_whole
 from cairn.node.children import Program
 from cairn.node.directories import NodeDirectory
+from cairn.node.etcd.binary import find_etcd
 from cairn.node.ports import bind_address
+from cairn.storage.logs.etcd import REQUIRED_FLAGS
 
-SNAPSHOT_ENTRIES = 2000
+SNAPSHOT_ENTRIES = 1000
 """Write-ahead files can be deleted only behind a snapshot."""
-
-
-def find_etcd() -> str:
-    places = os.pathsep.join([os.environ.get("PATH", ""), str(Path(sys.executable).parent)])
-    path = shutil.which("etcd", path=places)
-    if path is None:
-        raise SetupError(
-            "A cluster needs etcd 3.4 on the PATH. In a checkout, run scripts/install-etcd. "
-            "Otherwise install Debian's etcd-server, and disable the service that it starts."
-        )
-    return path
 
 
 def etcd_program(
     access: Access, directory: NodeDirectory, peers: Mapping[str, str], *flags: str
 ) -> Program:
     """`peers` gives members' names and peer addresses. It matters only on an empty directory."""
-    from cairn.storage.logs.etcd import REQUIRED_FLAGS
-
     node, charter = access.entry(), access.charter
     options = {
         "name": node.name,
-        "data-dir": directory.log / "etcd",
+        "data-dir": directory.etcd,
         "listen-client-urls": f"https://{bind_address(charter, node.log_address)}",
         "advertise-client-urls": f"https://{node.log_address}",
         "listen-peer-urls": f"https://{bind_address(charter, node.log_peer_address)}",
@@ -49,7 +34,7 @@ def etcd_program(
         "strict-reconfig-check": "false",
         "quota-backend-bytes": allowances(charter).log,
         "snapshot-count": SNAPSHOT_ENTRIES,
-        "max-wals": 1,
+        "max-wals": 0,
         "max-snapshots": 2,
         "enable-v2": "false",
         "enable-grpc-gateway": "false",

@@ -1,0 +1,173 @@
+"""Changing which nodes a running cluster has. Each supervisor follows the roster in the log."""
+
+import asyncio
+import shutil
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from cairn.cluster.access import Access
+from cairn.cluster.allowances import check_budget
+from cairn.cluster.directory import commit_for_certain, decode, encode
+from cairn.cluster.health import Health, examine
+from cairn.cluster.home import Home, SetupError
+from cairn.cluster.reports import gather_reports
+from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
+from cairn.node.directories import NodeDirectory, RunDirectory
+from cairn.node.etcd.standing import ask_each, declare_lost
+from cairn.node.founding import check_roster
+from cairn.storage.errors import Unavailable
+from cairn.storage.log import Change, read_key
+
+LOG_PATIENCE_S = 20.0
+POLL_S = 0.3
+
+Progress = Callable[[str], None]
+
+
+async def add_node(access: Access, node: NodeEntry) -> None:
+    charter = access.charter
+    if node.is_storage and not charter.has_etcd:
+        raise SetupError(
+            "A server created with one storage node cannot gain another. "
+            "Create a larger cluster with --standby, and use cairn move."
+        )
+    if node.is_storage:
+        check_budget(charter.budget_bytes, len(charter.roster.storage()) + 1, True)
+        await _require_room_to_grow(access)
+    await _edit(access, lambda nodes: [*nodes, node])
+
+
+async def remove_node(access: Access, name: str, progress: Progress) -> None:
+    """The node leaves the roster only when the others can do without its fragments."""
+    node = find_node(access, name)
+    if node.is_storage:
+        await _require_majority_without(access, node)
+        await _edit_node(access, name, is_leaving=True)
+        await wait_for(access, lambda health: _departure_obstacles(health, name), progress)
+    await _edit(access, lambda nodes: [each for each in nodes if each.name != name])
+    directory = NodeDirectory(access.home, name)
+    while directory.run.is_awake():
+        await asyncio.sleep(POLL_S)
+    shutil.rmtree(directory.path, ignore_errors=True)
+
+
+async def replace_node(access: Access, name: str, host: str | None) -> None:
+    """Give a dead node's place to an empty one."""
+    node, directory = find_node(access, name), NodeDirectory(access.home, name)
+    reports = await gather_reports(access)
+    if reports[name] or directory.run.holder():
+        raise SetupError(f"{name} is running. Stop it first, or use cairn node remove.")
+    if node.is_storage and not access.charter.has_etcd:
+        raise SetupError(f"{name} holds the only copy of the data, so nothing can replace it.")
+    # Reading the log shows that a majority lives, so that this disk is not the last of anything.
+    await _stored_roster(access)
+    shutil.rmtree(directory.path, ignore_errors=True)
+    await _edit_node(access, name, host=host or node.host, generation=node.generation + 1)
+
+
+async def give_up_on(access: Access, names: list[str], progress: Progress) -> None:
+    """Let the others start the log without these nodes, and return once they have."""
+    nodes = access.charter.roster.storage()
+    most = (len(nodes) - 1) // 2
+    if len({find_node(access, name) for name in names} & set(nodes)) > most:
+        raise SetupError(f"The data survives the loss of {most} of {len(nodes)} nodes, not more.")
+    while True:
+        health = await examine(access)
+        if running := [name for name in names if health.reports[name]]:
+            raise SetupError(f"{running[0]} is running, so it is not lost.")
+        if not any(health.reports.values()):
+            raise SetupError("No node is running. Start those that are left, then run this again.")
+        if health.is_ready():
+            return
+        progress(" ".join(health.obstacles()))
+        await ask_each(nodes, lambda at: access.dialer.call(at, declare_lost, names))
+        await asyncio.sleep(POLL_S)
+
+
+async def wait_until_joined(access: Access, name: str, progress: Progress) -> None:
+    def obstacles(health: Health) -> list[str]:
+        return health.obstacles() if health.reports[name] else [f"Waiting for {name} to start."]
+
+    await wait_for(access, obstacles, progress)
+
+
+async def wait_for(
+    access: Access, obstacles: Callable[[Health], list[str]], progress: Progress
+) -> None:
+    while found := obstacles(await examine(access)):
+        progress(found[0])
+        await asyncio.sleep(POLL_S)
+
+
+def find_node(access: Access, name: str) -> NodeEntry:
+    roster = access.charter.roster
+    if node := roster.find(name):
+        return node
+    names = ", ".join(node.name for node in roster.nodes)
+    raise SetupError(f"There is no node {name}. The cluster has: {names}.")
+
+
+def export_home(home: Home, target: Path) -> None:
+    """Copy what a new machine needs: everything but the data."""
+    data = {home.nodes, RunDirectory(home.path).path}
+    target.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for source in set(home.path.iterdir()) - data - {target.resolve()}:
+        copy = shutil.copytree if source.is_dir() else shutil.copy2
+        copy(source, target / source.name)
+
+
+def _departure_obstacles(health: Health, name: str) -> list[str]:
+    workers = health.view.workers.values() if health.view else ()
+    if any(worker.node == name for worker in workers):
+        return [f"{name} is handing over its shards."]
+    if down := [node.name for node in health.absent() if node.name != name]:
+        return [f"Waiting for {', '.join(down)}, to hold the fragments of {name}."]
+    return health.obstacles()
+
+
+async def _require_room_to_grow(access: Access) -> None:
+    """The vault counts the new node at once, and needs a majority before that node has started."""
+    reports, nodes = await gather_reports(access), access.charter.roster.storage()
+    if sum(reports[node.name] is not None for node in nodes) <= (len(nodes) + 1) // 2:
+        raise SetupError("Too many nodes are down to add one. Start or replace them first.")
+
+
+async def _require_majority_without(access: Access, leaver: NodeEntry) -> None:
+    reports, nodes = await gather_reports(access), access.charter.roster.storage()
+    staying = [node.name for node in nodes if node.name != leaver.name and not node.is_leaving]
+    if sum(reports[name] is not None for name in staying) <= len(staying) // 2:
+        raise SetupError(f"Without {leaver.name}, no majority of the storage nodes would be up.")
+
+
+async def _edit_node(access: Access, name: str, **changes: object) -> None:
+    await _edit(
+        access, lambda nodes: [replace(n, **changes) if n.name == name else n for n in nodes]
+    )
+
+
+async def _edit(access: Access, edit: Callable[[list[NodeEntry]], list[NodeEntry]]) -> None:
+    stored = await _stored_roster(access)
+    old = decode(stored, type=Roster)
+    new = Roster(old.version + 1, edit(old.nodes))
+    check_roster(new)
+    change = Change([(ROSTER_KEY, stored)], [(ROSTER_KEY, encode(new))])
+    if not await commit_for_certain(access.log, change):
+        raise SetupError("Someone else changed the nodes at the same moment. Run this again.")
+    while access.charter.roster.version < new.version:
+        await access.remember(new, access.charter.budget_bytes)
+
+
+async def _stored_roster(access: Access) -> bytes:
+    deadline = time.monotonic() + LOG_PATIENCE_S
+    while True:
+        try:
+            if stored := await read_key(access.log, ROSTER_KEY):
+                return stored
+            raise Unavailable("The cluster is still starting")
+        except Unavailable:
+            if time.monotonic() > deadline:
+                raise
+            await asyncio.sleep(POLL_S)

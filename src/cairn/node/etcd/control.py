@@ -1,0 +1,105 @@
+"""The calls with which a supervisor runs its own member of etcd."""
+
+from typing import Any
+
+import grpc
+from aetcd import rpc
+
+from cairn.cluster.certificates import MEMBER_NAME, Credentials
+from cairn.node.etcd.seats import Add, Readdress, Remove, Seat, Step
+from cairn.storage.errors import Unavailable
+
+CALL_TIMEOUT_S = 3.0
+QUICK_TIMEOUT_S = 0.7
+DEFRAGMENT_TIMEOUT_S = 120.0
+_SCHEME = "https://"
+_NO_MEMBER = 1
+_CHANNEL_OPTIONS = (
+    ("grpc.ssl_target_name_override", MEMBER_NAME),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+    ("grpc.use_local_subchannel_pool", 1),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 100),
+)
+
+
+class Control:
+    """Every method raises `Unavailable` if the member fails or refuses."""
+
+    def __init__(self, address: str, own: Credentials) -> None:
+        credentials = grpc.ssl_channel_credentials(own.authority, own.key, own.certificate)
+        self._channel = grpc.aio.secure_channel(address, credentials, _CHANNEL_OPTIONS)
+        self._keys = rpc.KVStub(self._channel)
+        self._cluster = rpc.ClusterStub(self._channel)
+        self._maintenance = rpc.MaintenanceStub(self._channel)
+
+    async def status(self) -> Any:
+        return await _call(self._maintenance.Status, rpc.StatusRequest(), QUICK_TIMEOUT_S)
+
+    async def read(self, key: bytes) -> bytes | None:
+        """Succeeds only if there is a quorum, and this member has all that it has committed."""
+        reply = await _call(self._keys.Txn, _read_request(key), QUICK_TIMEOUT_S)
+        return next((row.value for row in reply.responses[0].response_range.kvs), None)
+
+    async def seats(self) -> list[Seat]:
+        reply = await _call(self._cluster.MemberList, rpc.MemberListRequest())
+        return [Seat(m.ID, m.peerURLs[0].removeprefix(_SCHEME), m.isLearner) for m in reply.members]
+
+    async def take(self, step: Step) -> None:
+        match step:
+            case Remove(member_id):
+                await _call(self._cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member_id))
+            case Readdress(member_id, address):
+                update = rpc.MemberUpdateRequest(ID=member_id, peerURLs=[_SCHEME + address])
+                await _call(self._cluster.MemberUpdate, update)
+            case Add(address, is_learner):
+                addition = rpc.MemberAddRequest(peerURLs=[_SCHEME + address], isLearner=is_learner)
+                await _call(self._cluster.MemberAdd, addition)
+
+    async def promote(self, member_id: int) -> None:
+        await _call(self._cluster.MemberPromote, rpc.MemberPromoteRequest(ID=member_id))
+
+    async def compact(self, revision: int) -> None:
+        await _call(self._keys.Compact, rpc.CompactionRequest(revision=revision))
+
+    async def defragment(self) -> None:
+        await _call(self._maintenance.Defragment, rpc.DefragmentRequest(), DEFRAGMENT_TIMEOUT_S)
+
+    async def bar_writes(self) -> None:
+        """Raise the one alarm that stops every write. The quota's lets nested transactions by."""
+        await self._alarm(rpc.AlarmRequest.ACTIVATE, _NO_MEMBER, rpc.CORRUPT)
+
+    async def allow_writes(self) -> None:
+        await self._alarm(rpc.AlarmRequest.DEACTIVATE, _NO_MEMBER, rpc.CORRUPT)
+
+    async def clear_quota_alarms(self) -> None:
+        for raised in (await self._alarm(rpc.AlarmRequest.GET, 0, rpc.NOSPACE)).alarms:
+            await self._alarm(rpc.AlarmRequest.DEACTIVATE, raised.memberID, rpc.NOSPACE)
+
+    async def close(self) -> None:
+        await self._channel.close()
+
+    async def _alarm(self, action: int, member_id: int, kind: int) -> Any:
+        request = rpc.AlarmRequest(action=action, memberID=member_id, alarm=kind)
+        return await _call(self._maintenance.Alarm, request)
+
+
+def is_leader(status: Any) -> bool:
+    return bool(status.leader == status.header.member_id)
+
+
+def has_alarm(status: Any, kind: str) -> bool:
+    return any(kind in error for error in status.errors)
+
+
+def _read_request(key: bytes) -> Any:
+    """A transaction, since a plain read is refused while writes are barred."""
+    return rpc.TxnRequest(success=[rpc.RequestOp(request_range=rpc.RangeRequest(key=key))])
+
+
+async def _call(method: Any, request: Any, timeout_s: float = CALL_TIMEOUT_S) -> Any:
+    try:
+        return await method(request, timeout=timeout_s)
+    except grpc.aio.AioRpcError as error:
+        raise Unavailable(f"etcd: {error.details()}") from None

@@ -1,0 +1,139 @@
+"""Who may start when the log has no leader. Pure: no I/O and no clock.
+
+Raft trusts each member's disk. A disk that was rolled back votes for a log that lacks writes which
+it once acknowledged, and those writes are then lost. A node cannot tell that its own disk is old,
+so every disk of a member that has stopped is suspect. Two things make a start safe:
+
+1. The most advanced log that was heard of holds every acknowledged write. That is so if every node
+   was heard, as at most a minority of disks is bad. It is also so if the members that never
+   stopped overlap every quorum.
+2. No member with a shorter log can win an election among those that run.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+
+import msgspec
+
+_BOOTSTRAP_TERM = 1
+"""The term of the entries that a founding member writes before any election."""
+
+
+class LogCopy(msgspec.Struct, frozen=True):
+    member_id: int
+    position: tuple[int, int]
+    """The term and index of the last entry, by which Raft compares logs."""
+    electorates: list[list[int]]
+    """The voters as of the last entry known to be committed, then after each later change."""
+
+
+class Testimony(msgspec.Struct, frozen=True):
+    copy: LogCopy | None
+    is_unbroken: bool = False
+    """The member has run without a stop since it was last known to be up to date."""
+    has_remains: bool = False
+    """The node has fragments, or a log that it cannot read. So the cluster is not new."""
+
+
+class Wait(msgspec.Struct, frozen=True, tag=True):
+    reason: str
+
+
+class Found(msgspec.Struct, frozen=True, tag=True):
+    """Every node starts a new, empty log."""
+
+
+class Resume(msgspec.Struct, frozen=True, tag=True):
+    """These nodes start from their disks. The rest join later, as learners."""
+
+    nodes: list[str]
+
+
+class Reseed(msgspec.Struct, frozen=True, tag=True):
+    """No quorum can be formed. Everyone stops, and this node's log starts a new membership."""
+
+    node: str
+
+
+Plan = Found | Resume | Reseed
+
+
+def decide(
+    nodes: Sequence[str], heard: Mapping[str, Testimony], lost: Collection[str] = ()
+) -> Plan | Wait:
+    """`nodes` are the storage nodes, and `lost` those that the operator says will not return."""
+    copies = {name: each.copy for name, each in heard.items() if each.copy and name in nodes}
+    unbroken = {name: copy for name, copy in copies.items() if heard[name].is_unbroken}
+    silent = [name for name in nodes if name not in heard]
+    missing = [name for name in silent if name not in lost]
+    if any(_can_win(copy, unbroken.values(), copy.electorates[0]) for copy in unbroken.values()):
+        return Wait("waiting for an election")
+    if all(copy.position[0] <= _BOOTSTRAP_TERM for copy in copies.values()):
+        if any(each.has_remains for each in heard.values()):
+            return Wait("no node that answers has a readable copy of the log")
+        return _wait_for(silent) if silent else Found()
+    voters = [name for name, copy in copies.items() if copy.member_id in copy.electorates[-1]]
+    best = max(voters, key=lambda name: (copies[name].position, name), default=None)
+    if missing:
+        return (best and _top_up(copies, unbroken, copies[best])) or _wait_for(missing)
+    if best is None or len(nodes) - len(copies) > (len(nodes) - 1) // 2:
+        empty = ", ".join(name for name in nodes if name not in copies)
+        return Wait(f"more than a minority of the disks is gone, so restore one of: {empty}")
+    return _resume(copies, unbroken, copies[best]) or Reseed(best)
+
+
+def quorum(voter_count: int) -> int:
+    return voter_count // 2 + 1
+
+
+def _top_up(
+    copies: Mapping[str, LogCopy], unbroken: Mapping[str, LogCopy], best: LogCopy
+) -> Resume | None:
+    """With half of the voters unbroken, add one suspect. It alone cannot outvote a write."""
+    ids = {copy.member_id for copy in unbroken.values()}
+    if any(len(ids & set(each)) <= len(each) - quorum(len(each)) for each in best.electorates):
+        return None
+    for name in _most_advanced_first(copies, unbroken):
+        running = [*unbroken.values(), copies[name]]
+        if _is_safe(running, best) and _can_lead(running, best):
+            return Resume([name])
+    return None
+
+
+def _resume(
+    copies: Mapping[str, LogCopy], unbroken: Mapping[str, LogCopy], best: LogCopy
+) -> Resume | None:
+    """Start as many as is safe, since each one that is left out must copy the log again."""
+    # A lone voter may be a seed that was cut short before it barred writes.
+    if len(best.electorates[-1]) == 1:
+        return None
+    running, chosen = list(unbroken.values()), []
+    for name in _most_advanced_first(copies, unbroken):
+        copy = copies[name]
+        if copy.member_id in best.electorates[-1] and _is_safe([*running, copy], best):
+            running.append(copy)
+            chosen.append(name)
+    return Resume(sorted(chosen)) if _can_lead(running, best) else None
+
+
+def _most_advanced_first(copies: Mapping[str, LogCopy], skipped: Collection[str]) -> list[str]:
+    names = [name for name in copies if name not in skipped]
+    return sorted(names, key=lambda name: (copies[name].position, name), reverse=True)
+
+
+def _is_safe(running: Collection[LogCopy], best: LogCopy) -> bool:
+    behind = [copy for copy in running if copy.position < best.position]
+    return not any(_can_win(copy, running, each) for copy in behind for each in copy.electorates)
+
+
+def _can_lead(running: Collection[LogCopy], best: LogCopy) -> bool:
+    ahead = [copy for copy in running if copy.position >= best.position]
+    return any(all(_can_win(copy, running, each) for each in copy.electorates) for copy in ahead)
+
+
+def _can_win(candidate: LogCopy, running: Collection[LogCopy], voters: Collection[int]) -> bool:
+    votes = {copy.member_id for copy in running if copy.position <= candidate.position}
+    return candidate.member_id in voters and len(votes & set(voters)) >= quorum(len(voters))
+
+
+def _wait_for(names: Sequence[str]) -> Wait:
+    return Wait(f"waiting for {', '.join(names)}")

@@ -1,0 +1,106 @@
+"""What supervisors ask each other about their members of etcd."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from enum import Enum
+from typing import Protocol, TypeVar
+
+import msgspec
+
+from cairn.cluster.roster import NodeEntry, Roster
+from cairn.cluster.rpc import remote
+from cairn.node.etcd.recovery import Plan, Testimony
+from cairn.storage.errors import Unavailable
+
+T = TypeVar("T")
+
+QUICK_ANSWER_S = 1.0
+
+
+class Phase(Enum):
+    OUTSIDE = "outside"
+    STARTING = "starting"
+    """Running from a suspect disk, under a plan."""
+    LEARNING = "learning"
+    VOTING = "voting"
+
+
+class Standing(msgspec.Struct, frozen=True):
+    phase: Phase
+    has_leader: bool
+    is_leader: bool
+    roster: Roster
+
+
+class Admission(msgspec.Struct, frozen=True):
+    member_id: int
+    peers: dict[str, str]
+    """Every member's name and peer address."""
+    index: int
+    """The learner must apply this much before it asks to vote."""
+
+
+class Peer(Protocol):
+    async def standing(self) -> Standing: ...
+
+    async def testimony(self) -> Testimony: ...
+
+    async def endorse(self, plan: Plan, seconds: float) -> bool: ...
+
+    def declare_lost(self, names: list[str]) -> None: ...
+
+
+class Sponsor(Protocol):
+    async def admit(self, node: NodeEntry) -> Admission: ...
+
+    async def promote(self, member_id: int) -> None: ...
+
+
+@remote
+async def standing(peer: Peer) -> Standing:
+    return await peer.standing()
+
+
+@remote
+async def testimony(peer: Peer) -> Testimony:
+    return await peer.testimony()
+
+
+@remote
+async def endorse(peer: Peer, plan: Plan, seconds: float) -> bool:
+    """Promise to back no other plan for this long. Two plans together could be unsafe."""
+    return await peer.endorse(plan, seconds)
+
+
+@remote
+async def declare_lost(peer: Peer, names: list[str]) -> None:
+    peer.declare_lost(names)
+
+
+@remote
+async def admit(sponsor: Sponsor, node: NodeEntry) -> Admission:
+    return await sponsor.admit(node)
+
+
+@remote
+async def promote(sponsor: Sponsor, member_id: int) -> None:
+    await sponsor.promote(member_id)
+
+
+async def ask_each(
+    nodes: Iterable[NodeEntry],
+    question: Callable[[str], Awaitable[T]],
+    timeout_s: float = QUICK_ANSWER_S,
+) -> dict[str, T]:
+    """The answers that came in time, by node. `question` takes a supervisor's address."""
+    answers: dict[str, T] = {}
+
+    async def ask(node: NodeEntry) -> None:
+        try:
+            async with asyncio.timeout(timeout_s):
+                answers[node.name] = await question(node.address())
+        except (Unavailable, TimeoutError):
+            pass
+
+    await asyncio.gather(*map(ask, nodes))
+    return answers

@@ -1,0 +1,44 @@
+"""Keeping one member's files small."""
+
+import fcntl
+import logging
+import random
+from pathlib import Path
+
+from cairn.node.etcd import wal
+from cairn.node.etcd.control import Control
+
+logger = logging.getLogger(__name__)
+
+DEFRAGMENT_CHANCE = 0.2
+"""Members grow in step, and each stalls while it shrinks. So they draw lots in each round."""
+
+
+async def shrink_database(control: Control, quota_bytes: int) -> None:
+    """Free pages are used again, so a rewrite pays only after a burst has passed."""
+    status = await control.status()
+    is_wasteful = status.dbSize > max(quota_bytes // 4, 3 * status.dbSizeInUse)
+    is_near_quota = status.dbSize > max(quota_bytes * 0.9, 1.3 * status.dbSizeInUse)
+    if (is_wasteful or is_near_quota) and random.random() < DEFRAGMENT_CHANCE:
+        logger.info("Shrinking the log from %d bytes to %d", status.dbSize, status.dbSizeInUse)
+        await control.defragment()
+
+
+def purge_released_files(data: Path) -> None:
+    """Delete the write-ahead files that a running etcd has unlocked.
+
+    etcd would do so every 30 seconds, in which time a busy log outgrows a small budget.
+    """
+    paths = wal.files(data)
+    released = []
+    for path in paths:
+        with path.open("r+b") as file:
+            try:
+                fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except OSError:
+                break
+        released.append(path)
+    else:
+        return  # No file is locked, so etcd has died, and its silence releases nothing.
+    for path in released:
+        path.unlink()

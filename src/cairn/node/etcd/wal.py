@@ -1,0 +1,168 @@
+"""How far a member's log goes, read from etcd's files, since a stopped member cannot be asked.
+
+A write-ahead file is a run of frames: an 8-byte length, a protocol buffer (type, running CRC-32C,
+data) and padding. The field numbers below are those of etcd's walpb, snappb and raftpb.
+"""
+
+import os
+import struct
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import google_crc32c
+from google.protobuf.empty_pb2 import Empty
+from google.protobuf.message import DecodeError
+from google.protobuf.unknown_fields import UnknownFieldSet
+
+from cairn.node.etcd.recovery import LogCopy
+
+_METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = range(1, 6)
+_CONFIGURATION_ENTRY = 1
+_ADD_VOTER, _REMOVE = 0, 1
+_LENGTH = struct.Struct("<Q")
+_PADDING_SHIFT = 56
+
+_Fields = dict[int, Any]
+
+
+@dataclass(slots=True)
+class _Replay:
+    member_id: int = 0
+    term: int = 0
+    index: int = 0
+    state: _Fields = field(default_factory=dict)
+    snapshots: list[int] = field(default_factory=list)
+    changes: dict[int, _Fields] = field(default_factory=dict)
+    """Changes of membership, by index."""
+    crc: int = 0
+    end: int = 0
+    """Where the last good frame of the last file ends."""
+
+    @property
+    def commit(self) -> int:
+        return int(self.state.get(3, 0))
+
+
+def read_copy(data: Path) -> LogCopy | None:
+    """None if the directory holds no log that etcd could start from."""
+    replay = _replay(data)
+    snapshot_index, voters = _latest_snapshot(data, replay)
+    electorates = [sorted(voters)]
+    for index, change in sorted(replay.changes.items()):
+        if index <= snapshot_index:
+            continue
+        if change.get(2, _ADD_VOTER) == _ADD_VOTER:
+            voters.add(change[3])
+        elif change[2] == _REMOVE:
+            voters.discard(change[3])
+        electorates = [*([] if index <= replay.commit else electorates), sorted(voters)]
+    if not (replay.member_id and voters):
+        return None
+    return LogCopy(replay.member_id, (replay.term, replay.index), electorates)
+
+
+def commit_whole_log(data: Path) -> None:
+    """Mark every entry as committed, as a new leader would. The member must be stopped.
+
+    `--force-new-cluster` drops what the member does not know to be committed, and a follower
+    learns of a commit only after the write has been acknowledged.
+    """
+    replay = _replay(data)
+    state = _encode({1: max(replay.state.get(1, 0), replay.term), 2: 0, 3: replay.index})
+    record = _encode({1: _STATE, 2: google_crc32c.extend(replay.crc, state), 3: state})
+    padding = -len(record) % 8
+    length = len(record) | ((0x80 | padding) << _PADDING_SHIFT if padding else 0)
+    with files(data)[-1].open("r+b") as file:
+        file.truncate(replay.end)
+        file.seek(replay.end)
+        file.write(_LENGTH.pack(length) + record + bytes(padding))
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def files(data: Path) -> list[Path]:
+    return sorted((data / "member" / "wal").glob("*.wal"))
+
+
+def _replay(data: Path) -> _Replay:
+    replay = _Replay()
+    for path in files(data):
+        for kind, payload in _records(path.read_bytes(), replay):
+            _apply(replay, kind, _decode(payload))
+    return replay
+
+
+def _records(content: bytes, replay: _Replay) -> Iterator[tuple[int, bytes]]:
+    """Stops at the first frame that is torn or damaged."""
+    replay.end = 0
+    while (start := replay.end + _LENGTH.size) <= len(content):
+        (length,) = _LENGTH.unpack_from(content, replay.end)
+        end = start + (length & ((1 << _PADDING_SHIFT) - 1))
+        try:
+            record = _decode(content[start:end]) if end <= len(content) else {}
+        except DecodeError:
+            return
+        kind, crc, payload = record.get(1), record.get(2, 0), record.get(3, b"")
+        if not (isinstance(kind, int) and isinstance(payload, bytes)):
+            return
+        if kind != _CRC and crc != google_crc32c.extend(replay.crc, payload):
+            return
+        replay.crc, replay.end = crc, end + ((length >> _PADDING_SHIFT) & 7)
+        yield kind, payload
+
+
+def _apply(replay: _Replay, kind: int, fields: _Fields) -> None:
+    if kind == _METADATA:
+        replay.member_id = fields[1]
+    elif kind == _STATE:
+        replay.state = fields
+    elif kind == _SNAPSHOT:
+        replay.snapshots.append(fields.get(1, 0))
+        if fields.get(1, 0) > replay.index:
+            replay.index, replay.term = fields[1], fields[2]
+    elif kind == _ENTRY:
+        if fields[3] <= replay.index:  # A new leader has replaced the tail.
+            replay.changes = {i: each for i, each in replay.changes.items() if i < fields[3]}
+        replay.term, replay.index = fields[2], fields[3]
+        if fields.get(1) == _CONFIGURATION_ENTRY:
+            replay.changes[replay.index] = _decode(fields[4])
+
+
+def _latest_snapshot(data: Path, replay: _Replay) -> tuple[int, set[int]]:
+    """The index and the voters of the snapshot that etcd would start from."""
+    for path in sorted((data / "member" / "snap").glob("*.snap"), reverse=True):
+        try:
+            wrapper = _decode(path.read_bytes())
+            if wrapper[1] != google_crc32c.value(wrapper[2]):
+                continue
+        except (DecodeError, KeyError, TypeError, FileNotFoundError):
+            continue
+        metadata = _decode(_decode(wrapper[2])[2])
+        if metadata[2] in replay.snapshots and metadata[2] <= replay.commit:
+            return metadata[2], {value for number, value in _pairs(metadata[1]) if number == 1}
+    return 0, set()
+
+
+def _decode(message: bytes) -> _Fields:
+    return dict(_pairs(message))
+
+
+def _pairs(message: bytes) -> list[tuple[int, Any]]:
+    fields: Any = UnknownFieldSet(Empty.FromString(message))
+    return [(each.field_number, each.data) for each in fields]
+
+
+def _encode(fields: dict[int, int | bytes]) -> bytes:
+    return b"".join(
+        _varint(number << 3) + _varint(value)
+        if isinstance(value, int)
+        else _varint(number << 3 | 2) + _varint(len(value)) + value
+        for number, value in fields.items()
+    )
+
+
+def _varint(value: int) -> bytes:
+    low = [value >> shift & 0x7F for shift in range(0, max(value.bit_length(), 1), 7)]
+    return bytes([*(each | 0x80 for each in low[:-1]), low[-1]])

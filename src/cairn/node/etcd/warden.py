@@ -1,0 +1,120 @@
+"""The duties of the supervisor whose member leads. Being the only one, it needs no shared lock."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from cairn.cluster.access import Access
+from cairn.cluster.directory import decode
+from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
+from cairn.node.etcd.control import Control, has_alarm, is_leader
+from cairn.node.etcd.seats import (
+    Add,
+    Seat,
+    Step,
+    admission_step,
+    is_durable,
+    padding_step,
+    tidying_step,
+)
+from cairn.node.etcd.standing import Admission, Phase, ask_each, standing
+from cairn.storage.errors import Unavailable
+
+logger = logging.getLogger(__name__)
+
+ADMISSION_GRACE_S = 2.0
+"""How long a node has to take up the learner's seat before another may claim it."""
+
+
+class Warden:
+    def __init__(self, access: Access, control: Control, is_voting: Callable[[], bool]) -> None:
+        self._access = access
+        self._control = control
+        self._is_voting = is_voting
+        self._lock = asyncio.Lock()
+        self._clock = asyncio.get_running_loop().time
+        self._reserved_until = 0.0
+        self._last_revision = self._compacted = 0
+
+    async def admit(self, node: NodeEntry) -> Admission:
+        async with self._lock:
+            roster, seats = await self._take_stock()
+            if node.log_peer_address not in _addresses(roster):
+                raise Unavailable(f"{node.name} is not a storage node at {node.host}")
+            await self._check_turn(node, roster, seats)
+            step = None
+            while not isinstance(step, Add):
+                step = admission_step(seats, _addresses(roster), node.log_peer_address)
+                await self._take(step)
+                roster, seats = await self._take_stock()
+            self._reserved_until = self._clock() + ADMISSION_GRACE_S
+            own = next(seat for seat in seats if seat.address == node.log_peer_address)
+            peers = {node.name if s is own else f"{s.member_id:x}.": s.address for s in seats}
+            return Admission(own.member_id, peers, (await self._control.status()).raftIndex)
+
+    async def promote(self, member_id: int) -> None:
+        async with self._lock:
+            _, seats = await self._take_stock()
+            if any(seat.member_id == member_id and seat.is_learner for seat in seats):
+                await self._control.promote(member_id)
+            self._reserved_until = 0.0
+
+    async def tend(self) -> None:
+        status = await self._control.status()
+        if not is_leader(status):
+            return
+        async with self._lock:
+            roster, seats = await self._take_stock()
+            if step := tidying_step(seats, _addresses(roster)):
+                await self._take(step)
+            elif has_alarm(status, "CORRUPT"):
+                await self._end_reseeding(roster, seats)
+        if has_alarm(status, "NOSPACE"):
+            # Members shrink their own files. One that is still too large raises it again.
+            await self._control.clear_quota_alarms()
+        await self._compact(status)
+
+    async def _take_stock(self) -> tuple[Roster, list[Seat]]:
+        """The read comes first, as it brings this member's list of seats up to date."""
+        stored = await self._control.read(ROSTER_KEY)
+        seats = await self._control.seats()
+        if not (self._is_voting() and is_leader(await self._control.status())):
+            raise Unavailable("This node does not lead the log")
+        return decode(stored, type=Roster) if stored else self._access.charter.roster, seats
+
+    async def _check_turn(self, node: NodeEntry, roster: Roster, seats: list[Seat]) -> None:
+        learners = {seat.address for seat in seats if seat.is_learner} - {node.log_peer_address}
+        others = [each for each in roster.storage() if each.log_peer_address in learners]
+        is_reserved = self._clock() < self._reserved_until
+        if others and (is_reserved or Phase.LEARNING in (await self._phases(others)).values()):
+            raise Unavailable(f"{others[0].name} is joining first")
+
+    async def _end_reseeding(self, roster: Roster, seats: list[Seat]) -> None:
+        """Writes stay barred until the quorum is as large as the promise needs."""
+        if is_durable(seats, _addresses(roster)):
+            await self._control.allow_writes()
+            return
+        phases = list((await self._phases(roster.storage())).values())
+        is_complete = all(phase is Phase.VOTING for phase in phases)
+        if is_complete and (step := padding_step(seats, _addresses(roster), len(phases))):
+            await self._take(step)
+
+    async def _compact(self, status: Any) -> None:
+        """Nothing reads old revisions, so each is kept for one round only."""
+        revision, self._last_revision = self._last_revision, status.header.revision
+        if revision > self._compacted:
+            self._compacted = revision
+            await self._control.compact(revision)
+
+    async def _phases(self, nodes: Iterable[NodeEntry]) -> dict[str, Phase]:
+        answers = await ask_each(nodes, lambda at: self._access.dialer.call(at, standing))
+        return {name: answer.phase for name, answer in answers.items()}
+
+    async def _take(self, step: Step) -> None:
+        logger.info("Changing the log's members: %s", step)
+        await self._control.take(step)
+
+
+def _addresses(roster: Roster) -> list[str]:
+    return [node.log_peer_address for node in roster.storage()]
