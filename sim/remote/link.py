@@ -93,6 +93,7 @@ class Link:
             Event.parse(reply["event"], room.version) if reply.get("event") else join,
             [Event.parse(pdu, room.version) for pdu in reply["state"]],
             [Event.parse(pdu, room.version) for pdu in reply["auth_chain"]],
+            partial=reply.get("members_omitted", False),
         )
         return room
 

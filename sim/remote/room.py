@@ -101,12 +101,18 @@ class Room:
         if event.id not in self._cited:
             self.tips[event.id] = event
 
-    def enter(self, join: Event, state: Iterable[Event], auth_chain: Iterable[Event]) -> None:
-        """Start from a `/send_join` reply. The join follows everything that came before it."""
+    def enter(
+        self, join: Event, state: Iterable[Event], auth_chain: Iterable[Event], *, partial: bool
+    ) -> None:
+        """Start from a `/send_join` reply. The join follows everything that came before it.
+
+        A partial state is never served: whoever asked would believe it, and lose their members.
+        """
         before = {event.state_key: event for event in state if event.state_key is not None}
         for event in (*auth_chain, *before.values()):
             self.events.setdefault(event.id, event)
-        self._state_before[join.id] = before
+        if not partial:
+            self._state_before[join.id] = before
         self.state.update(before)
         self._cited.update(self.tips.keys() - {join.id})
         self.tips.clear()

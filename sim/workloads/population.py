@@ -125,7 +125,7 @@ class Population:
         # room. So in a public room one server shakes hands, and relays the others' joins.
         handshakes = len(links) if plan.private else 1
         for server, link in zip(plan.speakers[:handshakes], links, strict=False):
-            graph = await link.join(room_id, self._resident(server), omit_members=True)
+            graph = await link.join(room_id, self._resident(server))
         senders = [self.clients[member] for member in plan.members if member in self.clients]
         room = LiveRoom(plan, graph, steward, senders[:8])
         relayed = (*plan.speakers[handshakes:], *plan.listeners)

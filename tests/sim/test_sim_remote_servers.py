@@ -10,6 +10,7 @@ import pytest
 from sim.clients import Client
 from sim.matrix.events import MEMBER, Event, is_authentic, is_intact
 from sim.remote.federation import Federation
+from sim.remote.room import UnknownHistoryError
 from sim.remote.scatter import scatter
 from sim.servers.ports import free_port
 from sim.target import Target
@@ -91,6 +92,20 @@ async def test_signed_reads_and_refusals(alice, federation):
     await alice.wait_for_event(room_id, fork.id)
     shown = {event["event_id"] for event in await alice.history(room_id)}
     assert not shown & {hidden.id, orphan.id}
+
+
+async def test_a_partial_state_is_never_served(alice, federation, synapse):
+    remote = await federation.add_server()
+    room_id = await alice.create_room(name="Named, so that no member is needed as a hero")
+    bystander = await Client(Target.of(synapse)).register(f"carol{secrets.token_hex(4)}")
+    await bystander.join(room_id)
+    await alice.send(room_id, text("latest"))
+
+    room = await federation.link(remote).join(room_id, remote.user("bob"), omit_members=True)
+
+    assert (MEMBER, bystander.user_id) not in room.state
+    with pytest.raises(UnknownHistoryError):
+        room.state_before(*room.tips)
 
 
 async def join_and_tell_pid(room_id, federation, remote):
