@@ -5,10 +5,12 @@ from typing import ClassVar
 
 import msgspec
 
-from cairn.cluster.settings import Section
+from cairn.cluster.settings import Seconds, Section
 from cairn.protocol.identifiers import split_server_name
 
 Network = ipaddress.IPv4Network | ipaddress.IPv6Network
+
+_MINUTE = Seconds(60)
 
 
 class OldKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -24,12 +26,14 @@ class FederationSettings(Section, frozen=True):
     """Private networks that may be dialled, as a list or separated by commas."""
     extra_ca: str = ""
     """A PEM file of authorities to trust beside the system's."""
-    hosts: dict[str, str] = {}
+    hosts: dict[str, str] = msgspec.field(default_factory=dict)
     """Server name to `host:port`, in place of discovery. The certificate must match the name."""
-    old_keys: dict[str, OldKey] = {}
+    old_keys: dict[str, OldKey] = msgspec.field(default_factory=dict)
     """Signing keys that this server once used, by key ID."""
-    notaries: list[str] = []
+    notaries: list[str] = msgspec.field(default_factory=list)
     """Servers trusted to vouch for the keys of a server that does not answer."""
+    patience: Seconds = _MINUTE
+    """How long a server may fail before it is written off, and is owed only the rooms' tips."""
     delegate_to: str = ""
     """What `/.well-known/matrix/server` answers, if anything."""
 

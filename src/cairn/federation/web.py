@@ -16,7 +16,7 @@ from cairn.federation.settings import FederationSettings
 
 USER_AGENT = "Cairn"
 CONNECT_TIMEOUT_S = 10.0
-KEEP_ALIVE_S = 55.0
+KEEP_ALIVE_S = 120.0
 MAX_REDIRECTS = 5
 MAX_ANSWER_BYTES = 1 << 20
 

@@ -29,7 +29,7 @@ def broadcast_edu(shard: Shard, room_id: str, edu_type: str, content: JsonObject
 
 @operation
 def offer_edu(shard: Shard, key: str, servers: list[str], edu: bytes) -> None:
-    """Best effort, to the servers named. `key` picks any shard; `edu` is the whole canonical EDU."""
+    """Best effort, to the servers named. `key` picks a shard; `edu` is a whole canonical EDU."""
     recipients = Recipients(server for server in servers if server != shard.server_name)
     shard.local(OutboundLog).mention(recipients, edu)
 

@@ -257,7 +257,7 @@ class OutboundLog:
         loop = asyncio.get_running_loop()
         wait_s = not_before - time.monotonic() if is_waiting else IDLE_POLL_S
         timer = loop.call_later(wait_s, lambda: poll.wake())
-        poll = _Poll(mask, loop.create_future(), 0.0 if is_waiting else not_before, timer)
+        poll: _Poll = _Poll(mask, loop.create_future(), 0.0 if is_waiting else not_before, timer)
         self._polls.add(poll)
         self._idle_mask |= mask
         try:

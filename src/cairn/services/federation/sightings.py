@@ -1,11 +1,53 @@
-"""Telling the senders that a server which they gave up on is back."""
+"""Every front's copy of the list of absent servers, so that whichever hears from one can say so."""
 
-from cairn.services.front import Front
+import time
+from collections.abc import Callable
+
+from lru import LRU
+
+from cairn.federation.absences import RETRY_TIMES, seen, topic_key
+from cairn.services.front import Front, standing
+
+REPORT_INTERVAL_S = 5.0
+FOLLOW_INTERVAL_S = 2.0
 
 
+@standing
 class Sightings:
     def __init__(self, front: Front) -> None:
+        self.retry_at_ms: dict[str, int] = {}
+        """A hint. A server's sender asks the shard before it takes an absence to be over."""
+        self.on_absence: Callable[[str, int], None] = lambda server, retry_at_ms: None
         self._front = front
+        self._reported_at: LRU[str, float] = LRU(10_000)
+        self._feed = front.feeds.open(RETRY_TIMES, self._update, lambda key: None)
+        for index in range(front.cluster.shard_count):
+            self._keep_following(index)
 
     def note(self, server: str) -> None:
         """Called for every request whose signature is good."""
+        if self.retry_at_ms.get(server):
+            now = time.monotonic()
+            if self._reported_at.get(server, 0.0) < now - REPORT_INTERVAL_S:
+                self._reported_at[server] = now
+                self._front.tasks.spawn(self._front.cluster.call(seen, server))
+
+    async def follow(self, server: str | int) -> None:
+        """Return once `retry_at_ms` is up to date for a server, or for a shard's servers."""
+        cluster = self._front.cluster
+        await self._feed.follow([topic_key(cluster.shard_of(server), cluster.shard_count)])
+
+    def _keep_following(self, index: int) -> None:
+        self._front.tasks.repeat(lambda: self.follow(index), FOLLOW_INTERVAL_S)
+
+    def _update(self, key: str, times: dict[str, int | None], is_first: bool) -> None:
+        if is_first:
+            shard_of = self._front.cluster.shard_of
+            kept = {s: at for s, at in self.retry_at_ms.items() if shard_of(s) != shard_of(key)}
+            self.retry_at_ms = kept
+        for server, retry_at_ms in times.items():
+            if retry_at_ms is None:
+                self.retry_at_ms.pop(server, None)
+            else:
+                self.retry_at_ms[server] = retry_at_ms
+                self.on_absence(server, retry_at_ms)

@@ -1,0 +1,82 @@
+"""Reading a room's events and state."""
+
+from typing import Annotated
+
+import msgspec
+import orjson
+
+from cairn.api.federation.auth import authenticate
+from cairn.api.http import Reply, Request, Response, route
+from cairn.protocol.canonical import MAX_INTEGER
+from cairn.protocol.errors import invalid_param
+from cairn.services.federation.history import History
+
+MAX_BACKFILL, MAX_MISSING_EVENTS = 100, 1000
+_V1 = "/_matrix/federation/v1"
+
+
+class _Gap(msgspec.Struct):
+    earliest_events: list[str]
+    latest_events: list[str]
+    limit: int = 10
+    min_depth: Annotated[int, msgspec.Meta(ge=-MAX_INTEGER, le=MAX_INTEGER)] = 0
+
+
+@route("GET", _V1 + "/event/{event_id}")
+@route("GET", _V1 + "/event/{event_id}/")
+async def event(request: Request, event_id: str) -> Reply:
+    origin = (await authenticate(request)).origin
+    return orjson.dumps(await request.front.service(History).event(origin, event_id))
+
+
+@route("GET", _V1 + "/backfill/{room_id}")
+@route("GET", _V1 + "/backfill/{room_id}/")
+async def backfill(request: Request, room_id: str) -> Reply:
+    origin, history = (await authenticate(request)).origin, request.front.service(History)
+    request.required("v")
+    limit = min(max(request.count("limit", MAX_BACKFILL), 1), MAX_BACKFILL)
+    return orjson.dumps(await history.backfill(origin, room_id, request.query["v"], limit))
+
+
+@route("POST", _V1 + "/get_missing_events/{room_id}")
+async def get_missing_events(request: Request, room_id: str) -> Reply:
+    signed = await authenticate(request)
+    gap = signed.parse(_Gap)
+    limit = min(max(gap.limit, 1), MAX_MISSING_EVENTS)
+    answer = await request.front.service(History).missing_events(
+        signed.origin, room_id, gap.earliest_events, gap.latest_events, limit, gap.min_depth
+    )
+    return orjson.dumps(answer)
+
+
+@route("GET", _V1 + "/timestamp_to_event/{room_id}")
+async def timestamp_to_event(request: Request, room_id: str) -> Reply:
+    origin, history = (await authenticate(request)).origin, request.front.service(History)
+    request.required("ts")
+    if (direction := request.required("dir")) not in ("b", "f"):
+        raise invalid_param("dir must be b or f")
+    return await history.nearest(origin, room_id, request.count("ts", 0), direction == "b")
+
+
+@route("GET", _V1 + "/event_auth/{room_id}/{event_id}")
+async def event_auth(request: Request, room_id: str, event_id: str) -> Reply:
+    origin = (await authenticate(request)).origin
+    return Response(await request.front.service(History).event_auth(origin, room_id, event_id))
+
+
+@route("GET", _V1 + "/state/{room_id}")
+@route("GET", _V1 + "/state/{room_id}/")
+async def state(request: Request, room_id: str) -> Reply:
+    return await _state(request, room_id, ids_only=False)
+
+
+@route("GET", _V1 + "/state_ids/{room_id}")
+@route("GET", _V1 + "/state_ids/{room_id}/")
+async def state_ids(request: Request, room_id: str) -> Reply:
+    return await _state(request, room_id, ids_only=True)
+
+
+async def _state(request: Request, room_id: str, *, ids_only: bool) -> Reply:
+    origin, history = (await authenticate(request)).origin, request.front.service(History)
+    event_id = request.required("event_id")
+    return Response(await history.state(origin, room_id, event_id, ids_only=ids_only))

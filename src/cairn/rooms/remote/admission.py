@@ -1,0 +1,185 @@
+"""The shard's side of the handshakes by which other servers' users join, leave and knock."""
+
+from collections.abc import Iterable
+from itertools import chain, islice
+
+import msgspec
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.protocol import names
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import MatrixError, forbidden, not_found
+from cairn.protocol.events import Event
+from cairn.protocol.membership import join_rule_of
+from cairn.rooms.actions.restricted import admitting_rooms, local_authoriser
+from cairn.rooms.client.standing import STRIPPED_TYPES
+from cairn.rooms.model import Entry, Found, Missing, StateVersion, Verdict
+from cairn.rooms.registry import open_room
+from cairn.rooms.remote.intents import intend
+from cairn.rooms.remote.publishing import publish
+from cairn.rooms.remote.servers import check_acl
+from cairn.rooms.room import Room
+
+JOIN_PIN_S = 6 * 3600
+"""A server that joined with partial state asks for the rest at the join's parents."""
+MAX_ALLOWED_ROOMS = 100
+HEROES = 5
+_NAME_KEYS = (("m.room.name", ""), ("m.room.canonical_alias", ""))
+
+
+class Door(msgspec.Struct):
+    version: str
+    allowed_rooms: list[str] | None
+    """The user must be in one of these to be authorised. None if they need no authoriser."""
+    is_restricted: bool
+
+
+class Welcome(msgspec.Struct):
+    """What a `send_join` answer is made from. The lists hold event numbers."""
+
+    state: StateVersion
+    partial_state: list[int]
+    auth_chain: list[int]
+    """With full state, only what that state's own chain may lack."""
+    servers: list[str]
+
+
+class Invitation(msgspec.Struct):
+    version: str
+    event: Event
+    preview: list[Event]
+
+
+@operation
+def door(shard: Shard, room_id: str, origin: str, user_id: str) -> Door:
+    room = _resident_room(shard, room_id, origin)
+    version, is_public = room.version.identifier, join_rule_of(room.state_lookup()) == "public"
+    if is_public or room.membership(user_id) in ("join", "invite"):
+        return Door(version, None, False)
+    rooms = admitting_rooms(room)
+    return Door(version, (rooms or [])[:MAX_ALLOWED_ROOMS], rooms is not None)
+
+
+@operation
+def is_member(shard: Shard, room_id: str, user_id: str) -> bool | None:
+    """None if this server is not in the room, and so cannot tell."""
+    room = open_room(shard, room_id)
+    return room.membership(user_id) == "join" if room and room.is_joined else None
+
+
+@operation
+def make_template(
+    shard: Shard, room_id: str, origin: str, user_id: str, membership: str, authorise: bool
+) -> Event:
+    room = _resident_room(shard, room_id, origin)
+    with room.writing():
+        content: JsonObject = {"membership": membership}
+        if authorise:
+            if (authoriser := local_authoriser(room)) is None:
+                raise MatrixError(400, "M_UNABLE_TO_GRANT_JOIN", "No user of ours may invite")
+            content[names.JOIN_AUTHORISER] = authoriser
+        return room.build(user_id, names.MEMBER, content, user_id)
+
+
+@operation
+def admit_join(shard: Shard, room_id: str, origin: str, join: Event, omit_members: bool) -> Welcome:
+    room = _resident_room(shard, room_id, origin)
+    with room.writing():
+        servers = list(room.joined_servers) if omit_members else []
+        state = _admit(room, origin, join).state_before or 0
+        room.pin(join.prev_events, JOIN_PIN_S)
+    if omit_members:
+        numbers = _partial_state(room, state, join.sender)
+        cited = room.auth_chain([join, *map(room.event, numbers)])
+        return Welcome(state, numbers, sorted(set(cited) - set(numbers)), servers)
+    is_covered = all(_is_in_state(room, state, event_id) for event_id in join.auth_events)
+    return Welcome(state, [], [] if is_covered else room.auth_chain([join]), [])
+
+
+@operation
+def admit(shard: Shard, room_id: str, origin: str, event: Event) -> list[Event]:
+    """Take a leave or a knock. Gives what someone who knocks is shown of the room."""
+    room = _resident_room(shard, room_id, origin)
+    with room.writing():
+        _admit(room, origin, event)
+    return _preview(room, ()) if event.membership == "knock" else []
+
+
+@operation
+def prepare_invite(
+    shard: Shard, room_id: str, sender: str, invitee: str, content: JsonObject
+) -> Invitation:
+    room = open_room(shard, room_id)
+    if room is None:
+        raise forbidden("You are not in that room")
+    with room.writing():
+        event = room.build(sender, names.MEMBER, content, invitee)
+    preview = _preview(room, [(names.MEMBER, sender)])
+    intend(shard, room_id, event.event_id, room.version.identifier)
+    return Invitation(room.version.identifier, event, preview)
+
+
+@operation
+def complete_invite(shard: Shard, room_id: str, invite: Event) -> None:
+    room = _resident_room(shard, room_id, None)
+    with room.writing():
+        outcome = room.receive(invite)
+    if isinstance(outcome, Missing) or outcome.verdict is not Verdict.ACCEPTED:
+        raise forbidden("The room changed, and no longer allows the invite")
+    if outcome.is_duplicate:
+        shard.await_effects()
+
+
+@operation
+def consider_invite(shard: Shard, room_id: str, origin: str, event_id: str, version: str) -> bool:
+    """Note an invite that we are about to sign. True if we are in the room, and so will get it."""
+    room = open_room(shard, room_id)
+    if room is not None and room.is_joined:
+        check_acl(room, origin)
+    intend(shard, room_id, event_id, version)
+    return room is not None and room.is_joined
+
+
+def _resident_room(shard: Shard, room_id: str, origin: str | None) -> Room:
+    room = open_room(shard, room_id)
+    if room is None or not room.is_joined:
+        raise not_found("This server is not in that room")
+    if origin is not None:
+        check_acl(room, origin)
+    return room
+
+
+def _admit(room: Room, origin: str, event: Event) -> Entry:
+    outcome = room.receive(event)
+    if isinstance(outcome, Missing):
+        raise forbidden("The event cites events that this server does not have")
+    found = room.lookup(event.event_id)
+    if outcome.verdict is not Verdict.ACCEPTED or not isinstance(found, Found):
+        raise forbidden(outcome.reason or "The room does not allow the event")
+    if not outcome.is_duplicate:
+        publish(room, found.entry, skip=origin)
+    return found.entry
+
+
+def _partial_state(room: Room, state: StateVersion, joiner: str) -> list[int]:
+    numbers = [number for _, number in room.state_items(state, without_members=True)]
+    users = [joiner]
+    if not any(room.state_number(key, state) for key in _NAME_KEYS):
+        # Clients name such a room after its members.
+        members = chain(room.members("join"), room.members("invite"))
+        users += [user for user, _ in islice(members, HEROES + 1)]
+    numbers += [room.state_number((names.MEMBER, user), state) for user in users]
+    return sorted(set(numbers) - {0})
+
+
+def _is_in_state(room: Room, state: StateVersion, event_id: str) -> bool:
+    found = room.lookup(event_id)
+    if not isinstance(found, Found):
+        return False
+    return room.state_number(found.entry.event.key, state) == found.entry.number
+
+
+def _preview(room: Room, more: Iterable[names.StateKey]) -> list[Event]:
+    keys = [*((kind, "") for kind in STRIPPED_TYPES), *more]
+    return [event for key in keys if (event := room.state_event(key))]

@@ -1,0 +1,179 @@
+"""Events that were acknowledged but cannot be judged yet. They stay until they can be.
+
+Each room has a tray for each origin, so one server's stuck events hold up nobody else's. A front
+claims a tray, fetches what its events lack, and has it drained. A claim is only a hint held in
+memory: two fronts at one tray waste requests and do no harm.
+"""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import msgspec
+from lru import LRU
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.protocol.errors import retry_later
+from cairn.protocol.events import Event
+
+GRACE_S = 0.05
+"""A missing parent is usually on its way from another server."""
+FIRST_REST_S, LONGEST_REST_S = 1.0, 6 * 3600.0
+CLAIM_S = 10.0
+IDLE_POLL_S = 5.0
+MAX_AWAITED = 20_000
+SMALL_TRAY_BYTES, SMALLEST_QUOTA, LARGEST_QUOTA = 128 << 10, 4 << 20, 256 << 20
+QUOTAS_PER_SHARD = 4
+
+
+class Held(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """The key of an event in the inbox. Depth puts parents first, unless its sender lied."""
+
+    room_id: str
+    origin: str
+    depth: int
+    event_id: str
+
+
+def held_as(origin: str, event: Event) -> Held:
+    return Held(event.room_id, origin, event.depth, event.event_id)
+
+
+_UNTIL_JUDGED = Retention(Keep.QUEUE, "Until judged. Senders wait while their tray is full.")
+EVENTS = Records(150, "inbox", Event, _UNTIL_JUDGED)
+UNVERIFIED = Records(151, "inbox, awaiting keys", bytes, _UNTIL_JUDGED)
+TRAY_BYTES = Records(152, "inbox trays", int, _UNTIL_JUDGED)
+
+
+@dataclass(slots=True)
+class _Tray:
+    size: int = 0
+    due_at: float = 0.0
+    claimed_until: float = 0.0
+    rest_s: float = 0.0
+    has_news: bool = False
+
+
+class Inbox:
+    def __init__(self, shard: Shard) -> None:
+        self.awaited: LRU[str, list[Held]] = LRU(MAX_AWAITED)
+        """Who waits for a parent. What this forgets is found by the next drain."""
+        self._shard = shard
+        self._trays: dict[tuple[str, str], _Tray] = {
+            parts_of(key, str, str): _Tray(size) for key, size in TRAY_BYTES.under(shard)
+        }
+        self._size = sum(tray.size for tray in self._trays.values())
+        self._news: asyncio.Future[None] | None = None
+
+    def has_space(self, room_id: str, origin: str, share: float = 1.0) -> bool:
+        tray = self._trays.get((room_id, origin))
+        if tray is None or tray.size < SMALL_TRAY_BYTES:
+            return True
+        quota = min(max(self._shard.host.budget_bytes // 100, SMALLEST_QUOTA), LARGEST_QUOTA)
+        return tray.size < quota * share and self._size < quota * QUOTAS_PER_SHARD
+
+    def require_space(self, room_id: str, origin: str) -> None:
+        if not self.has_space(room_id, origin):
+            raise retry_later("Too many of this server's events await their parents", 5000)
+
+    def add(self, origin: str, event: Event) -> bool:
+        """False if the tray has it already."""
+        if self.get(held_as(origin, event)) is not None:
+            return False
+        EVENTS.put(self._shard, event.room_id, origin, event.depth, event.event_id, value=event)
+        self._resize(event.room_id, origin, len(event.json))
+        return True
+
+    def get(self, held: Held) -> Event | None:
+        return EVENTS.get(self._shard, held.room_id, held.origin, held.depth, held.event_id)
+
+    def remove(self, held: Held) -> None:
+        if (event := self.get(held)) is not None:
+            EVENTS.delete(self._shard, held.room_id, held.origin, held.depth, held.event_id)
+            self._resize(held.room_id, held.origin, -len(event.json))
+
+    def events(self, room_id: str, origin: str) -> Iterator[tuple[Held, Event]]:
+        for _, event in EVENTS.under(self._shard, room_id, origin):
+            yield held_as(origin, event), event
+
+    def add_unverified(self, room_id: str, origin: str, event_id: str, json: bytes) -> None:
+        if UNVERIFIED.get(self._shard, room_id, origin, event_id) is None:
+            UNVERIFIED.put(self._shard, room_id, origin, event_id, value=json)
+            self._resize(room_id, origin, len(json))
+
+    def remove_unverified(self, room_id: str, origin: str, event_id: str) -> None:
+        if (json := UNVERIFIED.get(self._shard, room_id, origin, event_id)) is not None:
+            UNVERIFIED.delete(self._shard, room_id, origin, event_id)
+            self._resize(room_id, origin, -len(json))
+
+    def call_for_work(self, room_id: str, origin: str | None = None) -> None:
+        """Have a front look at a tray soon, or at all of a room's trays."""
+        keys = [(room_id, origin)] if origin else [k for k in self._trays if k[0] == room_id]
+        for tray in filter(None, map(self._trays.get, keys)):
+            delay_s = FIRST_REST_S if tray.rest_s and origin else GRACE_S
+            tray.due_at, tray.has_news = min(tray.due_at, time.monotonic() + delay_s), True
+        self._announce()
+
+    def claim(self, most: int) -> list[tuple[str, str]]:
+        """Trays that are due, waiting a while for one."""
+        now = time.monotonic()
+        due_times = [max(tray.due_at, tray.claimed_until) for tray in self._trays.values()]
+        wait_s = min([IDLE_POLL_S, *(at - now for at in due_times)])
+        if wait_s > 0:
+            if self._news is None:
+                self._news = asyncio.get_running_loop().create_future()
+            self._shard.wait(asyncio.wait([self._news], timeout=wait_s))
+            # Waiting out the grace here makes one call of a burst, and none of most.
+            self._shard.wait(asyncio.sleep(GRACE_S))
+            now = time.monotonic()
+        due = [k for k, t in self._trays.items() if max(t.due_at, t.claimed_until) <= now][:most]
+        for key in due:
+            self._trays[key].claimed_until, self._trays[key].has_news = now + CLAIM_S, False
+        return due
+
+    def renew(self, room_id: str, origin: str) -> None:
+        if tray := self._trays.get((room_id, origin)):
+            tray.claimed_until = time.monotonic() + CLAIM_S
+
+    def release(self, room_id: str, origin: str, is_stuck: bool) -> None:
+        if tray := self._trays.get((room_id, origin)):
+            longer_s = min(max(tray.rest_s * 2, FIRST_REST_S), LONGEST_REST_S)
+            tray.rest_s = longer_s if is_stuck else 0.0
+            rest_s = min(tray.rest_s, FIRST_REST_S) if tray.has_news else tray.rest_s
+            tray.claimed_until, tray.due_at = 0.0, time.monotonic() + rest_s
+            self._announce()
+
+    def _announce(self) -> None:
+        if self._news is not None:
+            self._news.set_result(None)
+            self._news = None
+
+    def _resize(self, room_id: str, origin: str, change: int) -> None:
+        tray = self._trays.get((room_id, origin))
+        if tray is None:
+            tray = self._trays[room_id, origin] = _Tray(due_at=time.monotonic() + GRACE_S)
+        tray.size += change
+        self._size += change
+        if tray.size:
+            TRAY_BYTES.put(self._shard, room_id, origin, value=tray.size)
+        else:
+            TRAY_BYTES.delete(self._shard, room_id, origin)
+            del self._trays[room_id, origin]
+
+
+@operation
+def claim_trays(shard: Shard, index: int, most: int) -> list[tuple[str, str]]:
+    return shard.local(Inbox).claim(most)
+
+
+@operation
+def renew_claim(shard: Shard, room_id: str, origin: str) -> None:
+    shard.local(Inbox).renew(room_id, origin)
+
+
+@operation
+def release_tray(shard: Shard, room_id: str, origin: str, is_stuck: bool) -> None:
+    shard.local(Inbox).release(room_id, origin, is_stuck)

@@ -1,0 +1,65 @@
+"""Handshake events, committed before they are signed.
+
+A handshake event is signed before any room holds it. Committing it first means that a sealed
+cluster or a deposed owner cannot get it signed. A join's intent is also the room's join lock, and
+the reason to keep events that arrive before the room does.
+"""
+
+import msgspec
+
+from cairn.cluster.operations import job, operation
+from cairn.cluster.shard import Shard, now_ms
+from cairn.cluster.tables import Keep, Records, Retention
+from cairn.protocol.events import Event
+
+LIFE_MS = 20_000
+
+
+class Intent(msgspec.Struct, array_like=True, gc=False):
+    event_id: str
+    version: str
+    expires_ms: int
+
+
+_BRIEF = Retention(Keep.EXPIRES, "For 20 seconds after a handshake was last worked on.")
+INTENTS = Records(148, "handshake intents", Intent, _BRIEF)
+JOINS = Records(149, "joins under way", Intent, _BRIEF)
+
+
+@operation
+def intend(shard: Shard, room_id: str, event_id: str, version: str) -> None:
+    INTENTS.put(shard, room_id, event_id, value=Intent(event_id, version, now_ms() + LIFE_MS))
+
+
+@operation
+def intend_join(shard: Shard, room_id: str, event_id: str, version: str) -> bool:
+    """Take or renew the room's join lock. False if another join holds it."""
+    holder = join_under_way(shard, room_id)
+    if holder and holder.event_id != event_id:
+        return False
+    JOINS.put(shard, room_id, value=Intent(event_id, version, now_ms() + LIFE_MS))
+    return True
+
+
+@operation
+def end_join(shard: Shard, room_id: str, event_id: str) -> None:
+    if (holder := JOINS.get(shard, room_id)) and holder.event_id == event_id:
+        JOINS.delete(shard, room_id)
+
+
+def join_under_way(shard: Shard, room_id: str) -> Intent | None:
+    intent = JOINS.get(shard, room_id)
+    return intent if intent and intent.expires_ms > now_ms() else None
+
+
+def is_being_joined_by(shard: Shard, event: Event) -> bool:
+    intent = JOINS.get(shard, event.room_id)
+    return intent is not None and intent.event_id == event.event_id
+
+
+@job(60.0)
+def expire_intents(shard: Shard) -> None:
+    for records in (INTENTS, JOINS):
+        for key, intent in list(records.under(shard)):
+            if intent.expires_ms < now_ms():
+                records.table.delete(shard, key)

@@ -1,0 +1,56 @@
+"""Putting a room's events into the outbound log, in the step that stores them."""
+
+from collections import Counter
+
+from cairn.protocol.events import Event
+from cairn.protocol.identifiers import is_server_name, server_of
+from cairn.rooms.model import Entry, StateChange
+from cairn.rooms.observers import on_event, on_state_change
+from cairn.rooms.remote.intents import is_being_joined_by
+from cairn.rooms.remote.outbound_log import OutboundLog, Pdu, ServerChange
+from cairn.rooms.room import Room
+
+
+def publish(room: Room, entry: Entry, skip: str = "") -> None:
+    """Send an event to the room's servers, and to one that the event has just put out."""
+    also = _removed_server(room, entry)
+    pdu = Pdu(entry.event, room.version.identifier, "" if also == skip else also, skip)
+    room.shard.local(OutboundLog).append(pdu)
+
+
+@on_event
+def _publish_own_event(room: Room, entry: Entry) -> None:
+    if server_of(entry.event.sender) == room.shard.server_name and not _is_relayed(
+        room, entry.event
+    ):
+        publish(room, entry)
+
+
+@on_state_change
+def _track_servers(room: Room, changes: list[StateChange]) -> None:
+    gained: Counter[str] = Counter()
+    for change in changes:
+        if step := (change.new_membership == "join") - (change.old_membership == "join"):
+            gained[server_of(change.key[1])] += step
+    for server, step in gained.items():
+        count = room.joined_servers.get(server, 0)
+        if (count > 0) != (count - step > 0) and server != room.shard.server_name:
+            room.shard.local(OutboundLog).server_changed(
+                ServerChange(room.room_id, server, count > 0)
+            )
+
+
+def _is_relayed(room: Room, event: Event) -> bool:
+    """The server that takes our join sends it to the others."""
+    return event.membership == "join" and is_being_joined_by(room.shard, event)
+
+
+def _removed_server(room: Room, entry: Entry) -> str:
+    event = entry.event
+    if event.membership not in ("leave", "ban") or event.state_key is None:
+        return ""
+    server = server_of(event.state_key)
+    if server == room.shard.server_name or not is_server_name(server):
+        return ""
+    was = room.membership(event.state_key, entry.state_before)
+    return server if was in ("join", "invite", "knock") else ""

@@ -1,0 +1,241 @@
+"""A room's history as another server may read it.
+
+Lists leave out any event that has a compacted parent. A stock server that is given an event asks
+for each parent and the state there, and drops the event and all its descendants if it gets a 404.
+"""
+
+import heapq
+from collections.abc import Collection, Iterable, Iterator
+from itertools import islice
+
+import msgspec
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.events import Event, redact_event
+from cairn.protocol.identifiers import server_of
+from cairn.protocol.names import HISTORY_VISIBILITY_KEY, MEMBER
+from cairn.protocol.visibility import server_may_see, visibility_of
+from cairn.rooms.answers import compacted_answer
+from cairn.rooms.client.dates import nearest_event
+from cairn.rooms.model import Compacted, Entry, Found, Lookup, StateVersion, Unknown
+from cairn.rooms.registry import find_event, require_room
+from cairn.rooms.remote.servers import is_allowed, shared_room
+from cairn.rooms.room import Room
+
+MAX_LIST_BYTES = 4 << 20
+MAX_MEMBERS_SEARCHED = 2000
+PAGE_EVENTS = 1000
+
+Body = tuple[str, bytes]
+"""An event's ID and its JSON."""
+
+
+class Reading(msgspec.Struct):
+    """An answer, and the unsigned statement to put beside it if it reaches compacted history."""
+
+    version: str = ""
+    events: list[Event] = []
+    notice: JsonObject | None = None
+    state: StateVersion | None = None
+    numbers: list[int] | None = None
+
+
+class StatePage(msgspec.Struct, array_like=True):
+    bodies: list[Body]
+    last: int
+    """Where to go on from, or 0 at the end."""
+
+
+class Viewer:
+    """What one server may see of a room, for the length of a request."""
+
+    def __init__(self, room: Room, server: str) -> None:
+        self._room = room
+        self._server = server
+        self._verdicts: dict[StateVersion, bool] = {}
+
+    def show(self, entry: Entry) -> Event:
+        if self.may_see(entry.state_before, entry.state_after):
+            return entry.event
+        return redact_event(entry.event, self._room.version)
+
+    def notice(self, event_id: str, lookup: Lookup) -> JsonObject | None:
+        """The compacted answer. It names the event only to a server that could have seen it."""
+        room_id = self._room.room_id
+        if isinstance(lookup, Found):
+            return None
+        if isinstance(lookup, Compacted) and not self.may_see(
+            lookup.state_before, lookup.state_after
+        ):
+            return compacted_answer(room_id, None, lookup.checkpoint)
+        return compacted_answer(room_id, event_id, lookup)
+
+    def may_see(self, before: StateVersion | None, after: StateVersion | None) -> bool:
+        # An outlier is part of some state or auth chain, which every server in the room may have.
+        return before is None or after is None or self._sees(before) or self._sees(after)
+
+    def _sees(self, state: StateVersion) -> bool:
+        if state not in self._verdicts:
+            visibility = visibility_of(self._room.state_event(HISTORY_VISIBILITY_KEY, state))
+            memberships = (self._room.membership(user, state) for user in self._users(state))
+            self._verdicts[state] = server_may_see(visibility, memberships)
+        return self._verdicts[state]
+
+    def _users(self, state: StateVersion) -> Iterator[str]:
+        """The server's users. In a large room, one who has since left may be overlooked."""
+        joined = islice(self._room.members("join", self._server), MAX_MEMBERS_SEARCHED)
+        yield from (user_id for user_id, _ in joined)
+        members = islice(self._room.state_items(state, type=MEMBER), MAX_MEMBERS_SEARCHED)
+        yield from (user_id for (_, user_id), _ in members if server_of(user_id) == self._server)
+
+
+class _Walk:
+    """Ancestors, the nearest first."""
+
+    def __init__(self, room: Room, server: str, known: Collection[str], min_depth: int) -> None:
+        self.reading = Reading(room.version.identifier)
+        self._room = room
+        self._viewer = Viewer(room, server)
+        self._known = known
+        self._min_depth = min_depth
+        self._visited = set(known)
+        self._lookups: dict[str, Lookup] = {}
+        self._next: list[tuple[bool, int, int, Entry]] = []
+
+    def lookup(self, event_id: str) -> Lookup:
+        if event_id not in self._lookups:
+            found = self._lookups[event_id] = self._room.lookup(event_id)
+            if not isinstance(found, Found) and self.reading.notice is None:
+                self.reading.notice = self._viewer.notice(event_id, found)
+        return self._lookups[event_id]
+
+    def run(self, start: Iterable[str], limit: int) -> Reading:
+        self._visit(start, is_direct=True)
+        events, size, has_more = self.reading.events, 0, False
+        while self._next and not has_more:
+            entry = heapq.heappop(self._next)[-1]
+            parents = [parent for parent in entry.event.prev_events if parent not in self._known]
+            if not any(isinstance(self.lookup(parent), Compacted) for parent in parents):
+                events.append(self._viewer.show(entry))
+                size += len(entry.event.json)
+                self._visit(parents, is_direct=False)
+            has_more = len(events) >= limit or size > MAX_LIST_BYTES
+            self._room.shard.pause()
+        return self.reading
+
+    def _visit(self, event_ids: Iterable[str], is_direct: bool) -> None:
+        for event_id in event_ids:
+            if event_id not in self._visited:
+                self._visited.add(event_id)
+                if isinstance(found := self.lookup(event_id), Found):
+                    self._consider(found.entry, is_direct)
+
+    def _consider(self, entry: Entry, is_direct: bool) -> None:
+        if entry.state_before is not None and entry.event.depth >= self._min_depth:
+            heapq.heappush(self._next, (not is_direct, -entry.event.depth, entry.number, entry))
+
+
+@operation
+def read_event(shard: Shard, index: int, origin: str, event_id: str) -> tuple[Reading, bool]:
+    """The event if this shard has it for that server, and whether the shard has dropped anchors."""
+    room, found = find_event(shard, event_id)
+    if room and origin in room.joined_servers and is_allowed(room, origin):
+        viewer = Viewer(room, origin)
+        events = [viewer.show(found.entry)] if isinstance(found, Found) else []
+        return Reading(room.version.identifier, events, viewer.notice(event_id, found)), False
+    # To an outsider an event must look like one that never was.
+    _, nothing = find_event(shard, "")
+    return Reading(), isinstance(nothing, Unknown) and nothing.may_have_expired
+
+
+@operation
+def read_backfill(shard: Shard, room_id: str, origin: str, start: list[str], limit: int) -> Reading:
+    room = shared_room(shard, room_id, origin)
+    return _Walk(room, origin, (), 0).run(start, limit)
+
+
+@operation
+def read_missing(
+    shard: Shard,
+    room_id: str,
+    origin: str,
+    earliest: list[str],
+    latest: list[str],
+    limit: int,
+    min_depth: int,
+) -> Reading:
+    room = shared_room(shard, room_id, origin)
+    walk = _Walk(room, origin, {*earliest, *latest}, min_depth)
+    tips = [found.entry.event for found in map(walk.lookup, latest) if isinstance(found, Found)]
+    reading = walk.run([parent for tip in tips for parent in tip.prev_events], limit)
+    reading.events.sort(key=lambda event: event.depth)
+    return reading
+
+
+@operation
+def read_state_version(shard: Shard, room_id: str, origin: str, event_id: str) -> Reading:
+    """The exact state before an event, which outlives the event's body."""
+    room = shared_room(shard, room_id, origin)
+    found = room.lookup(event_id)
+    reading = Reading(room.version.identifier, notice=Viewer(room, origin).notice(event_id, found))
+    if not isinstance(found, Unknown):
+        reading.state = (found.entry if isinstance(found, Found) else found).state_before
+    if reading.state is None and reading.notice is None and room.head.horizon:
+        reading.notice = compacted_answer(room_id, None, room.checkpoint)
+    return reading
+
+
+@operation
+def read_auth_chain(shard: Shard, room_id: str, origin: str, event_id: str) -> Reading:
+    room = shared_room(shard, room_id, origin)
+    found = room.lookup(event_id)
+    reading = Reading(room.version.identifier, notice=Viewer(room, origin).notice(event_id, found))
+    if isinstance(found, Found):
+        reading.numbers = room.auth_chain([found.entry.event])
+    return reading
+
+
+@operation
+def read_date(shard: Shard, room_id: str, origin: str, ts: int, backwards: bool) -> Reading:
+    """The event nearest to a time, unless a nearer one could be in history that we lack."""
+    room = shared_room(shard, room_id, origin)
+    nearest, reading = nearest_event(room, ts, backwards, lambda entry: True), Reading()
+    if nearest.cut is not None:
+        reading.notice = compacted_answer(room_id, None, nearest.cut)
+    elif nearest.event_id and not nearest.gap:
+        found = room.lookup(nearest.event_id)
+        reading.events = [found.entry.event] if isinstance(found, Found) else []
+    return reading
+
+
+@operation
+def read_state_page(
+    shard: Shard, room_id: str, state: StateVersion, after: int, of_chain: bool, with_json: bool
+) -> StatePage:
+    """Part of a state or of its auth chain. The caller has checked who is asking."""
+    room = require_room(shard, room_id)
+    links = room.state_and_chain(state, after, PAGE_EVENTS)
+    numbers = [link.number for link in links if (link.in_chain if of_chain else link.in_state)]
+    bodies = _bodies(room, numbers, with_json)
+    is_short = len(bodies) < len(numbers)
+    return StatePage(
+        bodies, numbers[len(bodies) - 1] if is_short else links[-1].number if links else 0
+    )
+
+
+@operation
+def read_bodies(shard: Shard, room_id: str, numbers: list[int]) -> list[Body]:
+    """As many of these as fit in one answer, and at least one."""
+    return _bodies(require_room(shard, room_id), numbers, with_json=True)
+
+
+def _bodies(room: Room, numbers: list[int], with_json: bool) -> list[Body]:
+    bodies, size = [], 0
+    for number in numbers:
+        bodies.append((room.event_id(number), room.event_json(number) if with_json else b""))
+        room.shard.pause()
+        if (size := size + len(bodies[-1][1])) > MAX_LIST_BYTES:
+            break
+    return bodies

@@ -1,0 +1,127 @@
+"""Taking the events of a transaction: each gets its verdict, or a place in the inbox."""
+
+from itertools import islice
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import parts_of
+from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import Event
+from cairn.rooms.model import Missing
+from cairn.rooms.registry import open_room
+from cairn.rooms.remote.inbox import UNVERIFIED, Inbox, held_as
+from cairn.rooms.remote.intents import join_under_way
+from cairn.rooms.remote.servers import is_allowed
+from cairn.rooms.room import Room
+
+NOT_IN_ROOM = "This server is not in the room"
+SHUT_OUT = "The room's server ACL shuts this server out"
+MAX_RELEASED = 100
+MAX_WAITING_CHILDREN = 20
+UNVERIFIED_PAGE = 50
+
+
+@operation
+def version_of(shard: Shard, room_id: str) -> tuple[str, bool] | None:
+    """A room's version, and whether that is final, which it is not until a first join ends."""
+    if (room := open_room(shard, room_id)) is not None:
+        return room.version.identifier, True
+    intent = join_under_way(shard, room_id)
+    return (intent.version, False) if intent else None
+
+
+@operation
+def receive_events(shard: Shard, index: int, origin: str, events: list[Event]) -> dict[str, str]:
+    """Errors by event ID. A rejected event is no error: it is stored, as its children need it."""
+    errors = {}
+    for event in events:
+        if (error := _receive(shard, origin, event)) is not None:
+            errors[event.event_id] = error
+        shard.pause()
+    return errors
+
+
+@operation
+def hold_unverified(shard: Shard, room_id: str, origin: str, event_id: str, json: bytes) -> str:
+    """Keep an event whose signer's keys cannot be fetched just now. Gives an error, or nothing."""
+    room = open_room(shard, room_id)
+    if not (room and room.is_joined) and not join_under_way(shard, room_id):
+        return NOT_IN_ROOM
+    if room and not is_allowed(room, origin):
+        return SHUT_OUT
+    inbox = shard.local(Inbox)
+    inbox.require_space(room_id, origin)
+    inbox.add_unverified(room_id, origin, event_id, json)
+    inbox.call_for_work(room_id, origin)
+    return ""
+
+
+@operation
+def unverified_events(shard: Shard, room_id: str, origin: str, after: str) -> dict[str, bytes]:
+    rows = islice(UNVERIFIED.under(shard, room_id, origin, start=(after + "\0",)), UNVERIFIED_PAGE)
+    return {parts_of(key, str)[0]: json for key, json in rows}
+
+
+@operation
+def settle_unverified(
+    shard: Shard, room_id: str, origin: str, outcomes: dict[str, Event | None]
+) -> None:
+    """None stands for an event that proved to be forged."""
+    inbox = shard.local(Inbox)
+    for event_id, event in outcomes.items():
+        if event is not None:
+            inbox.add(origin, event)
+        inbox.remove_unverified(room_id, origin, event_id)
+
+
+def _receive(shard: Shard, origin: str, event: Event) -> str | None:
+    room, inbox = open_room(shard, event.room_id), shard.local(Inbox)
+    if room is None or not room.is_joined:
+        if not join_under_way(shard, event.room_id):
+            return NOT_IN_ROOM
+        hold(inbox, origin, event, [])
+        return None
+    if not is_allowed(room, origin):
+        return SHUT_OUT
+    with room.writing():
+        try:
+            outcome = room.receive(event)
+        except MatrixError as refusal:
+            if is_passing(refusal):
+                raise
+            return refusal.message
+        if isinstance(outcome, Missing):
+            hold(inbox, origin, event, outcome.parents)
+            return None
+        if event.event_id in inbox.awaited:
+            _release_children(room, inbox, event.event_id)
+    return None if outcome.number else outcome.reason
+
+
+def is_passing(refusal: MatrixError) -> bool:
+    """Whether it says nothing about the event, so that the sender must be made to try again."""
+    return refusal.status == 429 or refusal.status >= 500
+
+
+def hold(inbox: Inbox, origin: str, event: Event, missing_parents: list[str]) -> None:
+    inbox.require_space(event.room_id, origin)
+    inbox.add(origin, event)
+    held = held_as(origin, event)
+    for parent in missing_parents:
+        inbox.awaited[parent] = [held, *inbox.awaited.get(parent, ())][:MAX_WAITING_CHILDREN]
+    inbox.call_for_work(event.room_id, origin)
+
+
+def _release_children(room: Room, inbox: Inbox, event_id: str) -> None:
+    """Judge what was waiting only for this event. A long queue is left to a drain."""
+    waiting = inbox.awaited.pop(event_id)
+    for _ in range(MAX_RELEASED):
+        if not waiting:
+            return
+        held = waiting.pop()
+        room.shard.pause()
+        child = inbox.get(held) if held.room_id == room.room_id else None
+        if child is not None and not isinstance(room.receive(child), Missing):
+            inbox.remove(held)
+            waiting += inbox.awaited.pop(child.event_id, [])
+    inbox.call_for_work(room.room_id)

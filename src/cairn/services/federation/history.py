@@ -1,0 +1,264 @@
+"""Serving history to other servers: in turns, in pages, and with our events signed."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from typing import TypeVar
+from weakref import WeakValueDictionary
+
+import orjson
+from lru import LRU
+
+from cairn.cluster.shard import now_ms
+from cairn.federation.shared_work import SharedWork
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import MatrixError, not_found
+from cairn.protocol.events import Event, load_event
+from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
+from cairn.rooms.answers import compacted_answer
+from cairn.rooms.model import StateVersion, Unknown
+from cairn.rooms.remote import reading
+from cairn.rooms.remote.reading import PAGE_EVENTS, Body, Reading
+from cairn.services.federation.signer import Signer
+from cairn.services.front import Front
+
+T = TypeVar("T")
+
+READS_PER_ORIGIN = 3
+READS_PER_SHARD = 2
+"""From one front. Live events reach a shard without queueing here, so they outrank history."""
+CACHED_PAGES = 16
+SLICE_EVENTS = 100
+MAX_STARTS = 100
+
+_Page = tuple[bytes, int]
+"""Array elements joined by commas, and where to go on from."""
+
+
+class History:
+    """Nothing is shed: a few errors make a stock server ignore us for ten minutes.
+
+    An origin has only a few places in a shard's queue, and a long answer queues again for each
+    page, so the wait for a turn depends on how many servers ask and not on how much they want.
+    """
+
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        self._call = front.cluster.call
+        self._signer = front.service(Signer)
+        self._own_mark = f':{front.server_name}"'.encode()
+        self._origins: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
+        self._shards = [
+            asyncio.Semaphore(READS_PER_SHARD) for _ in range(front.cluster.shard_count)
+        ]
+        self._page_reads = SharedWork[_Page]()
+        self._pages: LRU[tuple[object, ...], _Page] = LRU(CACHED_PAGES)
+
+    async def event(self, origin: str, event_id: str) -> JsonObject:
+        """The request names no room, so "not found" takes the word of every shard."""
+        async with self._places_of(origin):
+            asked = [
+                asyncio.ensure_future(self._call(reading.read_event, index, origin, event_id))
+                for index in range(self._front.cluster.shard_count)
+            ]
+            try:
+                return await self._first_to_know(asked, event_id)
+            finally:
+                for question in asked:
+                    if not question.cancel():
+                        question.exception()
+
+    async def backfill(self, origin: str, room_id: str, start: list[str], limit: int) -> JsonObject:
+        found = await self._in_turn(
+            origin,
+            room_id,
+            lambda: self._call(reading.read_backfill, room_id, origin, start[:MAX_STARTS], limit),
+        )
+        if not found.events:
+            # Even an empty 200 would stop the asker from trying another server.
+            raise self._absent(found)
+        return self._envelope() | await self._listed("pdus", found)
+
+    async def missing_events(
+        self,
+        origin: str,
+        room_id: str,
+        earliest: list[str],
+        latest: list[str],
+        limit: int,
+        min_depth: int,
+    ) -> JsonObject:
+        found = await self._in_turn(
+            origin,
+            room_id,
+            lambda: self._call(
+                reading.read_missing,
+                room_id,
+                origin,
+                earliest,
+                latest[:MAX_STARTS],
+                limit,
+                min_depth,
+            ),
+        )
+        return await self._listed("events", found)
+
+    async def nearest(self, origin: str, room_id: str, ts: int, backwards: bool) -> JsonObject:
+        found = await self._in_turn(
+            origin, room_id, lambda: self._call(reading.read_date, room_id, origin, ts, backwards)
+        )
+        if found.notice:
+            # The one harmless error after which a stock server asks another.
+            raise MatrixError(404, "M_UNRECOGNIZED", "That time is compacted", self._notice(found))
+        if not found.events:
+            raise self._absent(found)
+        event = found.events[0]
+        return {"event_id": event.event_id, "origin_server_ts": event.origin_server_ts}
+
+    async def event_auth(self, origin: str, room_id: str, event_id: str) -> AsyncIterator[bytes]:
+        found = await self._in_turn(
+            origin, room_id, lambda: self._call(reading.read_auth_chain, room_id, origin, event_id)
+        )
+        if found.numbers is None:
+            raise self._absent(found)
+        chain = self.events(origin, room_id, ROOM_VERSIONS[found.version], found.numbers)
+        return stream_object({}, {"auth_chain": [chain]})
+
+    async def state(
+        self, origin: str, room_id: str, event_id: str, *, ids_only: bool
+    ) -> AsyncIterator[bytes]:
+        found = await self._in_turn(
+            origin,
+            room_id,
+            lambda: self._call(reading.read_state_version, room_id, origin, event_id),
+        )
+        if found.state is None:
+            raise self._absent(found)
+        version = None if ids_only else ROOM_VERSIONS[found.version]
+        names = ("pdu_ids", "auth_chain_ids") if ids_only else ("pdus", "auth_chain")
+        lists = {
+            name: [self.state_part(origin, room_id, version, found.state, of_chain=bool(place))]
+            for place, name in enumerate(names)
+        }
+        return stream_object(self._notice(found), lists)
+
+    async def state_part(
+        self,
+        origin: str,
+        room_id: str,
+        version: RoomVersion | None,
+        state: StateVersion,
+        *,
+        of_chain: bool,
+    ) -> AsyncIterator[bytes]:
+        """Runs of events, or with no `version` of their IDs. Askers share each page's work."""
+
+        async def read(after: int) -> _Page:
+            async with self._shards[self._front.cluster.shard_of(room_id)]:
+                page = await self._call(
+                    reading.read_state_page, room_id, state, after, of_chain, version is not None
+                )
+            if version is None:
+                return orjson.dumps([event_id for event_id, _ in page.bodies])[1:-1], page.last
+            return await self._join_bodies(page.bodies, version), page.last
+
+        after = 0
+        while True:
+            key = (room_id, state, after, of_chain, version)
+            # Only IDs are kept, as a redaction can change a body.
+            if (page := self._pages.get(key)) is None:
+                async with self._places_of(origin):
+                    page = await self._page_reads.run(key, lambda: read(after))  # noqa: B023
+                if version is None:
+                    self._pages[key] = page
+            run, after = page
+            yield run
+            if not after:
+                return
+
+    async def events(
+        self, origin: str, room_id: str, version: RoomVersion, numbers: list[int]
+    ) -> AsyncIterator[bytes]:
+        done = 0
+        while part := numbers[done : done + PAGE_EVENTS]:
+            bodies = await self._in_turn(
+                origin, room_id, lambda: self._call(reading.read_bodies, room_id, part)
+            )
+            done += len(bodies)
+            yield await self._join_bodies(bodies, version)
+
+    async def signed(self, events: Iterable[Event], version: RoomVersion) -> list[orjson.Fragment]:
+        fragments = []
+        for count, event in enumerate(events, 1):
+            fragments.append(orjson.Fragment(self._signer.pdu(event, version)))
+            if count % SLICE_EVENTS == 0:
+                await asyncio.sleep(0)
+        return fragments
+
+    async def _first_to_know(
+        self, asked: list[asyncio.Task[tuple[Reading, bool]]], event_id: str
+    ) -> JsonObject:
+        may_have_expired = False
+        for question in asyncio.as_completed(asked):
+            found, has_dropped_anchors = await question
+            if found.events:
+                return self._envelope() | await self._listed("pdus", found)
+            if found.notice:
+                raise self._absent(found)
+            may_have_expired |= has_dropped_anchors
+        raise self._absent(
+            Reading(notice=compacted_answer(None, event_id, Unknown(may_have_expired)))
+        )
+
+    async def _join_bodies(self, bodies: list[Body], version: RoomVersion) -> bytes:
+        parts, signed = [], 0
+        for event_id, json in bodies:
+            if self._own_mark in json:
+                json = self._signer.pdu(load_event(json, event_id, version), version)
+                if (signed := signed + 1) % SLICE_EVENTS == 0:
+                    await asyncio.sleep(0)
+            parts.append(json)
+        return b",".join(parts)
+
+    async def _listed(self, name: str, found: Reading) -> JsonObject:
+        return {name: await self.signed(found.events, ROOM_VERSIONS[found.version])} | self._notice(
+            found
+        )
+
+    async def _in_turn(self, origin: str, room_id: str, read: Callable[[], Awaitable[T]]) -> T:
+        async with self._places_of(origin), self._shards[self._front.cluster.shard_of(room_id)]:
+            return await read()
+
+    def _places_of(self, origin: str) -> asyncio.Semaphore:
+        places = self._origins.get(origin)
+        if places is None:
+            places = self._origins[origin] = asyncio.Semaphore(READS_PER_ORIGIN)
+        return places
+
+    def _notice(self, found: Reading) -> JsonObject:
+        return self._signer.compacted(found.notice) if found.notice else {}
+
+    def _absent(self, found: Reading) -> MatrixError:
+        return not_found("This server does not hold that history", self._notice(found))
+
+    def _envelope(self) -> JsonObject:
+        return {"origin": self._front.server_name, "origin_server_ts": now_ms()}
+
+
+async def stream_object(
+    fields: JsonObject, arrays: dict[str, list[AsyncIterator[bytes]]]
+) -> AsyncIterator[bytes]:
+    """A JSON object, with arrays made from runs of elements as they come.
+
+    If a run fails, the object is never closed, so nobody can mistake a part for the whole.
+    """
+    pending = orjson.dumps(fields)[:-1] + (b"," if fields else b"")
+    for place, (name, sources) in enumerate(arrays.items()):
+        pending += b'%b"%b":[' % (b"," if place else b"", name.encode())
+        separator = b""
+        for source in sources:
+            async for run in source:
+                if run:
+                    yield pending + separator + run
+                    pending, separator = b"", b","
+        pending += b"]"
+    yield pending + b"}"

@@ -1,0 +1,275 @@
+"""Our users' joins, knocks, leaves and invites that need another server's part.
+
+Each event is committed as an intent before it is signed. Each call records the outcome.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import Any
+
+import msgspec
+
+from cairn.accounts.memberships import membership_in, record_remote, reject_remote
+from cairn.cluster.shard import now_ms
+from cairn.cluster.tasks import Tasks
+from cairn.federation.client import endpoint
+from cairn.federation.errors import Refused, RemoteError, Unreachable
+from cairn.federation.shared_work import SharedWork
+from cairn.protocol.building import finish_event
+from cairn.protocol.canonical import JsonObject, decode_json, decode_object
+from cairn.protocol.errors import MatrixError, not_found
+from cairn.protocol.events import Event, load_event, sign_event
+from cairn.protocol.hashes import encode_pdu
+from cairn.protocol.identifiers import is_server_name, server_of
+from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
+from cairn.protocol.signing import signatures_by
+from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion, room_version
+from cairn.rooms.remote import joining
+from cairn.rooms.remote.admission import complete_invite, prepare_invite
+from cairn.rooms.remote.intents import LIFE_MS, end_join, intend, intend_join
+from cairn.services.federation.large_answers import StateAnswer, fetch_state, store_state
+from cairn.services.federation.outside import remote
+from cairn.services.federation.previews import stripped_state
+from cairn.services.federation.signer import Signer
+from cairn.services.federation.verifier import Verifier
+from cairn.services.front import Front
+
+logger = logging.getLogger(__name__)
+
+MAX_SERVERS_TRIED = 10
+MAX_HANDSHAKE_BYTES = 1 << 20
+TURN_POLL_S = 0.1
+GAP_PATIENCE_S = 30.0
+_TRY_ANOTHER = ("M_UNABLE_TO_AUTHORISE_JOIN", "M_UNABLE_TO_GRANT_JOIN", "M_UNRECOGNIZED")
+_GRAPH_FIELDS = ("auth_events", "prev_events", "depth")
+
+
+class _Offer(msgspec.Struct):
+    event: JsonObject
+    room_version: str = "1"
+
+
+async def join_remote(
+    front: Front, user_id: str, room_id: str, via: Sequence[str], content: JsonObject
+) -> None:
+    """It goes on if the client leaves, and a client that asks again waits for the same join."""
+    handshake = _Handshake(front, user_id, room_id, {**content, "membership": "join"})
+    await front.service(_joins).run(
+        (user_id, room_id), lambda: handshake.try_each(via, handshake.join)
+    )
+
+
+async def knock_remote(
+    front: Front, user_id: str, room_id: str, via: Sequence[str], content: JsonObject
+) -> None:
+    handshake = _Handshake(front, user_id, room_id, {**content, "membership": "knock"})
+    await handshake.try_each(via, handshake.knock_or_leave)
+
+
+async def leave_remote(
+    front: Front, user_id: str, room_id: str, content: JsonObject, via: Sequence[str] = ()
+) -> None:
+    """Decline an invite or withdraw a knock. If no server takes it, it ends for the user alone."""
+    handshake = _Handshake(front, user_id, room_id, {**content, "membership": "leave"})
+    try:
+        await handshake.try_each(via, handshake.knock_or_leave)
+    except MatrixError as error:
+        logger.info("No server took the leave of %s from %s: %s", user_id, room_id, error.message)
+        await front.cluster.call(reject_remote, user_id, room_id, now_ms())
+
+
+async def invite_remote(
+    front: Front, sender: str, room_id: str, invitee: str, content: JsonObject
+) -> str:
+    """Gives the invite's event ID."""
+    content = {**content, "membership": "invite"}
+    invitation = await front.cluster.call(prepare_invite, room_id, sender, invitee, content)
+    event, version = invitation.event, ROOM_VERSIONS[invitation.version]
+    signer, server = front.service(Signer), server_of(invitee)
+    body = {
+        "room_version": version.identifier,
+        "event": decode_object(signer.pdu(event, version)),
+        "invite_room_state": [decode_object(signer.pdu(e, version)) for e in invitation.preview],
+    }
+    uri = endpoint("v2/invite/{}/{}", room_id, event.event_id)
+    answer = await remote(front).call(
+        server, "PUT", uri, JsonObject, body, limit=MAX_HANDSHAKE_BYTES
+    )
+    signed = _with_signatures_of(server, event, answer.get("event"), version)
+    await front.cluster.call(complete_invite, room_id, signed)
+    return event.event_id
+
+
+def _joins(front: Front) -> SharedWork[None]:
+    return SharedWork()
+
+
+class _Handshake:
+    def __init__(self, front: Front, user_id: str, room_id: str, content: JsonObject) -> None:
+        self._front = front
+        self._call = front.cluster.call
+        self._user_id = user_id
+        self._room_id = room_id
+        self._content = {key: value for key, value in content.items() if key != JOIN_AUTHORISER}
+        self._kind: str = content["membership"]
+
+    async def try_each(self, via: Iterable[str], attempt: Callable[[str], Awaitable[None]]) -> None:
+        """A resident's clear refusal is final. Anything else is a reason to try the next."""
+        failure = not_found("No server is known that could be asked about that room")
+        for server in await self._candidates(via):
+            try:
+                return await attempt(server)
+            except Refused as refusal:
+                if refusal.remote_status in (400, 403) and refusal.errcode not in _TRY_ANOTHER:
+                    raise
+                failure = refusal
+            except RemoteError as error:
+                failure = error
+        raise failure
+
+    async def knock_or_leave(self, server: str) -> None:
+        event, version = await self._make(server)
+        await self._call(intend, self._room_id, event.event_id, version.identifier)
+        template = "v1/send_knock/{}/{}" if self._kind == "knock" else "v2/send_leave/{}/{}"
+        uri, body = endpoint(template, self._room_id, event.event_id), self._sign(event, version)
+        answer = await remote(self._front).call(
+            server, "PUT", uri, JsonObject, body, limit=MAX_HANDSHAKE_BYTES
+        )
+        preview = stripped_state(answer.get("knock_room_state"))
+        await self._call(record_remote, self._user_id, event, version.identifier, preview)
+
+    async def join(self, server: str) -> None:
+        while True:
+            is_member, _, is_busy = await self._status()
+            if is_member:
+                return None
+            if not is_busy:
+                event, version = await self._make(server)
+                if await self._call(intend_join, self._room_id, event.event_id, version.identifier):
+                    return await self._join_in_turn(server, event, version)
+            await asyncio.sleep(TURN_POLL_S)
+
+    async def _join_in_turn(self, server: str, event: Event, version: RoomVersion) -> None:
+        async def renew() -> None:
+            await asyncio.sleep(LIFE_MS / 4000)
+            await self._call(intend_join, self._room_id, event.event_id, version.identifier)
+
+        renewal = Tasks()
+        renewal.repeat(renew, 0)
+        try:
+            _, is_resident, _ = await self._status()
+            query = {"omit_members": "true" if is_resident else "false"}
+            uri = endpoint("v2/send_join/{}/{}", self._room_id, event.event_id, query=query)
+            answer = await fetch_state(self._front, server, "PUT", uri, self._sign(event, version))
+            join = await self._countersigned(server, event, answer, version)
+            if is_resident:
+                await self._add_join(server, join)
+            else:
+                await self._import(server, join, answer, version)
+        finally:
+            renewal.cancel()
+            await self._call(end_join, self._room_id, event.event_id)
+
+    async def _countersigned(
+        self, server: str, event: Event, answer: StateAnswer, version: RoomVersion
+    ) -> Event:
+        authoriser = event.content.get(JOIN_AUTHORISER)
+        if authoriser is None:
+            return event
+        try:
+            join = _with_signatures_of(
+                server_of(authoriser), event, decode_json(answer.event), version
+            )
+            await Verifier(self._front).one(self._sign(join, version), version)
+        except MatrixError as error:
+            raise Unreachable(server, f"The join is not authorised: {error.message}") from None
+        return join
+
+    async def _import(
+        self, server: str, join: Event, answer: StateAnswer, version: RoomVersion
+    ) -> None:
+        room_id, name = self._room_id, version.identifier
+
+        async def store(events: list[Event], state: list[str]) -> list[str]:
+            return await self._call(
+                joining.import_events, room_id, name, join.event_id, events, state
+            )
+
+        if answer.members_omitted:
+            raise Unreachable(server, "It left the members out, though all were asked for")
+        try:
+            await self._call(joining.begin_import, room_id, name, join.event_id)
+            await store_state(answer, room_id, version, Verifier(self._front), store)
+            await self._call(joining.finish_import, room_id, name, join)
+        except MatrixError as error:
+            raise Unreachable(
+                server, f"Its state of the room is unsound: {error.message}"
+            ) from None
+
+    async def _add_join(self, server: str, join: Event) -> None:
+        if await self._call(joining.add_own_join, self._room_id, join, server):
+            return
+        for _ in range(int(GAP_PATIENCE_S / TURN_POLL_S)):
+            await asyncio.sleep(TURN_POLL_S)
+            if (await self._status())[0]:
+                return
+        raise Unreachable(server, "The events before the join have not arrived yet")
+
+    async def _make(self, server: str) -> tuple[Event, RoomVersion]:
+        """Our event, placed in the room's graph where the server says. Nothing else is its word."""
+        query = None if self._kind == "leave" else {"ver": list(ROOM_VERSIONS)}
+        uri = endpoint(f"v1/make_{self._kind}/{{}}/{{}}", self._room_id, self._user_id, query=query)
+        offer = await remote(self._front).call(
+            server, "GET", uri, _Offer, limit=MAX_HANDSHAKE_BYTES
+        )
+        version, content = room_version(offer.room_version), dict(self._content)
+        offered = offer.event.get("content")
+        authoriser = offered.get(JOIN_AUTHORISER) if isinstance(offered, dict) else None
+        if self._kind == "join" and version.restricted_joins and isinstance(authoriser, str):
+            # Our own signature would pass for that of an authoriser on this server.
+            if self._front.is_local(authoriser):
+                raise Unreachable(server, "It named one of our users to authorise the join")
+            content[JOIN_AUTHORISER] = authoriser
+        pdu = {name: offer.event.get(name) for name in _GRAPH_FIELDS} | {
+            "type": MEMBER,
+            "room_id": self._room_id,
+            "sender": self._user_id,
+            "state_key": self._user_id,
+            "content": content,
+            "origin_server_ts": now_ms(),
+        }
+        try:
+            return finish_event(pdu, version), version
+        except MatrixError as error:
+            raise Unreachable(server, f"Its template is invalid: {error.message}") from None
+
+    async def _candidates(self, via: Iterable[str]) -> list[str]:
+        known = await self._call(membership_in, self._user_id, self._room_id)
+        hints = [server_of(known.sender), *_senders_servers(known.shown)] if known else []
+        servers = dict.fromkeys([*via, *hints, server_of(self._room_id)])
+        usable = [s for s in servers if is_server_name(s) and s != self._front.server_name]
+        return usable[:MAX_SERVERS_TRIED]
+
+    async def _status(self) -> tuple[bool, bool, bool]:
+        return await self._call(joining.join_status, self._room_id, self._user_id)
+
+    def _sign(self, event: Event, version: RoomVersion) -> bytes:
+        return sign_event(event.json, version, self._front.service(Signer).key)
+
+
+def _senders_servers(shown: bytes) -> list[str]:
+    """A knock leaves no other trace of who is in the room."""
+    return [server_of(event.get("sender", "")) for event in decode_json(shown or b"[]")]
+
+
+def _with_signatures_of(server: str, event: Event, returned: Any, version: RoomVersion) -> Event:
+    """Our event as we made it, with that server's signatures from the copy that it gave back."""
+    theirs = signatures_by(returned, server) if isinstance(returned, dict) else {}
+    sound = [
+        (k, text) for k, text in theirs.items() if isinstance(text, str) and len(k + text) < 200
+    ]
+    if not sound:
+        raise Unreachable(server, "It did not sign the event")
+    pdu = event.pdu() | {"signatures": {server: dict(sound[:1])}}
+    return load_event(encode_pdu(pdu, version), event.event_id, version)

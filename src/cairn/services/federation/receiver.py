@@ -1,0 +1,187 @@
+"""Incoming transactions: signatures are checked here, and each shard gets one call.
+
+Every step is harmless to repeat, so transaction IDs need not be remembered. A passing fault
+fails the whole request, which the sender repeats; it would never repeat a per-event error.
+"""
+
+import asyncio
+import logging
+from collections.abc import Coroutine
+from contextlib import suppress
+from operator import attrgetter
+from typing import Any
+
+from lru import LRU
+
+from cairn.accounts.memberships import PENDING, membership_in, record_remote
+from cairn.federation.transactions import MAX_EDUS, MAX_PDUS
+from cairn.protocol.canonical import JsonObject, encode_canonical
+from cairn.protocol.errors import MatrixError, bad_json
+from cairn.protocol.events import Event
+from cairn.protocol.identifiers import is_room_id, is_user_id
+from cairn.protocol.names import MEMBER
+from cairn.protocol.parsing import UnverifiedEvent, claimed_event_id, parse_pdu
+from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
+from cairn.rooms.remote.receiving import (
+    NOT_IN_ROOM,
+    hold_unverified,
+    is_passing,
+    receive_events,
+    version_of,
+)
+from cairn.services.federation.edus import EDU_HANDLERS
+from cairn.services.federation.verifier import KeysUnavailable, Verifier
+from cairn.services.front import Front
+
+logger = logging.getLogger(__name__)
+
+MAX_CACHED_ROOMS = 100_000
+KEY_PATIENCE_S = 3.0
+"""After this an event waits for its keys in the inbox, and no longer holds up its neighbours."""
+MAX_LOOSE_HANDLERS = 2000
+_BY_DEPTH = attrgetter("depth")
+
+_Parsed = tuple[UnverifiedEvent, RoomVersion, JsonObject]
+
+
+class Receiver:
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        self._cluster = front.cluster
+        self._versions: LRU[str, RoomVersion] = LRU(MAX_CACHED_ROOMS)
+        self._loose_handlers = 0
+
+    async def receive(self, origin: str, transaction: JsonObject) -> JsonObject:
+        """The answer's `pdus`."""
+        pdus, edus = transaction.get("pdus") or [], transaction.get("edus") or []
+        if not isinstance(pdus, list) or not isinstance(edus, list):
+            raise bad_json("pdus and edus must be arrays")
+        if len(pdus) > MAX_PDUS or len(edus) > MAX_EDUS:
+            raise bad_json(f"A transaction holds at most {MAX_PDUS} PDUs and {MAX_EDUS} EDUs")
+        contents = _by_type(edus)
+        for edu_type in [name for name in contents if EDU_HANDLERS[name].is_durable]:
+            await self._handle_edus(origin, edu_type, contents.pop(edu_type))
+        results = await self._receive_pdus(origin, pdus) if pdus else {}
+        # These come last, since a receipt or a typist may depend on one of the events.
+        if contents and self._loose_handlers < MAX_LOOSE_HANDLERS:
+            self._loose_handlers += 1
+            self._front.tasks.spawn(self._handle_loose_edus(origin, contents))
+        return results
+
+    async def _handle_edus(self, origin: str, edu_type: str, contents: list[JsonObject]) -> None:
+        try:
+            await EDU_HANDLERS[edu_type].handle(self._front, origin, contents)
+        except MatrixError as refusal:
+            if is_passing(refusal):
+                raise
+            logger.info("An %s from %s was refused: %s", edu_type, origin, refusal.message)
+
+    async def _handle_loose_edus(self, origin: str, contents: dict[str, list[JsonObject]]) -> None:
+        try:
+            for edu_type, of_type in contents.items():
+                await self._handle_edus(origin, edu_type, of_type)
+        finally:
+            self._loose_handlers -= 1
+
+    async def _receive_pdus(self, origin: str, pdus: list[Any]) -> JsonObject:
+        results: JsonObject = {}
+        parsed = await self._parse(pdus, results)
+        verifier = Verifier(self._front)
+        if any(verifier.lacks(unverified) for unverified, _, _ in parsed):
+            with suppress(TimeoutError):
+                async with asyncio.timeout(KEY_PATIENCE_S):
+                    await verifier.fetch_keys(unverified for unverified, _, _ in parsed)
+        by_shard: dict[int, list[Event]] = {}
+        for unverified, version, pdu in parsed:
+            event_id, room_id, error = unverified.event_id, unverified.room_id, ""
+            try:
+                event = verifier.verify(unverified, version)
+                by_shard.setdefault(self._cluster.shard_of(room_id), []).append(event)
+            except KeysUnavailable:
+                json = encode_canonical({k: v for k, v in pdu.items() if k != "unsigned"})
+                error = await self._cluster.call(hold_unverified, room_id, origin, event_id, json)
+            except MatrixError as refusal:
+                error = refusal.message
+            results[event_id] = {"error": error} if error else {}
+        await _all(
+            [self._store(index, origin, events, results) for index, events in by_shard.items()]
+        )
+        return results
+
+    async def _parse(self, pdus: list[Any], results: JsonObject) -> list[_Parsed]:
+        pdus = [
+            pdu for pdu in pdus if isinstance(pdu, dict) and isinstance(pdu.get("room_id"), str)
+        ]
+        versions = {pdu["room_id"]: self._versions.get(pdu["room_id"]) for pdu in pdus}
+        if None in versions.values():
+            await _all(
+                [self._find_version(room, versions) for room, v in versions.items() if not v]
+            )
+        parsed = []
+        for pdu in pdus:
+            version = versions[pdu["room_id"]] or await self._version_of_invite(pdu)
+            if version is not None:
+                try:
+                    parsed.append((parse_pdu(pdu, version), version, pdu))
+                except MatrixError as refusal:
+                    if (event_id := claimed_event_id(pdu, version)) is not None:
+                        results[event_id] = {"error": refusal.message}
+        return parsed
+
+    async def _find_version(self, room_id: str, versions: dict[str, RoomVersion | None]) -> None:
+        if is_room_id(room_id) and (found := await self._cluster.call(version_of, room_id)):
+            versions[room_id] = version = ROOM_VERSIONS[found[0]]
+            if found[1]:
+                self._versions[room_id] = version
+
+    async def _version_of_invite(self, pdu: JsonObject) -> RoomVersion | None:
+        """A room that we were never in can still withdraw an invite."""
+        user_id = pdu.get("state_key")
+        if pdu.get("type") != MEMBER or not is_user_id(user_id) or not is_room_id(pdu["room_id"]):
+            return None
+        if not self._front.is_local(user_id):
+            return None
+        known = await self._cluster.call(membership_in, user_id, pdu["room_id"])
+        return ROOM_VERSIONS.get(known.room_version) if known else None
+
+    async def _store(
+        self, index: int, origin: str, events: list[Event], results: JsonObject
+    ) -> None:
+        events.sort(key=_BY_DEPTH)
+        errors = await self._cluster.call(receive_events, index, origin, events)
+        for event in events if errors else ():
+            error = errors.get(event.event_id)
+            if error and not (error == NOT_IN_ROOM and await self._ends_invite(event)):
+                results[event.event_id] = {"error": error}
+
+    async def _ends_invite(self, event: Event) -> bool:
+        """Without the room's state, only the inviter can be believed to have taken it back."""
+        user_id = event.state_key or ""
+        if event.membership not in ("leave", "ban") or not self._front.is_local(user_id):
+            return False
+        known = await self._cluster.call(membership_in, user_id, event.room_id)
+        if known is None or known.membership not in PENDING:
+            return False
+        is_inviter = event.sender == known.sender or known.membership == "knock"
+        if not is_inviter or known.event_id not in event.auth_events:
+            return False
+        await self._cluster.call(record_remote, user_id, event, known.room_version, [])
+        return True
+
+
+def _by_type(edus: list[Any]) -> dict[str, list[JsonObject]]:
+    contents: dict[str, list[JsonObject]] = {}
+    for edu in edus:
+        if isinstance(edu, dict):
+            edu_type, content = edu.get("edu_type"), edu.get("content")
+            if isinstance(edu_type, str) and edu_type in EDU_HANDLERS and isinstance(content, dict):
+                contents.setdefault(edu_type, []).append(content)
+    return contents
+
+
+async def _all(steps: list[Coroutine[Any, Any, None]]) -> None:
+    """Most transactions need one step, which is not worth a task."""
+    if len(steps) == 1:
+        await steps[0]
+    elif steps:
+        await asyncio.gather(*steps)

@@ -1,0 +1,79 @@
+"""What the federation tests share."""
+
+import asyncio
+from dataclasses import dataclass
+
+from sim.clients import Client
+from sim.remote.link import Link
+from sim.remote.room import Room
+from sim.remote.server import RemoteServer
+
+COMPACTED = "coop.kettleworth.compacted"
+
+
+def text(body):
+    return {"msgtype": "m.text", "body": str(body)}
+
+
+async def eventually(check, timeout_s=30):
+    """The first true result of an async or plain function."""
+    async with asyncio.timeout(timeout_s):
+        while True:
+            result = check()
+            if result := await result if asyncio.iscoroutine(result) else result:
+                return result
+            await asyncio.sleep(0.05)
+
+
+async def same_state(room_id, *clients, timeout_s=30):
+    async def agree():
+        states = [await client.state(room_id) for client in clients]
+        return all(state == states[0] for state in states) and states[0]
+
+    return await eventually(agree, timeout_s)
+
+
+async def bodies(client, room_id):
+    events = await client.history(room_id)
+    return [e["content"]["body"] for e in events if e["content"].get("msgtype") == "m.text"]
+
+
+@dataclass
+class Scene:
+    """A room of Cairn's with one scripted server in it."""
+
+    alice: Client
+    peer: RemoteServer
+    link: Link
+    room: Room
+    bob: str
+
+    @classmethod
+    async def set(cls, alice, peers, **room_options):
+        room_id = await alice.create_room(**room_options)
+        peer = await peers.add_server()
+        link, bob = peers.link(peer), peer.user("bob")
+        return cls(alice, peer, link, await link.join(room_id, bob), bob)
+
+    def say(self, body, parents=None):
+        """Bob's next message, which is not sent."""
+        signer, content = self.peer.signer, text(body)
+        event = self.room.build(signer, self.bob, "m.room.message", content, parents=parents)
+        self.room.publish(event)
+        return event
+
+    def join(self, localpart, parents=None):
+        user, content = self.peer.user(localpart), {"membership": "join"}
+        event = self.room.build(
+            self.peer.signer, user, "m.room.member", content, state_key=user, parents=parents
+        )
+        self.room.publish(event)
+        return event
+
+    def heard(self):
+        return [p["content"]["body"] for p in self.peer.pdus if p["type"] == "m.room.message"]
+
+    async def alice_says(self, body):
+        """Returns once the peer has it."""
+        event_id = await self.alice.send(self.room.id, text(body))
+        return await eventually(lambda: self.room.events.get(event_id))

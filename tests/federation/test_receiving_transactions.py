@@ -1,0 +1,112 @@
+import copy
+
+import orjson
+import pytest
+
+from sim.matrix.signing import Signer
+from sim.remote.federation import Federation
+from sim.remote.history import HISTORY_ENDPOINTS
+from sim.remote.link import Link
+from sim.target import Target
+from tests.federation.scenes import Scene, bodies, text
+
+
+@pytest.fixture
+async def scene(cairn, peers, new_user):
+    return await Scene.set(await new_user(cairn), peers)
+
+
+async def put(link, pdus, edus=()):
+    return await link.request("PUT", "/v1/send/raw", {"pdus": pdus, "edus": edus})
+
+
+async def test_events_arrive_once_however_often_they_are_sent(scene):
+    events = [scene.say(n) for n in range(60)]
+    assert await scene.link.send_all(events) == {}
+    assert await scene.link.send(events[:50][::-1]) == {}
+    assert await bodies(scene.alice, scene.room.id) == [str(n) for n in range(60)]
+
+
+async def test_bad_events_do_not_harm_their_neighbours(scene):
+    tips = list(scene.room.tips.values())
+    forged, crowded, floating, nested = (copy.deepcopy(scene.say(n, tips).pdu) for n in "abcd")
+    forged["depth"] += 1
+    crowded["prev_events"] *= 21
+    floating["content"]["body"] = 1.5
+    nested["content"]["body"] = orjson.loads("[" * 200 + "]" * 200)
+    elsewhere = forged | {"room_id": "!nowhere:example.org"}
+    good = scene.say("good", tips)
+    junk = [None, 7, {}, {"room_id": 1}, {"room_id": scene.room.id}]
+    pdus = [forged, crowded, *junk, good.pdu, floating, nested, elsewhere]
+    results = (await put(scene.link, pdus, [7, {"edu_type": []}])).ok()["pdus"]
+    assert results.pop(good.id) == {}
+    assert len(results) == 2 and all("error" in result for result in results.values())
+    assert await bodies(scene.alice, scene.room.id) == ["good"]
+
+
+async def test_an_altered_event_is_stored_redacted(scene):
+    event = scene.say("honest")
+    (await put(scene.link, [event.pdu | {"content": text("altered")}])).ok()
+    assert (await scene.alice.wait_for_event(scene.room.id, event.id))["content"] == {}
+
+
+async def test_oversized_and_unsigned_transactions_are_refused(scene, peers):
+    assert (await put(scene.link, [scene.say(0).pdu] * 51)).status == 400
+    impostor = Link(Signer(scene.peer.name, seed=99), scene.link.target, peers.room)
+    assert (await put(impostor, [])).status == 401
+    impostor.close()
+
+
+async def test_an_acl_shuts_a_server_out(scene):
+    event = scene.say("too late")
+    await scene.alice.set_state(scene.room.id, "m.room.server_acl", {"allow": ["*"]})
+    assert (await scene.link.read("state_ids", scene.room.id, event_id=event.parents[0])).ok()
+    acl = {"allow": ["*"], "allow_ip_literals": False}
+    await scene.alice.set_state(scene.room.id, "m.room.server_acl", acl)
+    assert "ACL" in (await scene.link.send([event]))[event.id]
+    assert (await scene.link.read("backfill", scene.room.id, v=event.id, limit=5)).status == 403
+
+
+async def test_an_event_waits_for_a_parent_that_comes_later(scene):
+    scene.peer.refused = set(HISTORY_ENDPOINTS)
+    first, second, third = (scene.say(n) for n in range(3))
+    for event in (third, second, first):
+        assert await scene.link.send([event]) == {}
+    assert await bodies(scene.alice, scene.room.id) == ["0", "1", "2"]
+
+
+@pytest.mark.parametrize("refused", [(), ("get_missing_events",)])
+async def test_a_gap_is_closed_by_walking_back(scene, peers, refused):
+    scene.peer.refused = {"state", "state_ids", *refused}
+    count = 30 if refused else 3000
+    events = [scene.join(f"m{n}") if n % 10 == 0 else scene.say(n) for n in range(count)]
+    assert await scene.link.send(events[-1:]) == {}
+    await scene.alice.wait_for_event(scene.room.id, events[-1].id)
+    assert await bodies(scene.alice, scene.room.id) == [str(n) for n in range(count) if n % 10]
+    assert await scene.alice.state(scene.room.id) == {k: e.id for k, e in scene.room.state.items()}
+    assert peers.commons.requests["get_missing_events"] < 40
+
+
+async def test_an_event_waits_for_the_keys_of_a_server_that_is_down(scene, peers):
+    other = await peers.add_server()
+    peers.kill(other)
+    carol, content = other.user("carol"), {"membership": "join"}
+    neighbour = scene.say("neighbour")
+    join = scene.room.add(other.signer, carol, "m.room.member", content, carol)
+    assert await scene.link.send([join, neighbour]) == {}
+    assert await bodies(scene.alice, scene.room.id) == ["neighbour"]
+    await peers.revive(other)
+    await scene.alice.wait_for_event(scene.room.id, join.id)
+
+
+async def test_the_inbox_outlives_a_crash(start_cairn, authority, new_user):
+    cairn = start_cairn()
+    with Federation(authority.issue(), Target.of(cairn)) as peers:
+        scene = await Scene.set(await new_user(cairn), peers)
+        scene.peer.refused = set(HISTORY_ENDPOINTS)
+        events = [scene.say(n) for n in range(3)]
+        assert await scene.link.send(events[-1:]) == {}
+        cairn.kill(*cairn.nodes())
+        scene.peer.refused = set()
+        await scene.alice.wait_for_event(scene.room.id, events[-1].id)
+        assert await bodies(scene.alice, scene.room.id) == ["0", "1", "2"]

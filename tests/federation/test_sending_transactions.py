@@ -1,0 +1,112 @@
+import asyncio
+
+import pytest
+
+from sim.remote.federation import Federation
+from sim.target import Target
+from tests.federation.scenes import Scene, eventually, text
+
+
+@pytest.fixture
+async def scene(cairn, peers, new_user):
+    return await Scene.set(await new_user(cairn), peers)
+
+
+async def another(scene, peers):
+    peer = await peers.add_server()
+    link, user = peers.link(peer), peer.user("bob")
+    return Scene(scene.alice, peer, link, await link.join(scene.room.id, user), user)
+
+
+async def to_device(scene, number):
+    body = {"messages": {scene.bob: {"*": {"number": number}}}}
+    await scene.alice.call("PUT", "sendToDevice", "m.test", f"t{number}", body=body)
+
+
+def device_numbers(scene):
+    edus = [edu["content"] for edu in scene.peer.edus if edu["edu_type"] == "m.direct_to_device"]
+    return list(dict.fromkeys(edu["messages"][scene.bob]["*"]["number"] for edu in edus))
+
+
+async def test_every_server_gets_every_event_in_order(scene, peers):
+    scenes = [scene] + [await another(scene, peers) for _ in range(20)]
+    peers.kill(scenes.pop().peer)
+    scenes[1].peer.delay_seconds = 0.3
+    said = [str(n) for n in range(120)]
+    for body in said:
+        await scene.alice.send(scene.room.id, text(body))
+    await eventually(lambda: all(len(s.heard()) >= len(said) for s in scenes))
+    assert all(s.heard() == said for s in scenes)
+    assert peers.commons.verified_pdus >= len(said) * len(scenes)
+
+
+async def test_a_join_is_relayed_and_a_newcomer_gets_nothing_older(scene, peers):
+    await scene.alice.send(scene.room.id, text("before"))
+    newcomer = await another(scene, peers)
+    await scene.peer.wait_for_pdu(lambda pdu: pdu["sender"] == newcomer.bob)
+    await scene.alice.send(scene.room.id, text("after"))
+    await eventually(newcomer.heard)
+    assert [pdu["content"] for pdu in newcomer.peer.pdus] == [text("after")]
+
+
+async def test_a_server_hears_of_its_removal_and_then_nothing(scene, peers):
+    stays = await another(scene, peers)
+    await scene.alice.call("POST", "rooms", scene.room.id, "kick", body={"user_id": scene.bob})
+    await scene.alice.send(scene.room.id, text("private"))
+    await scene.peer.wait_for_pdu(lambda pdu: pdu["content"].get("membership") == "leave")
+    await eventually(stays.heard)
+    await to_device(scene, 1)
+    await eventually(lambda: device_numbers(scene))
+    assert scene.heard() == []
+
+
+async def test_a_short_outage_loses_nothing(scene, peers):
+    peers.kill(scene.peer)
+    for number in range(20):
+        await scene.alice.send(scene.room.id, text(number))
+        await to_device(scene, number)
+    await peers.revive(scene.peer)
+    await eventually(lambda: len(scene.heard()) == len(device_numbers(scene)) == 20)
+    assert scene.heard() == [str(n) for n in range(20)]
+    assert device_numbers(scene) == list(range(20))
+
+
+async def test_a_server_that_was_written_off_is_caught_up_when_it_speaks(
+    start_cairn, authority, new_user
+):
+    cairn = start_cairn(settings={"federation.patience": "1s"})
+    with Federation(authority.issue(), Target.of(cairn)) as peers:
+        scene = await Scene.set(await new_user(cairn), peers)
+        scene.peer.refused = {"send"}
+        for number in range(30):
+            await scene.alice.send(scene.room.id, text(number))
+            await to_device(scene, number)
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(7)  # Until the log is trimmed, so that only the debts remain.
+        assert peers.commons.requests["send"] < 10
+        cairn.kill(*cairn.nodes())
+        scene.peer.refused = set()
+        await scene.link.send([])
+        await eventually(lambda: scene.heard() and len(device_numbers(scene)) == 30)
+        assert device_numbers(scene) == list(range(30))
+        await scene.alice_says("live again")
+        assert scene.heard() == ["29", "live again"]
+        assert not peers.commons.faults
+
+
+async def test_sending_outlives_a_node(start_cairn, authority, new_user):
+    cairn = start_cairn(nodes=3, settings={"up.restart_nodes": "false"})
+    with Federation(authority.issue(), Target.of(cairn)) as peers:
+        alice = await new_user(cairn)
+        scenes = [await Scene.set(alice, peers) for _ in range(12)]
+        for scene in scenes:
+            scene.peer.refused = {"send"}
+            await alice.send(scene.room.id, text("before"))
+        await asyncio.sleep(5)  # The cursors pass these events, and name the servers that lag.
+        await asyncio.to_thread(lambda: cairn.kill(cairn.nodes()[1]))
+        for scene in scenes:
+            scene.peer.refused = set()
+            await alice.send(scene.room.id, text("after"))
+        await eventually(lambda: all("after" in scene.heard() for scene in scenes), 60)
+        assert all(list(dict.fromkeys(s.heard())) == ["before", "after"] for s in scenes)
+        assert not peers.commons.faults
