@@ -9,7 +9,7 @@ from collections.abc import Iterator
 import msgspec
 
 from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard import Shard, now_ms
 from cairn.cluster.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.topics import Topic
 from cairn.protocol.canonical import JsonObject
@@ -32,6 +32,7 @@ class Membership(msgspec.Struct, array_like=True, gc=False):
     position: int = 0
     """Where it was recorded in the user's shard."""
     is_forgotten: bool = False
+    recorded_ms: int = 0
 
 
 MEMBERSHIPS = Records(
@@ -44,17 +45,18 @@ def memberships_of(shard: Shard, user_id: str) -> Iterator[tuple[str, Membership
         yield parts_of(key, str)[0], membership
 
 
-ROOMS_OF_USER: Topic[dict[str, Membership]] = Topic(
-    "memberships",
-    dict[str, Membership],
-    lambda shard, user_id: dict(memberships_of(shard, user_id)),
-)
-
-
 @operation
 def rooms_of(shard: Shard, user_id: str, kinds: tuple[str, ...] = ("join",)) -> list[str]:
     """The rooms in which a local user's membership is one of `kinds`."""
     return [room_id for room_id, m in memberships_of(shard, user_id) if m.membership in kinds]
+
+
+@operation
+def all_memberships(shard: Shard, user_id: str) -> dict[str, Membership]:
+    return dict(memberships_of(shard, user_id))
+
+
+ROOMS_OF_USER = Topic("memberships", dict[str, Membership], all_memberships)
 
 
 @operation
@@ -73,7 +75,7 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
             known.room_position = membership.room_position
             _store(shard, user_id, room_id, known)
             return
-    membership.position = shard.next_position()
+    membership.position, membership.recorded_ms = shard.next_position(), now_ms()
     _store(shard, user_id, room_id, membership)
 
 
@@ -94,7 +96,7 @@ def record_remote(
 
 
 @operation
-def reject_remote(shard: Shard, user_id: str, room_id: str, now_ms: int) -> None:
+def reject_remote(shard: Shard, user_id: str, room_id: str, ts: int) -> None:
     """End an invite or knock for the user alone, when no server in the room would take a leave."""
     known = MEMBERSHIPS.get(shard, user_id, room_id)
     if known is None or known.membership not in PENDING:
@@ -103,7 +105,7 @@ def reject_remote(shard: Shard, user_id: str, room_id: str, now_ms: int) -> None
     leave = {
         "content": {"membership": "leave"},
         "event_id": event_id,
-        "origin_server_ts": now_ms,
+        "origin_server_ts": ts,
         "sender": user_id,
         "state_key": user_id,
         "type": "m.room.member",

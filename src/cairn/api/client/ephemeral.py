@@ -1,0 +1,74 @@
+"""Typing notices, receipts and read markers."""
+
+from typing import Annotated
+
+import msgspec
+
+from cairn.accounts.account_data import write_account_data
+from cairn.api.client.auth import authenticate, authenticate_as
+from cairn.api.http import Reply, Request, route
+from cairn.protocol.canonical import MAX_INTEGER, encode_plain
+from cairn.protocol.errors import invalid_param
+from cairn.protocol.identifiers import is_event_id
+from cairn.rooms.client.receipts import PUBLIC_RECEIPT, add_receipt
+from cairn.rooms.client.speakers import check_speaker
+from cairn.rooms.client.typists import set_typing
+from cairn.rooms.client.updates import PRIVATE_RECEIPT
+from cairn.services.front import Front
+
+ROOM = "/_matrix/client/v3/rooms/{room_id}"
+FULLY_READ = "m.fully_read"
+
+
+class _Typing(msgspec.Struct):
+    typing: bool
+    timeout: Annotated[int, msgspec.Meta(ge=0, le=MAX_INTEGER)] = 30_000
+
+
+class _Receipt(msgspec.Struct):
+    thread_id: object = None
+
+
+@route("PUT", ROOM + "/typing/{user_id}")
+async def typing(request: Request, room_id: str, user_id: str) -> Reply:
+    await authenticate_as(request, user_id)
+    body = await request.json(_Typing)
+    await request.front.cluster.call(set_typing, room_id, user_id, body.typing * body.timeout)
+    return {}
+
+
+@route("POST", ROOM + "/receipt/{kind}/{event_id}")
+async def receipt(request: Request, room_id: str, kind: str, event_id: str) -> Reply:
+    who = await authenticate(request)
+    thread_id = (await request.json(_Receipt, empty=b"{}")).thread_id
+    if kind not in (PUBLIC_RECEIPT, PRIVATE_RECEIPT, FULLY_READ):
+        raise invalid_param(f"The type must be {PUBLIC_RECEIPT}, {PRIVATE_RECEIPT} or {FULLY_READ}")
+    if thread_id is not None and kind == FULLY_READ:
+        raise invalid_param("A read marker cannot be in a thread")
+    if thread_id not in (None, "main") and not is_event_id(thread_id):
+        raise invalid_param("thread_id must be main or an event ID")
+    await _mark(request.front, room_id, who.user_id, kind, event_id, str(thread_id or ""))
+    return {}
+
+
+@route("POST", ROOM + "/read_markers")
+async def read_markers(request: Request, room_id: str) -> Reply:
+    who = await authenticate(request)
+    body = await request.json(dict[str, object])
+    for kind in (PUBLIC_RECEIPT, PRIVATE_RECEIPT, FULLY_READ):
+        if body.get(kind) is not None:
+            await _mark(request.front, room_id, who.user_id, kind, body[kind], "")
+    return {}
+
+
+async def _mark(
+    front: Front, room_id: str, user_id: str, kind: str, event_id: object, thread_id: str
+) -> None:
+    if not is_event_id(event_id):
+        raise invalid_param(f"{kind} needs an event ID")
+    if kind == FULLY_READ:
+        await front.cluster.call(check_speaker, room_id, user_id)
+        content = encode_plain({"event_id": event_id})
+        await front.cluster.call(write_account_data, user_id, room_id, FULLY_READ, content)
+    else:
+        await front.cluster.call(add_receipt, room_id, user_id, kind, event_id, thread_id)

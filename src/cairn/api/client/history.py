@@ -1,0 +1,126 @@
+"""Reading a room: its timeline, its events, its state and its members."""
+
+from cairn.accounts.memberships import forget, rooms_of
+from cairn.api.client.auth import authenticate
+from cairn.api.http import Reply, Request, Response, route
+from cairn.protocol.errors import invalid_param, not_found
+from cairn.rooms.client.cursors import position_token
+from cairn.rooms.client.filters import EVERYTHING, MAX_LIMIT, EventFilter, parse_event_filter
+from cairn.rooms.client.news import Viewer
+from cairn.rooms.client.pages import Walk
+from cairn.rooms.client.state_pages import Selection, read_state_event
+from cairn.services.history import state, timeline
+from cairn.services.history.viewers import check_remembered, viewer_of
+
+ROOM = "/_matrix/client/v3/rooms/{room_id}"
+DEFAULT_LIMIT = 10
+
+
+@route("GET", ROOM + "/messages")
+async def messages(request: Request, room_id: str) -> Reply:
+    viewer, wanted = await viewer_in(request, room_id), _filter(request)
+    limit = min(request.count("limit", wanted.capped_limit(DEFAULT_LIMIT)), MAX_LIMIT)
+    walk = Walk(request.param("from"), request.param("to"), is_backwards(request), limit, wanted)
+    return await timeline.messages(request.front, room_id, viewer, walk)
+
+
+@route("GET", ROOM + "/event/{event_id}")
+async def event(request: Request, room_id: str, event_id: str) -> Reply:
+    who = await authenticate(request)
+    return await timeline.event(
+        request.front, room_id, Viewer(who.user_id, who.device_id), event_id
+    )
+
+
+@route("GET", ROOM + "/context/{event_id}")
+async def context(request: Request, room_id: str, event_id: str) -> Reply:
+    viewer = await viewer_in(request, room_id)
+    limit = min(request.count("limit", DEFAULT_LIMIT), MAX_LIMIT)
+    return await timeline.context(request.front, room_id, viewer, event_id, limit, _filter(request))
+
+
+@route("GET", "/_matrix/client/v1/rooms/{room_id}/timestamp_to_event")
+async def event_at(request: Request, room_id: str) -> Reply:
+    who = await authenticate(request)
+    request.required("ts")
+    ts, backwards = request.count("ts", 0), is_backwards(request)
+    return await timeline.event_at(request.front, room_id, who.user_id, ts, backwards)
+
+
+@route("GET", ROOM + "/state")
+async def whole_state(request: Request, room_id: str) -> Reply:
+    user_id = await _reader(request, room_id)
+    body = await state.state_events(request.front, room_id, user_id, Selection(), b"[", b"]")
+    return Response(body)
+
+
+@route("GET", ROOM + "/state/{kind}")
+@route("GET", ROOM + "/state/{kind}/")
+@route("GET", ROOM + "/state/{kind}/{state_key}")
+async def state_event(request: Request, room_id: str, kind: str, state_key: str = "") -> Reply:
+    user_id, form = await _reader(request, room_id), request.param("format") or "content"
+    if form not in ("content", "event"):
+        raise invalid_param("format must be content or event")
+    key, whole = (kind, state_key), form == "event"
+    found = await request.front.cluster.call(read_state_event, room_id, user_id, key, whole)
+    if found is None:
+        raise not_found("The room has no such state")
+    return found
+
+
+@route("GET", ROOM + "/members")
+async def members(request: Request, room_id: str) -> Reply:
+    user_id = await _reader(request, room_id)
+    at = timeline.room_token(request.front, room_id, request.param("at"))
+    selection = Selection(
+        only_members=True,
+        membership=request.param("membership"),
+        not_membership=request.param("not_membership"),
+        at=None if at == position_token(0) else at,
+    )
+    body = await state.state_events(
+        request.front, room_id, user_id, selection, b'{"chunk":[', b"]}"
+    )
+    return Response(body)
+
+
+@route("GET", ROOM + "/joined_members")
+async def joined_members(request: Request, room_id: str) -> Reply:
+    who = await authenticate(request)
+    return Response(await state.joined_members(request.front, room_id, who.user_id))
+
+
+@route("GET", "/_matrix/client/v3/joined_rooms")
+async def joined_rooms(request: Request) -> Reply:
+    who = await authenticate(request)
+    return {"joined_rooms": await request.front.cluster.call(rooms_of, who.user_id)}
+
+
+@route("POST", ROOM + "/forget")
+async def forget_room(request: Request, room_id: str) -> Reply:
+    who = await authenticate(request)
+    await request.front.cluster.call(forget, who.user_id, room_id)
+    return {}
+
+
+async def viewer_in(request: Request, room_id: str) -> Viewer:
+    who = await authenticate(request)
+    return await viewer_of(request.front, who.user_id, who.device_id, room_id)
+
+
+def is_backwards(request: Request, default: str = "f") -> bool:
+    direction = request.param("dir") or default
+    if direction not in ("b", "f"):
+        raise invalid_param("dir must be b or f")
+    return direction == "b"
+
+
+async def _reader(request: Request, room_id: str) -> str:
+    who = await authenticate(request)
+    await check_remembered(request.front, who.user_id, room_id)
+    return who.user_id
+
+
+def _filter(request: Request) -> EventFilter:
+    text = request.param("filter")
+    return parse_event_filter(text) if text else EVERYTHING

@@ -1,0 +1,19 @@
+"""Simplified sliding sync, which Element X uses in place of `/sync`."""
+
+from cairn.api.client.auth import authenticate
+from cairn.api.client.discovery import UNSTABLE_FEATURES
+from cairn.api.http import Reply, Request, route
+from cairn.services.sync.sliding.connections import SlidingRequest, SlidingSyncs
+from cairn.services.sync.sliding.request import Body
+
+FEATURE = "org.matrix.simplified_msc3575"
+UNSTABLE_FEATURES[FEATURE] = True
+
+
+@route("POST", f"/_matrix/client/unstable/{FEATURE}/sync")
+async def sliding_sync(request: Request) -> Reply:
+    who = await authenticate(request)
+    body = await request.json(Body, empty=b"{}")
+    pos, timeout_s = request.param("pos") or None, request.count("timeout", 0) / 1000
+    asked = SlidingRequest(who.user_id, who.device_id, pos, timeout_s, body)
+    return await request.front.service(SlidingSyncs).sync(asked)

@@ -1,0 +1,39 @@
+"""`/sync`, and `/keys/changes`, which reads between the same tokens."""
+
+from cairn.api.client.auth import authenticate
+from cairn.api.http import Reply, Request, route
+from cairn.services.sync.device_lists import changes_between
+from cairn.services.sync.sessions import SyncRequest, Syncs
+from cairn.services.sync.tokens import parse_token
+
+
+@route("GET", "/_matrix/client/v3/sync")
+async def sync(request: Request) -> Reply:
+    who = await authenticate(request)
+    return await request.front.service(Syncs).sync(
+        SyncRequest(
+            who.user_id,
+            who.device_id,
+            request.param("since") or None,
+            request.count("timeout", 0) / 1000,
+            request.param("filter") or "",
+            _state_name(request),
+            request.flag("full_state"),
+        )
+    )
+
+
+@route("GET", "/_matrix/client/v3/keys/changes")
+async def key_changes(request: Request) -> Reply:
+    who = await authenticate(request)
+    since = parse_token(request.required("from"))
+    parse_token(request.required("to"))
+    return await changes_between(request.front, who.user_id, who.device_id, since)
+
+
+def _state_name(request: Request) -> str:
+    if "use_state_after" in request.query_string:
+        for prefix in ("", "org.matrix.msc4222."):
+            if request.flag(prefix + "use_state_after"):
+                return prefix + "state_after"
+    return "state"

@@ -1,0 +1,1 @@
+"""Rooms as clients read them: timelines, state, receipts and typing, on the room's shard."""

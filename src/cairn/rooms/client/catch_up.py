@@ -1,0 +1,132 @@
+"""A reader's news from all their rooms in one shard, when a front's tails cannot give it."""
+
+import msgspec
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.rooms.client.companions import device_changes, everyone_tracked
+from cairn.rooms.client.news import QUIET, News, View, Viewer
+from cairn.rooms.client.receipts import receipts_for
+from cairn.rooms.client.sight import Sight
+from cairn.rooms.client.standing import standing_of
+from cairn.rooms.client.stretch import Stretch
+from cairn.rooms.client.summary import summary_of
+from cairn.rooms.client.typists import Typists
+from cairn.rooms.client.updates import DeviceChange
+from cairn.rooms.registry import open_room
+
+
+class Want(msgspec.Struct, array_like=True, gc=False):
+    room_id: str
+    moved_at: int
+    """Where the reader's membership last changed in this room, as their own shard has it."""
+    has_left: bool = False
+    is_new: bool = False
+    """The reader has just joined."""
+    is_unsent: bool = False
+    """The reader has nothing of this room, though they may have been in it for long."""
+    view: int = 0
+
+
+class Question(msgspec.Struct, array_like=True):
+    viewer: Viewer
+    views: list[View]
+    wants: list[Want]
+    since: int | None
+    """None for a first sync."""
+    full_state: bool = False
+
+
+class Answer(msgspec.Struct, array_like=True):
+    position: int
+    joined: list[News] = []
+    left: list[News] = []
+
+
+@operation
+def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
+    """None if a membership has changed and the reader's shard has yet to hear. Ask again soon."""
+    typists = shard.local(Typists)
+    answer = Answer(shard.position)
+    for want in question.wants:
+        if (room := open_room(shard, want.room_id)) is None:
+            continue
+        sight = Sight(room, question.viewer)
+        if want.has_left:
+            answer.left.append(_departure(sight, question, want))
+        elif not sight.is_joined or sight.standing.position != want.moved_at:
+            return None
+        elif news := _joined(sight, question, want, answer.position, typists):
+            answer.joined.append(news)
+        shard.pause()
+    return answer
+
+
+@operation
+def tracked_changes(
+    shard: Shard, index: int, user_id: str, wants: list[Want], since: int
+) -> list[News]:
+    """Only the device changes that `catch_up` would give."""
+    found = []
+    for want in wants:
+        room = open_room(shard, want.room_id)
+        if room and (not want.has_left or standing_of(room, user_id).left_position > since):
+            if want.is_new or want.has_left:
+                devices = everyone_tracked(room, has_left=want.has_left)
+            else:
+                devices = device_changes(room, since, shard.position)
+            found.append(News(want.room_id, devices=devices))
+        shard.pause()
+    return found
+
+
+def _joined(
+    sight: Sight, question: Question, want: Want, through: int, typists: Typists
+) -> News | None:
+    room, viewer = sight.room, question.viewer
+    if question.views[want.view] == QUIET:
+        devices = _devices(sight, question, want, through)
+        return News(room.room_id, devices=devices) if devices else None
+    since = None if want.is_new or want.is_unsent else question.since
+    news = News(room.room_id, is_snapshot=since is None or question.full_state)
+    if since is None or room.position > since or question.full_state:
+        stretch = Stretch(sight, question.views[want.view], news, since, through)
+        stretch.add_timeline()
+        if stretch.add_state(full=question.full_state):
+            news.summary = summary_of(room)
+            stretch.add_heroes(news.summary)
+    if (typing := typists.since(room.room_id, since)) is not None:
+        news.typing = [user_id for user_id in typing if user_id not in viewer.ignored]
+    news.receipts = receipts_for(room, viewer, since, through)
+    news.devices = _devices(sight, question, want, through)
+    is_empty = not (news.prev_batch or news.receipts or news.devices) and news.typing is None
+    return None if is_empty else news
+
+
+def _devices(sight: Sight, question: Question, want: Want, through: int) -> list[DeviceChange]:
+    if question.since is None:
+        return []
+    if want.is_new:
+        return everyone_tracked(sight.room, has_left=False)
+    return device_changes(sight.room, question.since, through)
+
+
+def _departure(sight: Sight, question: Question, want: Want) -> News:
+    room, standing = sight.room, sight.standing
+    since = None
+    if question.since is not None and not want.is_unsent:
+        since = min(question.since, want.moved_at - 1)
+    was_in = standing.left_position > (since or 0)
+    if since is not None and was_in:
+        if room.membership(question.viewer.user_id, room.state_at(since) or 0) != "join":
+            since = None
+    elif since is not None:
+        since = want.moved_at - 1
+    news = News(room.room_id, is_snapshot=since is None)
+    stretch = Stretch(sight, question.views[want.view], news, since, want.moved_at)
+    stretch.end_at_departure(was_in)
+    stretch.add_timeline()
+    stretch.add_state(full=question.full_state)
+    if question.since is not None and standing.left_position > question.since:
+        news.devices = everyone_tracked(room, has_left=True)
+    return news

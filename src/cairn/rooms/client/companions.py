@@ -1,0 +1,135 @@
+"""Whose devices a room's members must keep up with.
+
+A change to a user's devices travels in the stream of each of their rooms, and so costs the same
+however many members those have. Only encrypted rooms and small ones carry such changes: in a huge
+public room they would be most of the traffic, and nobody would use them.
+"""
+
+from cairn.accounts.device_lists import LISTENERS, Change
+from cairn.cluster.operations import job, operation
+from cairn.cluster.outbox import post
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.protocol import names
+from cairn.rooms.client.cards import ENCRYPTION_KEY
+from cairn.rooms.client.latest import Latest
+from cairn.rooms.client.updates import DeviceChange
+from cairn.rooms.model import StateChange
+from cairn.rooms.observers import on_state_change
+from cairn.rooms.registry import open_room
+from cairn.rooms.room import Room
+
+SMALL_ROOM_MEMBERS = 16
+PRESENT = ("join", "invite")
+
+_RETENTION = Retention(Keep.FLOOR, "A row for each member of an encrypted or small room.")
+DEVICE_CHANGES = Latest(74, "device changes", DeviceChange, _RETENTION)
+SHARED = Records(75, "rooms that track devices", bool, _RETENTION)
+"""On the user's shard, by user and room. Remote users have rows too."""
+OUTGROWN = Records(76, "rooms that track no devices", bool, Retention(Keep.FLOOR, "A row a room."))
+ENROLLING = Records(
+    77, "rooms turning to encryption", bool, Retention(Keep.QUEUE, "Until members are tracked.")
+)
+
+
+@operation
+def shared_rooms(shard: Shard, user_id: str) -> list[str]:
+    """The rooms through which we hear of a user's devices. With none, forget those devices."""
+    return [parts_of(key, str)[0] for key, _ in SHARED.under(shard, user_id)]
+
+
+@operation
+def shared_rooms_of(shard: Shard, index: int, user_ids: list[str]) -> dict[str, list[str]]:
+    found = {}
+    for user_id in user_ids:
+        found[user_id] = shared_rooms(shard, user_id)
+        shard.pause()
+    return found
+
+
+@operation
+def set_shared(shard: Shard, user_id: str, room_id: str, is_shared: bool) -> None:
+    if is_shared:
+        SHARED.put(shard, user_id, room_id, value=True)
+    else:
+        SHARED.delete(shard, user_id, room_id)
+
+
+@operation
+def note_device_change(shard: Shard, room_id: str, user_id: str) -> None:
+    room = open_room(shard, room_id)
+    if room is not None and room.membership(user_id) == "join":
+        _announce(room, user_id, has_left=False)
+
+
+def device_changes(room: Room, since: int, through: int) -> list[DeviceChange]:
+    changes = []
+    for change in DEVICE_CHANGES.after(room, since):
+        if change.position > through:
+            break
+        changes.append(change)
+        room.shard.pause()
+    return changes
+
+
+def everyone_tracked(room: Room, *, has_left: bool) -> list[DeviceChange]:
+    """What a reader's own arrival or departure means for their device lists."""
+    tracked = device_changes(room, 0, room.shard.position)
+    return [DeviceChange(0, c.user_id, has_left) for c in tracked if has_left or not c.has_left]
+
+
+def _spread(shard: Shard, change: Change) -> None:
+    for room_id in shared_rooms(shard, change.user_id):
+        post(shard, note_device_change, room_id, change.user_id)
+
+
+LISTENERS.append(_spread)
+
+
+@on_state_change
+def _track_members(room: Room, changes: list[StateChange]) -> None:
+    shard = room.shard
+    is_outgrown = OUTGROWN.get(shard, room.room_id) is not None
+    if is_outgrown:
+        if any(change.key == ENCRYPTION_KEY for change in changes):
+            OUTGROWN.delete(shard, room.room_id)
+            ENROLLING.put(shard, room.room_id, value=True)
+        return
+    if room.member_count("join") > SMALL_ROOM_MEMBERS and not room.state_number(ENCRYPTION_KEY):
+        _outgrow(room)
+        return
+    for change in changes:
+        if change.key[0] == names.MEMBER and change.old_membership != change.new_membership:
+            _track(room, change.key[1], change.old_membership, change.new_membership)
+
+
+def _track(room: Room, user_id: str, old: str | None, new: str | None) -> None:
+    if old in PRESENT or new in PRESENT:
+        _announce(room, user_id, has_left=new not in PRESENT)
+    if "join" in (old, new):
+        post(room.shard, set_shared, user_id, room.room_id, new == "join")
+
+
+def _outgrow(room: Room) -> None:
+    OUTGROWN.put(room.shard, room.room_id, value=True)
+    for change in list(DEVICE_CHANGES.after(room, 0)):
+        DEVICE_CHANGES.delete(room, change.user_id.encode())
+        if not change.has_left:
+            post(room.shard, set_shared, change.user_id, room.room_id, False)
+
+
+@job(0.5)
+def enrol_members(shard: Shard) -> None:
+    """Start tracking the members of large rooms that have just been encrypted."""
+    for key, _ in ENROLLING.under(shard):
+        if room := open_room(shard, parts_of(key, str)[0]):
+            for user_id, _ in room.members("join"):
+                if room.membership(user_id) == "join":
+                    _track(room, user_id, None, "join")
+                shard.pause()
+        ENROLLING.table.delete(shard, key)
+
+
+def _announce(room: Room, user_id: str, *, has_left: bool) -> None:
+    change = DeviceChange(room.shard.next_position(), user_id, has_left)
+    DEVICE_CHANGES.publish(room, user_id.encode(), change)

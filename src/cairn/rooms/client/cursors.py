@@ -1,0 +1,29 @@
+"""Pagination tokens: a place in one room's timeline.
+
+`c` and hex digits is a cursor. `p` and a number is a position in the room's shard, which is all
+that a front knows; it means the boundary just after everything up to that position.
+"""
+
+import re
+
+from cairn.protocol.errors import invalid_param
+from cairn.rooms.model import Cursor
+from cairn.rooms.room import Room
+
+_TOKEN = re.compile(r"c(?:[0-9a-f]{2}){0,1024}|p[0-9]{1,19}")
+
+
+def cursor_token(cursor: Cursor) -> str:
+    return "c" + cursor.hex()
+
+
+def position_token(position: int) -> str:
+    return f"p{position}"
+
+
+def cursor_from(room: Room, token: str) -> Cursor:
+    if not _TOKEN.fullmatch(token):
+        raise invalid_param("This server did not issue that token")
+    if token[0] == "c":
+        return bytes.fromhex(token[1:])
+    return room.cursor_at(min(int(token[1:]), room.position))

@@ -1,0 +1,115 @@
+"""Filters: https://spec.matrix.org/latest/client-server-api/#filtering
+
+They are frozen and hashable, so that readers with equal filters can share rendered replies.
+"""
+
+from functools import lru_cache
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta
+
+from cairn.protocol.errors import bad_json
+
+T = TypeVar("T")
+
+MAX_FILTER_BYTES = 64 << 10
+MAX_LIMIT = 1000
+
+Users = frozenset[Annotated[str, Meta(pattern=r"^@.*:")]]
+Rooms = frozenset[Annotated[str, Meta(pattern=r"^!")]]
+
+
+class EventFilter(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=True):
+    limit: Annotated[int, Meta(ge=0, le=2**53)] | None = None
+    types: tuple[str, ...] | None = None
+    not_types: tuple[str, ...] = ()
+    senders: Users | None = None
+    not_senders: Users = frozenset()
+    rooms: Rooms | None = None
+    not_rooms: Rooms = frozenset()
+    contains_url: bool | None = None
+    lazy_load_members: bool = False
+    include_redundant_members: bool = False
+    unread_thread_notifications: bool = False
+
+    def capped_limit(self, default: int) -> int:
+        return min(default if self.limit is None else self.limit, MAX_LIMIT)
+
+    def allows_room(self, room_id: str) -> bool:
+        return room_id not in self.not_rooms and (self.rooms is None or room_id in self.rooms)
+
+    def allows_type(self, kind: str) -> bool:
+        if self.not_types and _matches_any(self.not_types, kind):
+            return False
+        return self.types is None or _matches_any(self.types, kind)
+
+    def allows(self, kind: str, sender: str, has_url: bool = False) -> bool:
+        return (
+            sender not in self.not_senders
+            and (self.senders is None or sender in self.senders)
+            and self.contains_url in (None, has_url)
+            and self.allows_type(kind)
+        )
+
+
+EVERYTHING = EventFilter()
+
+
+class RoomFilter(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=True):
+    rooms: Rooms | None = None
+    not_rooms: Rooms = frozenset()
+    include_leave: bool = False
+    timeline: EventFilter = EVERYTHING
+    state: EventFilter = EVERYTHING
+    ephemeral: EventFilter = EVERYTHING
+    account_data: EventFilter = EVERYTHING
+
+    def allows_room(self, room_id: str) -> bool:
+        return room_id not in self.not_rooms and (self.rooms is None or room_id in self.rooms)
+
+
+class Filter(msgspec.Struct, frozen=True, omit_defaults=True):
+    """`event_fields` is checked and then ignored, as a server may send more than was asked for."""
+
+    room: RoomFilter = RoomFilter()
+    presence: EventFilter = EVERYTHING
+    account_data: EventFilter = EVERYTHING
+    event_fields: tuple[str, ...] | None = None
+    event_format: Literal["client", "federation"] = "client"
+
+
+@lru_cache(maxsize=512)
+def parse_filter(text: str) -> Filter:
+    return _parse(text, msgspec.json.Decoder(Filter))
+
+
+@lru_cache(maxsize=512)
+def parse_event_filter(text: str) -> EventFilter:
+    return _parse(text, msgspec.json.Decoder(EventFilter))
+
+
+def _parse(text: str, decoder: "msgspec.json.Decoder[T]") -> T:
+    if len(text) > MAX_FILTER_BYTES:
+        raise bad_json(f"A filter may be at most {MAX_FILTER_BYTES} bytes")
+    try:
+        return decoder.decode(text)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise bad_json(f"Invalid filter: {error}") from None
+
+
+def _matches_any(patterns: tuple[str, ...], text: str) -> bool:
+    return text in patterns or any("*" in p and _matches(p, text) for p in patterns)
+
+
+def _matches(pattern: str, text: str) -> bool:
+    """Match `*` wildcards in linear time, which a regular expression would not promise."""
+    first, *middle, last = pattern.split("*")
+    if not text.startswith(first):
+        return False
+    start = len(first)
+    for piece in middle:
+        if (found := text.find(piece, start)) < 0:
+            return False
+        start = found + len(piece)
+    return text.endswith(last, start)

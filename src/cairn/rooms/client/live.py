@@ -1,0 +1,81 @@
+"""Pushing each new event to the fronts that follow its room, rendered once for all its readers.
+
+An event that not every member sees alike, or whose effect on state is not simply itself, is pushed
+as a fresh start instead. That sends each reader to the shard.
+"""
+
+from cairn.cluster.shard import now_ms
+from cairn.protocol import names
+from cairn.rooms.client.cards import card_of
+from cairn.rooms.client.own_events import Transaction, claim_transaction
+from cairn.rooms.client.rendering import has_url, render_entry, render_state
+from cairn.rooms.client.sight import is_withheld, visibility_at
+from cairn.rooms.client.summary import SUMMARY_TYPES, summary_of
+from cairn.rooms.client.updates import ROOM, Line, Start
+from cairn.rooms.model import Entry, StateChange, Verdict
+from cairn.rooms.observers import on_event, on_state_change
+from cairn.rooms.room import Room
+from cairn.rooms.schema import GAPS
+
+
+@on_state_change
+def _publish_resolution(room: Room, changes: list[StateChange]) -> None:
+    if ROOM.is_followed(room.shard, room.room_id) and not _is_one_new_event(room, changes):
+        ROOM.publish(room.shard, room.room_id, Start(room.position, card_of(room)))
+
+
+def _is_one_new_event(room: Room, changes: list[StateChange]) -> bool:
+    if len(changes) != 1 or changes[0].new != room.last_number:
+        return False
+    entry = room.entry(room.last_number)
+    return (
+        entry is not None
+        and entry.cursor is not None
+        and entry.verdict is Verdict.ACCEPTED
+        and entry.position == room.position
+    )
+
+
+@on_event
+def _publish_event(room: Room, entry: Entry) -> None:
+    transaction = claim_transaction(room, entry)
+    if not ROOM.is_followed(room.shard, room.room_id):
+        return
+    if not _is_plain(room, entry):
+        ROOM.publish(room.shard, room.room_id, Start(entry.position, card_of(room)))
+    elif not is_withheld(room, entry):
+        ROOM.publish(room.shard, room.room_id, _line(room, entry, transaction))
+
+
+def _is_plain(room: Room, entry: Entry) -> bool:
+    if room.head.gaps and GAPS.get(room.shard, room.prefix + (entry.cursor or b"")) is not None:
+        return False
+    if entry.event.state_key is not None and room.state_number(entry.event.key) != entry.number:
+        return False
+    return (
+        entry.state_after == room.current
+        or visibility_at(room, entry.state_before) in ("shared", "world_readable")
+        or entry.state_before == room.state_at(entry.position - 1)
+    )
+
+
+def _line(room: Room, entry: Entry, transaction: Transaction | None) -> Line:
+    event = entry.event
+    number = room.state_number((names.MEMBER, event.sender))
+    member = render_state(room, number) if number and number != entry.number else None
+    changes_summary = event.state_key is not None and event.type in SUMMARY_TYPES
+    return Line(
+        entry.position,
+        render_entry(room, entry, {"membership": "join"}, with_room_id=False),
+        event.event_id,
+        event.type,
+        event.sender,
+        event.state_key,
+        now_ms(),
+        has_url(event),
+        event.redacts,
+        member.event_id if member else "",
+        member.json if member else b"",
+        transaction,
+        summary_of(room) if changes_summary else None,
+    )

@@ -1,0 +1,58 @@
+"""Which device sent an event, so that it can match the event with its local echo."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from cairn.cluster.operations import job
+from cairn.cluster.shard import Shard, now_ms
+from cairn.cluster.tables import Keep, Records, Retention
+from cairn.rooms.model import Entry
+from cairn.rooms.room import Room
+
+LIFETIME_MS = 600_000
+
+Transaction = tuple[str, str]
+"""A device ID and its transaction ID."""
+
+SENT = Records(
+    72, "local echoes", tuple[int, int, Transaction], Retention(Keep.EXPIRES, "Ten minutes.")
+)
+"""By shard position, which is the order of expiry: the time, the event's number, and who."""
+
+
+class _Sending:
+    def __init__(self, shard: Shard) -> None:
+        self.by_room: dict[str, Transaction] = {}
+
+
+@contextmanager
+def sent_from(room: Room, device_id: str, transaction_id: str) -> Iterator[None]:
+    """Put this around one `room.send`, inside `room.writing()`."""
+    sending = room.shard.local(_Sending).by_room
+    sending[room.room_id] = (device_id, transaction_id)
+    try:
+        yield
+    finally:
+        sending.pop(room.room_id, None)
+
+
+def claim_transaction(room: Room, entry: Entry) -> Transaction | None:
+    """Store the transaction, if any, behind the event that is being added."""
+    transaction = room.shard.local(_Sending).by_room.get(room.room_id)
+    if transaction is not None:
+        SENT.put(room.shard, entry.position, value=(now_ms(), entry.number, transaction))
+    return transaction
+
+
+def transaction_id_of(room: Room, entry: Entry, device_id: str) -> str | None:
+    row = SENT.get(room.shard, entry.position)
+    return row[2][1] if row and row[1] == entry.number and row[2][0] == device_id else None
+
+
+@job(60.0)
+def expire_echoes(shard: Shard) -> None:
+    for key, (sent_ms, _, _) in SENT.under(shard):
+        if sent_ms > now_ms() - LIFETIME_MS:
+            return
+        SENT.table.delete(shard, key)
+        shard.pause()

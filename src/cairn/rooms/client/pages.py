@@ -1,0 +1,219 @@
+"""Reading a room's past for one user: pages of the timeline, single events and their context."""
+
+import msgspec
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.protocol import names
+from cairn.rooms.client.cursors import cursor_from, cursor_token
+from cairn.rooms.client.filters import EventFilter
+from cairn.rooms.client.news import Viewer
+from cairn.rooms.client.rendering import render_state, with_room_id
+from cairn.rooms.client.sight import Sight, look_into, visibility_at
+from cairn.rooms.model import (
+    START,
+    Checkpoint,
+    Compacted,
+    Cursor,
+    Entry,
+    Found,
+    Gap,
+    StateVersion,
+    Unknown,
+)
+from cairn.rooms.registry import open_room
+
+MAX_SCANNED = 10_000
+MAX_PAGE_BYTES = 8 << 20
+MAX_CONTEXT_MEMBERS = 10_000
+
+Absent = Compacted | Unknown
+
+
+class Chunk(msgspec.Struct, array_like=True):
+    start: str
+    events: list[bytes] = []
+    end: str | None = None
+    members: list[bytes] = []
+    gap: Gap | None = None
+    """Never-seen history that the chunk stops at, or with `crosses_gap` starts at."""
+    crosses_gap: bool = False
+    cut: Checkpoint | None = None
+    """Set if the request reaches compacted history."""
+    reached: str = ""
+    """Where the walk stopped, even if there is no `end` to give."""
+    first_ts: int = 0
+    last_ts: int = 0
+
+
+class Context(msgspec.Struct, array_like=True):
+    event: bytes
+    before: Chunk
+    after: Chunk
+    state: list[bytes]
+
+
+class Walk(msgspec.Struct, array_like=True):
+    start: str | None
+    stop: str | None
+    backwards: bool
+    limit: int
+    wanted: EventFilter
+    crosses_gap: bool = False
+    """Go on past a gap at the very start, because it could not be filled."""
+
+
+@operation
+def read_messages(shard: Shard, room_id: str, viewer: Viewer, walk: Walk) -> Chunk:
+    sight, _ = look_into(shard, room_id, viewer)
+    room = sight.room
+    end = _end_for(sight)
+    if walk.start is None:
+        start = end if walk.backwards else START
+    else:
+        start = min(cursor_from(room, walk.start), end)
+    stop = None if walk.stop is None else cursor_from(room, walk.stop)
+    if not walk.backwards:
+        stop = end if stop is None else min(stop, end)
+    chunk, entries = _walk(sight, start, stop, walk)
+    if walk.wanted.lazy_load_members:
+        chunk.members = _members_of(sight, entries)
+    return chunk
+
+
+@operation
+def read_event(shard: Shard, room_id: str, viewer: Viewer, event_id: str) -> bytes | Absent:
+    """What may not be seen is as unknown as what never was."""
+    if (room := open_room(shard, room_id)) is None:
+        return Unknown()
+    sight = Sight(room, viewer)
+    found = find_visible(sight, event_id)
+    return sight.render(found) if isinstance(found, Entry) else found
+
+
+@operation
+def read_context(
+    shard: Shard, room_id: str, viewer: Viewer, event_id: str, limit: int, wanted: EventFilter
+) -> tuple[Context | None, Absent | None]:
+    sight, readable = look_into(shard, room_id, viewer)
+    entry = find_visible(sight, event_id)
+    if not isinstance(entry, Entry):
+        return None, entry
+    if entry.cursor is None:
+        nothing = Chunk(cursor_token(START), reached=cursor_token(START))
+        return Context(sight.render(entry), nothing, nothing, []), None
+    back = Walk(None, None, True, limit // 2, wanted)
+    before, earlier = _walk(sight, entry.cursor, None, back)
+    forth = Walk(None, None, False, limit - back.limit, wanted)
+    after, later = _walk(sight, entry.after, _end_for(sight), forth)
+    last = later[-1] if later else entry
+    state = last.state_after if last.state_after is not None else readable
+    senders = {e.event.sender for e in (*earlier, entry, *later)}
+    return Context(sight.render(entry), before, after, _state(sight, state, wanted, senders)), None
+
+
+def find_visible(sight: Sight, event_id: str) -> Entry | Absent:
+    found = sight.room.lookup(event_id)
+    if isinstance(found, Found):
+        return found.entry if sight.sees(found.entry) else Unknown()
+    if isinstance(found, Compacted):
+        return found if sight.could_have_seen(found) else Unknown()
+    return found if sight.readable_state() is not None else Unknown()
+
+
+def _end_for(sight: Sight) -> Cursor:
+    if sight.is_joined or visibility_at(sight.room) == "world_readable":
+        return sight.room.end
+    return sight.room.cursor_at(sight.standing.position)
+
+
+def _walk(
+    sight: Sight, start: Cursor, stop: Cursor | None, walk: Walk
+) -> tuple[Chunk, list[Entry]]:
+    """Never go from one side of a gap to the other within a chunk."""
+    room, chunk = sight.room, Chunk(cursor_token(start))
+    shown: list[Entry] = []
+    if (
+        walk.backwards
+        and start > (stop or START)
+        and (gaps := room.order.gaps(start, start + b"\0"))
+    ):
+        chunk.gap, chunk.crosses_gap = gaps[0], walk.crosses_gap
+        if not walk.crosses_gap:
+            return _finish(sight, chunk, shown, start), shown
+    at = start
+    scanned = size = 0
+    while scanned < MAX_SCANNED and size < MAX_PAGE_BYTES:
+        batch = max(min(walk.limit - len(shown), 128), min(scanned, 128), 1)
+        page = room.timeline(at, batch, backwards=walk.backwards, stop=stop)
+        gap = _first_gap(page.gaps, start, walk.backwards)
+        chunk.cut = chunk.cut or (None if walk.backwards else page.cut)
+        for entry in page.entries:
+            if gap and ((entry.cursor or START) < gap.cursor) == walk.backwards:
+                break
+            if len(shown) == walk.limit:
+                return _finish(sight, chunk, shown, at), shown
+            at = (entry.cursor or START) if walk.backwards else entry.after
+            if walk.wanted.allows_room(room.room_id) and sight.wants(entry, walk.wanted):
+                shown.append(entry)
+                size += len(entry.event.json)
+        if gap:
+            chunk.gap = chunk.gap or gap
+            return _finish(sight, chunk, shown, gap.cursor), shown
+        if page.next is None:
+            chunk.cut = chunk.cut or page.cut
+            _finish(sight, chunk, shown, at)
+            # Clients page on until there is no end, and the cut must be marked only once.
+            if not shown or (walk.backwards and page.cut):
+                chunk.end = None
+            return chunk, shown
+        at, scanned = page.next, scanned + batch
+        if len(shown) == walk.limit:
+            break
+        room.shard.pause()
+    return _finish(sight, chunk, shown, at), shown
+
+
+def _first_gap(gaps: list[Gap], start: Cursor, backwards: bool) -> Gap | None:
+    if backwards:
+        return gaps[-1] if gaps else None
+    return next((gap for gap in gaps if gap.cursor > start), None)
+
+
+def _finish(sight: Sight, chunk: Chunk, shown: list[Entry], end: Cursor) -> Chunk:
+    chunk.events = [sight.render(entry) for entry in shown]
+    chunk.end = chunk.reached = cursor_token(end)
+    if shown:
+        chunk.first_ts = shown[0].event.origin_server_ts
+        chunk.last_ts = shown[-1].event.origin_server_ts
+    return chunk
+
+
+def _members_of(sight: Sight, entries: list[Entry]) -> list[bytes]:
+    room = sight.room
+    states = {entry.event.sender: entry.state_after for entry in reversed(entries)}
+    numbers = [room.state_number((names.MEMBER, user), state) for user, state in states.items()]
+    return [with_room_id(render_state(room, n).json, room.room_id) for n in numbers if n]
+
+
+def _state(
+    sight: Sight, state: StateVersion, wanted: EventFilter, senders: set[str]
+) -> list[bytes]:
+    """In a huge room, members are loaded lazily whether or not that was asked for."""
+    room = sight.room
+    is_lazy = wanted.lazy_load_members or room.member_count("join") > MAX_CONTEXT_MEMBERS
+    items = dict(room.state_items(state, without_members=True))
+    if is_lazy:
+        keys = [(names.MEMBER, sender) for sender in senders]
+        items |= {key: number for key in keys if (number := room.state_number(key, state))}
+    else:
+        for key, number in room.state_items(state, type=names.MEMBER):
+            items[key] = number
+            room.shard.pause()
+    events = []
+    for (kind, _), number in items.items():
+        event = render_state(room, number)
+        if wanted.allows(kind, event.sender):
+            events.append(with_room_id(event.json, room.room_id))
+        room.shard.pause()
+    return events

@@ -1,0 +1,158 @@
+"""Read receipts: each member's newest of each kind and thread."""
+
+from collections.abc import Callable
+
+from cairn.cluster.operations import job, operation
+from cairn.cluster.shard import Shard, now_ms
+from cairn.cluster.tables import Keep, Retention, key_of
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.identifiers import server_of
+from cairn.rooms.client.latest import Latest
+from cairn.rooms.client.news import Viewer
+from cairn.rooms.client.speakers import require_speaker, room_of_speaker
+from cairn.rooms.client.updates import PRIVATE_RECEIPT, Receipt
+from cairn.rooms.model import Found
+from cairn.rooms.observers import Hook
+from cairn.rooms.registry import open_room
+from cairn.rooms.remote.outbound import broadcast_edu
+from cairn.rooms.room import Room
+
+PUBLIC_RECEIPT = "m.read"
+MAX_IN_SNAPSHOT = 200
+MAX_KEPT = 1000
+TRIM_AFTER = 250
+MAX_PER_USER = 200
+
+RECEIPTS = Latest(
+    73,
+    "receipts",
+    Receipt,
+    Retention(
+        Keep.EXPIRES,
+        f"A room's newest {MAX_KEPT}, and each local member's newest {MAX_PER_USER} threads.",
+    ),
+)
+
+on_receipt: Hook[Callable[[Room, Receipt], None]] = Hook()
+"""A local user's receipt has moved."""
+
+
+class _Growth:
+    def __init__(self, shard: Shard) -> None:
+        self.added: dict[str, int] = {}
+        """Remote receipts in each room since it was last trimmed."""
+
+
+def receipts_for(room: Room, viewer: Viewer, since: int | None, through: int) -> list[Receipt]:
+    """The newest receipts after `since`, and all of the viewer's own."""
+    limit = MAX_IN_SNAPSHOT if since is None else MAX_KEPT
+    found = RECEIPTS.newest(room, since or 0, through, limit)
+    if len(found) == limit:
+        own = own_receipts(room, viewer.user_id)
+        found = [r for r in own if (since or 0) < r.position < found[0].position] + found
+    return [
+        receipt
+        for receipt in found
+        if receipt.user_id == viewer.user_id
+        or (receipt.kind != PRIVATE_RECEIPT and receipt.user_id not in viewer.ignored)
+    ]
+
+
+def own_receipts(room: Room, user_id: str) -> list[Receipt]:
+    return RECEIPTS.about(room, key_of(user_id))
+
+
+def receipt_content(receipts: list[Receipt]) -> JsonObject:
+    """The content of one `m.receipt` event. Of a user's two on one event, the unthreaded wins."""
+    newest = {(r.user_id, r.kind, r.thread_id): r for r in receipts}
+    content: JsonObject = {}
+    for receipt in newest.values():
+        users = content.setdefault(receipt.event_id, {}).setdefault(receipt.kind, {})
+        if not receipt.thread_id or receipt.user_id not in users:
+            users[receipt.user_id] = _data(receipt)
+    return content
+
+
+@operation
+def add_receipt(
+    shard: Shard, room_id: str, user_id: str, kind: str, event_id: str, thread_id: str
+) -> None:
+    """For a local user. One that would move backwards is ignored."""
+    room = require_speaker(shard, room_id, user_id)
+    receipt = Receipt(0, user_id, kind, thread_id, event_id, now_ms())
+    old = RECEIPTS.get(room, _subject(receipt))
+    if old and not _advances(room, old.event_id, event_id):
+        return
+    _store(room, receipt)
+    if thread_id and not old:
+        threads = sorted((r for r in own_receipts(room, user_id) if r.thread_id), key=_position)
+        for stale in threads[:-MAX_PER_USER]:
+            RECEIPTS.delete(room, _subject(stale))
+    for observer in on_receipt.observers:
+        observer(room, receipt)
+    if kind == PUBLIC_RECEIPT:
+        read = {user_id: {"event_ids": [event_id], "data": _data(receipt)}}
+        broadcast_edu(shard, room_id, "m.receipt", {room_id: {kind: read}})
+
+
+@operation
+def receive_receipts(shard: Shard, index: int, receipts: list[tuple[str, Receipt]]) -> None:
+    """A remote server has put its users' receipts in order, so the last to arrive is the newest."""
+    added = shard.local(_Growth).added
+    for room_id, receipt in receipts:
+        if room := room_of_speaker(shard, room_id, receipt.user_id):
+            _store(room, receipt)
+            added[room_id] = added.get(room_id, 0) + 1
+        shard.pause()
+
+
+@job(10.0)
+def trim_receipts(shard: Shard) -> None:
+    added = shard.local(_Growth).added
+    for room_id in [room_id for room_id, count in added.items() if count >= TRIM_AFTER]:
+        del added[room_id]
+        if room := open_room(shard, room_id):
+            _trim(room)
+
+
+def _trim(room: Room) -> None:
+    kept = RECEIPTS.newest(room, 0, room.shard.position, MAX_KEPT)
+    if len(kept) < MAX_KEPT:
+        return
+    for receipt in RECEIPTS.after(room, 0):
+        if receipt.position >= kept[0].position:
+            return
+        subject = _subject(receipt)
+        is_remote = server_of(receipt.user_id) != room.shard.server_name
+        # It may have been replaced during a pause.
+        if is_remote and RECEIPTS.get(room, subject) == receipt:
+            RECEIPTS.delete(room, subject)
+        room.shard.pause()
+
+
+def _store(room: Room, receipt: Receipt) -> None:
+    receipt.position = room.shard.next_position()
+    RECEIPTS.publish(room, _subject(receipt), receipt)
+
+
+def _advances(room: Room, old_id: str, new_id: str) -> bool:
+    if old_id == new_id:
+        return False
+    old, new = room.lookup(old_id), room.lookup(new_id)
+    if not (isinstance(old, Found) and isinstance(new, Found)):
+        return True
+    return new.entry.after >= old.entry.after
+
+
+def _subject(receipt: Receipt) -> bytes:
+    return key_of(receipt.user_id, receipt.kind, receipt.thread_id)
+
+
+def _position(receipt: Receipt) -> int:
+    return receipt.position
+
+
+def _data(receipt: Receipt) -> JsonObject:
+    if receipt.thread_id:
+        return {"ts": receipt.ts, "thread_id": receipt.thread_id}
+    return {"ts": receipt.ts}

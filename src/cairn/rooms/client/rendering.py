@@ -1,0 +1,89 @@
+"""Turning a room's events into the JSON that clients get."""
+
+from collections.abc import Callable
+
+import msgspec
+from lru import LRU
+
+from cairn.cluster.shard import Shard
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.client_format import client_json
+from cairn.protocol.events import Event
+from cairn.rooms.model import Entry
+from cairn.rooms.observers import Hook, on_redaction
+from cairn.rooms.room import Room
+
+MAX_CACHED_EVENTS = 4096
+MAX_CACHED_EVENT_BYTES = 2048
+_OPENING = b'{"unsigned":{'
+
+annotate: Hook[Callable[[Room, Entry, str, JsonObject], None]] = Hook()
+"""Adds to the `unsigned` of an event that a user reads from the past. Live events skip it."""
+
+_encode = msgspec.json.Encoder().encode
+
+
+class _Content(msgspec.Struct):
+    content: msgspec.Raw
+
+
+_decode_content = msgspec.json.Decoder(_Content).decode
+
+
+class StateEvent(msgspec.Struct, gc=False):
+    event_id: str
+    sender: str
+    json: bytes
+
+
+class _Cache:
+    def __init__(self, shard: Shard) -> None:
+        self.events: LRU[tuple[bytes, int], StateEvent] = LRU(MAX_CACHED_EVENTS)
+
+
+def render_state(room: Room, number: int) -> StateEvent:
+    """An event as a part of some state, with no room ID."""
+    cache, key = room.shard.local(_Cache).events, (room.prefix, number)
+    if (rendered := cache.get(key)) is None:
+        event = room.event(number)
+        rendered = StateEvent(event.event_id, event.sender, client_json(event, with_room_id=False))
+        if len(rendered.json) <= MAX_CACHED_EVENT_BYTES:
+            cache[key] = rendered
+    return rendered
+
+
+@on_redaction
+def _forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
+    room.shard.local(_Cache).events.pop((room.prefix, target.number), None)
+
+
+def render_entry(room: Room, entry: Entry, unsigned: JsonObject, *, with_room_id: bool) -> bytes:
+    """A timeline event. `unsigned` must not be empty, and gains what every reader sees in it."""
+    event = entry.event
+    if event.state_key is not None and entry.state_before is not None:
+        replaced = room.state_event(event.key, entry.state_before)
+        if replaced is not None:
+            unsigned["replaces_state"] = replaced.event_id
+            unsigned["prev_sender"] = replaced.sender
+            unsigned["prev_content"] = raw_content(replaced)
+    if entry.redacted_by and (redaction := room.entry(entry.redacted_by)):
+        unsigned["redacted_because"] = msgspec.Raw(client_json(redaction.event))
+    body = client_json(event, with_room_id=with_room_id)
+    return b'{"unsigned":%b,%b' % (_encode(unsigned), body[1:])
+
+
+def with_transaction_id(json: bytes, transaction_id: str) -> bytes:
+    """Add to what `render_entry` made, which puts `unsigned` first so that this parses nothing."""
+    return b'%b"transaction_id":%b,%b' % (_OPENING, _encode(transaction_id), json[len(_OPENING) :])
+
+
+def with_room_id(json: bytes, room_id: str) -> bytes:
+    return b'%b,"room_id":%b}' % (json[:-1], _encode(room_id))
+
+
+def raw_content(event: Event) -> msgspec.Raw:
+    return _decode_content(event.json).content
+
+
+def has_url(event: Event) -> bool:
+    return b'"url":' in event.json and isinstance(event.content.get("url"), str)

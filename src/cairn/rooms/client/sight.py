@@ -1,0 +1,130 @@
+"""What one user may see of one room."""
+
+from cairn.cluster.shard import Shard
+from cairn.protocol import names
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import MatrixError, forbidden
+from cairn.protocol.identifiers import server_of
+from cairn.protocol.visibility import user_may_see, visibility_of, visible
+from cairn.rooms.client.filters import EventFilter
+from cairn.rooms.client.news import Viewer
+from cairn.rooms.client.own_events import transaction_id_of
+from cairn.rooms.client.rendering import annotate, has_url, render_entry
+from cairn.rooms.client.standing import standing_of
+from cairn.rooms.model import Compacted, Entry, Found, StateVersion, Verdict
+from cairn.rooms.registry import open_room
+from cairn.rooms.room import Room
+
+
+def not_in_room() -> MatrixError:
+    """The same for a room that does not exist, so that outsiders cannot tell."""
+    return forbidden("You are not in that room, and its history is not public")
+
+
+def visibility_at(room: Room, state: StateVersion | None = None) -> str:
+    return visibility_of(room.state_event(names.HISTORY_VISIBILITY_KEY, state))
+
+
+def is_withheld(room: Room, entry: Entry) -> bool:
+    """Whether this is a redaction with no right to its target. Clients would obey it."""
+    event = entry.event
+    if not event.redacts or server_of(event.sender) == room.shard.server_name:
+        return False
+    target = room.lookup(event.redacts)
+    if isinstance(target, Found):
+        return not target.entry.redacted_by
+    return not room.power_levels(entry.state_before).may(event.sender, "redact")
+
+
+class Sight:
+    def __init__(self, room: Room, viewer: Viewer) -> None:
+        self.room = room
+        self.viewer = viewer
+        self.standing = standing_of(room, viewer.user_id)
+        self.is_joined = self.standing.membership == "join"
+        self._circumstances: dict[StateVersion, tuple[str, str | None]] = {}
+
+    def readable_state(self) -> StateVersion | None:
+        """The current state, or that at which a former member left. None for an outsider."""
+        if self.is_joined or visibility_at(self.room) == "world_readable":
+            return self.room.current
+        return self.standing.left_state if self.standing.left_position else None
+
+    def sees(self, entry: Entry) -> bool:
+        if entry.verdict is not Verdict.ACCEPTED or is_withheld(self.room, entry):
+            return False
+        if entry.state_before is None:
+            return self._sees_outlier(entry)
+        setting, membership = self._at(entry.state_before)
+        later = self.is_joined or entry.position <= self.standing.left_position
+        user_id = self.viewer.user_id
+        return user_may_see(entry.event, user_id, setting, membership, joined_later=later)
+
+    def sees_state(self, state: StateVersion) -> bool:
+        """For a state from before the viewer left, if they have."""
+        was_in = self.is_joined or self.standing.left_position > 0
+        return visible(*self._at(state), joined_later=was_in)
+
+    def could_have_seen(self, gone: Compacted) -> bool:
+        if gone.verdict is not Verdict.ACCEPTED:
+            return False
+        if gone.state_before is None:
+            return self.is_joined and visible(visibility_at(self.room), None, joined_later=True)
+        setting, membership = self._at(gone.state_before)
+        later = self.is_joined or self._left_after(gone)
+        return visible(setting, membership, joined_later=later)
+
+    def wants(self, entry: Entry, wanted: EventFilter) -> bool:
+        """Whether an event passes a filter and the ignore list, and may be seen."""
+        event = entry.event
+        if event.state_key is None and event.sender in self.viewer.ignored:
+            return False
+        with_url = wanted.contains_url is not None and has_url(event)
+        return wanted.allows(event.type, event.sender, with_url) and self.sees(entry)
+
+    def render(self, entry: Entry, *, with_room_id: bool = True) -> bytes:
+        event, viewer = entry.event, self.viewer
+        if event.type == names.MEMBER and event.state_key == viewer.user_id:
+            membership = event.membership
+        else:
+            membership = None if entry.state_before is None else self._at(entry.state_before)[1]
+        unsigned: JsonObject = {"membership": membership or "leave"}
+        if event.sender == viewer.user_id and (
+            transaction_id := transaction_id_of(self.room, entry, viewer.device_id)
+        ):
+            unsigned["transaction_id"] = transaction_id
+        for observer in annotate.observers:
+            observer(self.room, entry, viewer.user_id, unsigned)
+        return render_entry(self.room, entry, unsigned, with_room_id=with_room_id)
+
+    def _at(self, state: StateVersion) -> tuple[str, str | None]:
+        if state not in self._circumstances:
+            membership = self.room.membership(self.viewer.user_id, state)
+            self._circumstances[state] = (visibility_at(self.room, state), membership)
+        return self._circumstances[state]
+
+    def _left_after(self, gone: Compacted) -> bool:
+        """An event came before a departure if the state around it has an earlier member event."""
+        if not self.standing.left_position:
+            return False
+        key = (names.MEMBER, self.viewer.user_id)
+        departure = self.room.state_number(key, self.standing.left_state)
+        return self.room.state_number(key, gone.state_before) < departure
+
+    def _sees_outlier(self, entry: Entry) -> bool:
+        """With no state known around it, an event is shown only as a part of readable state."""
+        state = self.readable_state()
+        return (
+            state is not None
+            and entry.event.state_key is not None
+            and self.room.state_number(entry.event.key, state) == entry.number
+        )
+
+
+def look_into(shard: Shard, room_id: str, viewer: Viewer) -> tuple[Sight, StateVersion]:
+    """A room and its readable state, for a member, a former member or a public room; or a 403."""
+    if room := open_room(shard, room_id):
+        sight = Sight(room, viewer)
+        if (state := sight.readable_state()) is not None:
+            return sight, state
+    raise not_in_room()

@@ -1,0 +1,81 @@
+"""Where each local user stands in a room, and telling the user's own shard when that changes."""
+
+import msgspec
+
+from cairn.accounts.memberships import PENDING, Membership, record
+from cairn.cluster.outbox import post
+from cairn.cluster.tables import Keep, Records, Retention
+from cairn.protocol import names
+from cairn.protocol.client_format import stripped_event
+from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
+from cairn.rooms.model import EMPTY_STATE, StateChange, StateVersion
+from cairn.rooms.observers import on_state_change
+from cairn.rooms.room import Room
+
+STRIPPED_TYPES = (
+    names.CREATE,
+    names.JOIN_RULES,
+    "m.room.name",
+    "m.room.avatar",
+    "m.room.topic",
+    "m.room.canonical_alias",
+    "m.room.encryption",
+)
+
+
+class Standing(msgspec.Struct, array_like=True, gc=False):
+    membership: str = "leave"
+    position: int = 0
+    """Where that membership began. A change of name or avatar does not move it."""
+    left_position: int = 0
+    """Where the user last stopped being joined, or 0."""
+    left_state: StateVersion = EMPTY_STATE
+
+
+STANDINGS = Records(
+    71, "local members", Standing, Retention(Keep.FLOOR, "One row a local user and room.")
+)
+
+
+def standing_of(room: Room, user_id: str) -> Standing:
+    return STANDINGS.get(room.shard, room.room_id, user_id) or Standing()
+
+
+@on_state_change
+def _track_local_members(room: Room, changes: list[StateChange]) -> None:
+    for change in changes:
+        kind, user_id = change.key
+        if (
+            kind == names.MEMBER
+            and server_of(user_id) == room.shard.server_name
+            and (change.old_membership, change.new_membership) != ("join", "join")
+        ):
+            _move(room, user_id, change)
+
+
+def _move(room: Room, user_id: str, change: StateChange) -> None:
+    standing = standing_of(room, user_id)
+    if standing.membership == "join":
+        standing.left_position, standing.left_state = room.position, room.current
+    standing.membership, standing.position = change.new_membership or "leave", room.position
+    STANDINGS.put(room.shard, room.room_id, user_id, value=standing)
+    event = room.event(change.new or change.old)
+    shown = _stripped_state(room, event) if standing.membership in PENDING else b""
+    membership = Membership(
+        standing.membership,
+        event.event_id,
+        event.sender,
+        room.position,
+        shown,
+        room.version.identifier,
+    )
+    post(room.shard, record, user_id, room.room_id, membership)
+
+
+def _stripped_state(room: Room, member: Event) -> bytes:
+    keys = [(kind, "") for kind in STRIPPED_TYPES]
+    if member.sender != member.state_key:
+        keys.append((names.MEMBER, member.sender))
+    events = [*filter(None, map(room.state_event, keys)), member]
+    return msgspec.json.encode([stripped_event(event) for event in events])

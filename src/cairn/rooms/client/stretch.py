@@ -1,0 +1,199 @@
+"""The timeline and state of one room between two positions, as a sync gives them.
+
+A client applies `state`, and then the state events of the timeline. Whatever forks there were, it
+must end with the room's resolved state. So `state` holds every change that the timeline does not
+show, and a timeline that would end a key on the loser of a conflict starts after that event.
+"""
+
+from collections.abc import Iterable
+
+from cairn.protocol import names
+from cairn.protocol.names import StateKey
+from cairn.rooms.client.cursors import cursor_token
+from cairn.rooms.client.news import ANY, News, View
+from cairn.rooms.client.rendering import render_state
+from cairn.rooms.client.sight import Sight
+from cairn.rooms.client.summary import SUMMARY_TYPES, heroes_for
+from cairn.rooms.client.updates import Summary
+from cairn.rooms.model import EMPTY_STATE, START, Entry, StateVersion
+
+MAX_SCANNED = 5000
+MAX_TIMELINE_BYTES = 4 << 20
+MAX_LAZY_MEMBER_CHANGES = 5000
+
+
+class Stretch:
+    def __init__(
+        self, sight: Sight, view: View, news: News, since: int | None, through: int
+    ) -> None:
+        room = self._room = sight.room
+        self._sight = sight
+        self._view = view
+        self._news = news
+        self._since = since
+        self._through = through
+        is_now = room.position <= through
+        self._state = room.current if is_now else room.state_at(through) or EMPTY_STATE
+        self._end = room.end if is_now else room.cursor_at(through)
+        self._own_key = (names.MEMBER, sight.viewer.user_id)
+        self._farewell = 0
+        """The number of the event that ended the reader's membership. They always see it."""
+        self._shows_state = True
+        self._entries: list[Entry] = []
+        self._sent: set[StateKey] = set()
+
+    def end_at_departure(self, was_in: bool) -> None:
+        """Show no state past what the reader had as a member, and none if they were not one."""
+        self._farewell = self._room.state_number(self._own_key, self._state)
+        self._state = self._sight.standing.left_state
+        self._shows_state = was_in
+
+    def add_timeline(self) -> None:
+        newest_first = self._read_back()
+        if not self._view.state_after and self._shows_state:
+            self._stop_at_loser(newest_first)
+        entries = self._entries = newest_first[::-1]
+        self._news.timeline = [self._sight.render(entry, with_room_id=False) for entry in entries]
+        self._news.prev_batch = cursor_token((entries[0].cursor or START) if entries else self._end)
+
+    def add_state(self, *, full: bool) -> bool:
+        """Returns whether the room's summary may have changed."""
+        old = None if full or self._since is None else self._room.state_at(self._since)
+        in_timeline = {
+            entry.event.key: entry
+            for entry in reversed(self._entries)
+            if entry.event.state_key is not None
+        }
+        changes = self._changes(old, in_timeline) if self._shows_state else {}
+        if self._farewell:
+            changes[self._own_key] = self._farewell
+        changes_summary = old is None or any(kind in SUMMARY_TYPES for kind, _ in changes)
+        if not self._view.state_after:
+            self._rewind(changes, old, in_timeline)
+        for key, number in changes.items():
+            self._add(key, number)
+            self._room.shard.pause()
+        self._sent.update(changes, in_timeline)
+        if self._shows_state:
+            self._add_members(entry.event.sender for entry in self._entries)
+        return changes_summary
+
+    def add_heroes(self, summary: Summary) -> None:
+        self._add_members(heroes_for(summary, self._sight.viewer.user_id))
+
+    def _read_back(self) -> list[Entry]:
+        """Visible entries from the end, as far as the limit, the nearest gap or the cut."""
+        room, news, wanted = self._room, self._news, self._view.timeline
+        found: list[Entry] = []
+        if not wanted.allows_room(room.room_id):
+            return found
+        stop = None if self._since is None else room.cursor_at(self._since)
+        start, scanned, size = self._end, 0, 0
+        while scanned < MAX_SCANNED:
+            batch = max(self._view.limit + 1 - len(found), min(scanned, 256))
+            page = room.timeline(start, batch, backwards=True, stop=stop)
+            floor = page.gaps[-1].cursor if page.gaps else START
+            for entry in page.entries:
+                if (entry.cursor or START) < floor:
+                    break
+                if self._is_wanted(entry):
+                    if len(found) == self._view.limit or size > MAX_TIMELINE_BYTES:
+                        news.is_limited = True
+                        return found
+                    found.append(entry)
+                    size += len(entry.event.json)
+            if page.gaps or page.next is None:
+                news.cut = None if page.gaps else page.cut
+                news.is_limited = bool(page.gaps or page.cut)
+                return found
+            start, scanned = page.next, scanned + batch
+            room.shard.pause()
+        news.is_limited = True
+        return found
+
+    def _is_wanted(self, entry: Entry) -> bool:
+        if entry.number == self._farewell:
+            return self._view.timeline.allows(entry.event.type, entry.event.sender)
+        return self._sight.wants(entry, self._view.timeline)
+
+    def _stop_at_loser(self, newest_first: list[Entry]) -> None:
+        seen: set[StateKey] = set()
+        for index, entry in enumerate(newest_first):
+            if entry.event.state_key is None or entry.event.key in seen:
+                continue
+            seen.add(entry.event.key)
+            winner = self._room.state_number(entry.event.key, self._state)
+            if entry.number not in (winner, self._farewell) and not self._is_after_leaving(entry):
+                del newest_first[index:]
+                self._news.is_limited, self._news.cut = True, None
+                return
+
+    def _is_after_leaving(self, entry: Entry) -> bool:
+        return bool(self._farewell) and entry.position > self._sight.standing.left_position
+
+    def _changes(
+        self, old: StateVersion | None, in_timeline: dict[StateKey, Entry]
+    ) -> dict[StateKey, int]:
+        """What the reader lacks of the state at the end."""
+        if old is None:
+            return self._whole_state(in_timeline)
+        if old == self._state:
+            return {}
+        difference = self._room.state_difference(old, self._state)
+        changes = {key: new for key, (_, new) in difference.items() if new}
+        if self._view.state.lazy_load_members and len(changes) > MAX_LAZY_MEMBER_CHANGES:
+            # Such a timeline is limited, which tells a lazy client to fetch its members afresh.
+            needed = {self._own_key, *in_timeline}
+            return {k: n for k, n in changes.items() if k[0] != names.MEMBER or k in needed}
+        return changes
+
+    def _whole_state(self, in_timeline: dict[StateKey, Entry]) -> dict[StateKey, int]:
+        room, view = self._room, self._view
+        named = {key for key in view.keys or () if ANY not in key}
+        wild_types = {ANY} if view.keys is None else {key[0] for key in view.keys - named}
+        state: dict[StateKey, int] = {}
+        for kind in [ANY] if ANY in wild_types else wild_types:
+            is_lazy = view.state.lazy_load_members or not view.state.allows_type(names.MEMBER)
+            if kind == names.MEMBER and is_lazy:
+                continue
+            only = None if kind == ANY else kind
+            for key, number in room.state_items(self._state, type=only, without_members=is_lazy):
+                state[key] = number
+                room.shard.pause()
+        for key in {self._own_key, *in_timeline, *named} - state.keys():
+            if number := room.state_number(key, self._state):
+                state[key] = number
+        return state
+
+    def _rewind(
+        self,
+        changes: dict[StateKey, int],
+        old: StateVersion | None,
+        in_timeline: dict[StateKey, Entry],
+    ) -> None:
+        """Give each key that the timeline sets the value that it had before that."""
+        for key, first in in_timeline.items():
+            changes.pop(key, None)
+            if self._shows_state and not self._is_after_leaving(first):
+                before = self._room.state_number(key, first.state_before)
+                is_known = old is not None and before == self._room.state_number(key, old)
+                if before and not is_known:
+                    changes[key] = before
+
+    def _add(self, key: StateKey, number: int) -> None:
+        view = self._view
+        if view.wants_key(*key) and view.state.allows_type(key[0]):
+            event = render_state(self._room, number)
+            if view.state.allows(key[0], event.sender):
+                self._news.state.append(event.json)
+
+    def _add_members(self, user_ids: Iterable[str]) -> None:
+        wanted = self._view.state
+        if not (wanted.lazy_load_members and wanted.allows_type(names.MEMBER)):
+            return
+        for user_id in user_ids:
+            if (key := (names.MEMBER, user_id)) not in self._sent:
+                self._sent.add(key)
+                if number := self._room.state_number(key, self._state):
+                    member = render_state(self._room, number)
+                    self._news.members[member.event_id] = member.json

@@ -1,0 +1,44 @@
+"""The counts and members from which a client names a room."""
+
+from itertools import chain, islice
+
+from cairn.protocol import names
+from cairn.rooms.client.updates import Summary
+from cairn.rooms.room import Room
+
+MAX_HEROES = 5
+NAME, AVATAR, CANONICAL_ALIAS = "m.room.name", "m.room.avatar", "m.room.canonical_alias"
+SUMMARY_TYPES = frozenset({names.MEMBER, NAME, AVATAR, CANONICAL_ALIAS})
+
+
+def summary_of(room: Room) -> Summary:
+    name, avatar = setting(room, NAME, "name"), setting(room, AVATAR, "url")
+    is_named = name or setting(room, CANONICAL_ALIAS, "alias")
+    heroes = None if is_named else {user: _profile(room, n) for user, n in _candidates(room)}
+    return Summary(room.member_count("join"), room.member_count("invite"), heroes, name, avatar)
+
+
+def heroes_for(summary: Summary, user_id: str) -> list[str]:
+    return [hero for hero in summary.heroes or () if hero != user_id][:MAX_HEROES]
+
+
+def setting(room: Room, kind: str, field: str) -> str | None:
+    """A text field of a current state event."""
+    event = room.state_event((kind, ""))
+    value = None if event is None else event.content.get(field)
+    return value if isinstance(value, str) else None
+
+
+def _candidates(room: Room) -> list[tuple[str, int]]:
+    present = chain(room.members("join"), room.members("invite"))
+    users = list(islice(present, MAX_HEROES + 1))
+    if len(users) > 1:
+        return users
+    everyone = room.state_items(type=names.MEMBER)
+    return [(user_id, number) for (_, user_id), number in islice(everyone, MAX_HEROES + 1)]
+
+
+def _profile(room: Room, number: int) -> dict[str, str]:
+    content = room.event(number).content
+    fields = ("displayname", "avatar_url")
+    return {name: content[name] for name in fields if isinstance(content.get(name), str)}

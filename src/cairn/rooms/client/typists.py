@@ -1,0 +1,97 @@
+"""Who is typing. It lives in the owner's memory only, and a new owner tells everyone it ended."""
+
+import time
+from dataclasses import dataclass, field
+
+from cairn.cluster.operations import job, operation
+from cairn.cluster.shard import Shard
+from cairn.rooms.client.speakers import require_speaker, room_of_speaker
+from cairn.rooms.client.updates import ROOM, Typing
+from cairn.rooms.remote.outbound import broadcast_edu
+
+MAX_TIMEOUT_MS = 120_000
+REMOTE_TIMEOUT_MS = 60_000
+MAX_TYPISTS = 32
+
+
+@dataclass(slots=True)
+class _Room:
+    position: int = 0
+    deadlines: dict[str, float] = field(default_factory=dict)
+
+
+class Typists:
+    def __init__(self, shard: Shard) -> None:
+        self._shard = shard
+        self._rooms: dict[str, _Room] = {}
+        self._active: set[str] = set()
+        self._opened_at = shard.next_position()
+        """Whoever has not read this far may have been told of typists by an earlier owner."""
+
+    def since(self, room_id: str, position: int | None) -> list[str] | None:
+        """Who is typing, or None if that is no news. With no position, the reader knows nothing."""
+        room = self._rooms.get(room_id)
+        users = list(room.deadlines) if room else []
+        if position is None:
+            return users or None
+        return users if position < (room.position if room else self._opened_at) else None
+
+    def set(self, room_id: str, user_id: str, timeout_ms: int) -> bool:
+        """Start, prolong or (with no timeout) stop. Returns whether the user was typing."""
+        room = self._rooms.get(room_id) or _Room()
+        was_typing = user_id in room.deadlines
+        if not timeout_ms:
+            room.deadlines.pop(user_id, None)
+        elif was_typing or len(room.deadlines) < MAX_TYPISTS:
+            room.deadlines[user_id] = time.monotonic() + min(timeout_ms, MAX_TIMEOUT_MS) / 1000
+        if was_typing != (user_id in room.deadlines):
+            self._rooms[room_id] = room
+            self._active.add(room_id)
+            self._publish(room_id, room)
+        return was_typing
+
+    def expire(self) -> list[tuple[str, str]]:
+        now = time.monotonic()
+        expired: list[tuple[str, str]] = []
+        for room_id in list(self._active):
+            room = self._rooms[room_id]
+            if users := [user for user, deadline in room.deadlines.items() if deadline <= now]:
+                for user_id in users:
+                    del room.deadlines[user_id]
+                    expired.append((room_id, user_id))
+                self._publish(room_id, room)
+            if not room.deadlines:
+                self._active.remove(room_id)
+        return expired
+
+    def _publish(self, room_id: str, room: _Room) -> None:
+        room.position = self._shard.next_position()
+        ROOM.publish(self._shard, room_id, Typing(room.position, list(room.deadlines)))
+
+
+@operation
+def set_typing(shard: Shard, room_id: str, user_id: str, timeout_ms: int) -> None:
+    """For a local user. A timeout of 0 stops it."""
+    require_speaker(shard, room_id, user_id)
+    if shard.local(Typists).set(room_id, user_id, timeout_ms) or timeout_ms:
+        _tell_servers(shard, room_id, user_id, is_typing=bool(timeout_ms))
+
+
+@operation
+def receive_typing(shard: Shard, index: int, notices: list[tuple[str, str, bool]]) -> None:
+    for room_id, user_id, is_typing in notices:
+        if room_of_speaker(shard, room_id, user_id):
+            shard.local(Typists).set(room_id, user_id, REMOTE_TIMEOUT_MS if is_typing else 0)
+        shard.pause()
+
+
+@job(0.5)
+def expire_typing(shard: Shard) -> None:
+    for room_id, user_id in shard.local(Typists).expire():
+        if user_id.partition(":")[2] == shard.server_name:
+            _tell_servers(shard, room_id, user_id, is_typing=False)
+
+
+def _tell_servers(shard: Shard, room_id: str, user_id: str, *, is_typing: bool) -> None:
+    content = {"room_id": room_id, "user_id": user_id, "typing": is_typing}
+    broadcast_edu(shard, room_id, "m.typing", content)

@@ -1,0 +1,86 @@
+"""What a room's shard pushes to the fronts whose clients are in the room.
+
+Every update has a position in the shard's stream. A follower starts with nothing but a position,
+and asks the shard for whatever came before it.
+"""
+
+import msgspec
+
+from cairn.cluster.shard import Shard
+from cairn.cluster.topics import Topic
+from cairn.rooms.client.cards import Card, current_card
+
+PRIVATE_RECEIPT = "m.read.private"
+
+
+class Summary(msgspec.Struct, array_like=True, gc=False):
+    joined: int
+    invited: int
+    heroes: dict[str, dict[str, str]] | None
+    """Candidates and their profiles, the reader perhaps among them. None if the room is named."""
+    name: str | None
+    avatar: str | None
+
+
+class _Update(msgspec.Struct, array_like=True, gc=False):
+    position: int
+
+
+class Start(_Update, tag=0):
+    """The shard must be asked about everything up to this position."""
+
+    card: Card
+
+
+class Line(_Update, tag=1):
+    """A timeline event that every joined member sees alike, and whose effect on state is itself."""
+
+    json: bytes
+    event_id: str
+    type: str
+    sender: str
+    state_key: str | None
+    arrived_ms: int
+    has_url: bool
+    redacts: str | None
+    member_id: str
+    member: bytes
+    """The sender's current member event, unless that is this event."""
+    transaction: tuple[str, str] | None
+    """The device that sent it, and its transaction ID."""
+    summary: Summary | None
+    """Set if this event changed it."""
+
+
+class Typing(_Update, tag=2):
+    user_ids: list[str]
+
+
+class Receipt(_Update, tag=3):
+    user_id: str
+    kind: str
+    thread_id: str
+    event_id: str
+    ts: int
+
+
+class DeviceChange(_Update, tag=4):
+    """A member's devices changed, or the member came or went."""
+
+    user_id: str
+    has_left: bool
+
+
+Update = Start | Line | Typing | Receipt | DeviceChange
+
+
+def _start(shard: Shard, room_id: str) -> Update:
+    card = current_card(shard, room_id)
+    return Start(shard.position, card)
+
+
+ROOM: Topic[Update] = Topic(
+    "room",
+    Update,  # type: ignore[arg-type]
+    _start,
+)

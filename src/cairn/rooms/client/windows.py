@@ -1,0 +1,66 @@
+"""Which rooms each sliding-sync connection has been sent, so that any front can carry it on.
+
+It is kept on the user's shard, and written only when a window changes. The last request's window
+is kept beside the newest, in case the reply that changed it was lost.
+"""
+
+import msgspec
+
+from cairn.cluster.operations import job, operation
+from cairn.cluster.shard import Shard, now_ms
+from cairn.cluster.tables import Keep, Records, Retention, key_of
+from cairn.rooms.client.news import View
+
+LIFETIME_MS = 7 * 86_400_000
+MAX_PER_USER = 64
+
+
+class Window(msgspec.Struct, array_like=True):
+    views: list[View] = []
+    rooms: dict[str, int] = {}
+    """Each room with the index of its view."""
+
+
+class _Row(msgspec.Struct, array_like=True):
+    stored_ms: int
+    windows: dict[int, msgspec.Raw]
+
+
+WINDOWS = Records(
+    78,
+    "sliding sync windows",
+    _Row,
+    Retention(Keep.EXPIRES, f"Seven days, for a user's last {MAX_PER_USER} connections."),
+)
+_decode = msgspec.msgpack.Decoder(Window).decode
+
+
+@operation
+def load_window(shard: Shard, user_id: str, connection: str, number: int) -> Window | None:
+    row = WINDOWS.get(shard, user_id, connection)
+    return _decode(row.windows[number]) if row and number in row.windows else None
+
+
+@operation
+def store_window(shard: Shard, user_id: str, connection: str, base: int, window: Window) -> int:
+    """Returns the window's number. `base` is that of the one it follows."""
+    row = WINDOWS.get(shard, user_id, connection)
+    windows = {base: row.windows[base]} if row and base in row.windows else {}
+    number = shard.next_position()
+    windows[number] = msgspec.Raw(msgspec.msgpack.encode(window))
+    WINDOWS.put(shard, user_id, connection, value=_Row(now_ms(), windows))
+    if row is None:
+        ages = [(other.stored_ms, key) for key, other in WINDOWS.under(shard, user_id)]
+        if len(ages) > MAX_PER_USER:
+            WINDOWS.table.delete(shard, key_of(user_id) + min(ages)[1])
+    return number
+
+
+@job(3600.0)
+def expire_windows(shard: Shard) -> None:
+    for key, _ in WINDOWS.table.under(shard):
+        # Read again, since it may have been stored anew during a pause.
+        row = WINDOWS.table.get(shard, key)
+        if row and WINDOWS.decode(row).stored_ms < now_ms() - LIFETIME_MS:
+            WINDOWS.table.delete(shard, key)
+        shard.pause()

@@ -1,0 +1,64 @@
+"""Saying that history is missing: signed for programs, and as a notice for people."""
+
+from hashlib import sha256
+
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import MatrixError, not_found
+from cairn.rooms.answers import compacted_answer
+from cairn.rooms.model import Checkpoint, Compacted, Gap, Unknown
+from cairn.services.federation.signer import Signer
+from cairn.services.front import Front
+
+GAPS_KEY = "coop.kettleworth.gaps"
+NOTICE_KEY = "coop.kettleworth.gap"
+NOTICE_TYPE = "m.room.message"
+
+
+def compacted_key(
+    front: Front,
+    room_id: str,
+    reached: Checkpoint | Compacted | Unknown,
+    event_id: str | None = None,
+) -> JsonObject:
+    """The signed answer under its top-level key, or nothing for an ID that was never seen."""
+    statement = compacted_answer(room_id, event_id, reached)
+    return {} if statement is None else front.service(Signer).compacted(statement)
+
+
+def no_such_event(
+    front: Front, room_id: str, event_id: str, absent: Compacted | Unknown
+) -> MatrixError:
+    is_compacted = isinstance(absent, Compacted)
+    message = "That event has been compacted" if is_compacted else "No such event"
+    return not_found(message, compacted_key(front, room_id, absent, event_id))
+
+
+def notice_sender(front: Front) -> str:
+    """Capitals keep it apart from every name that can be registered."""
+    return f"@History:{front.server_name}"
+
+
+def cut_notice(front: Front, room_id: str, cut: Checkpoint, ts: int) -> JsonObject:
+    body = f"Earlier messages were removed to save space (checkpoint {cut.number})."
+    marker = {"reason": "compacted", "checkpoint": cut.number}
+    return _notice(front, room_id, b"cut %d" % cut.number, body, marker, ts or cut.created_ts)
+
+
+def gap_notice(front: Front, room_id: str, gap: Gap, ts: int) -> JsonObject:
+    body = "Some messages are missing here. No other server could supply them."
+    return _notice(front, room_id, b"gap " + gap.cursor, body, {"reason": "missing"}, ts)
+
+
+def _notice(
+    front: Front, room_id: str, place: bytes, body: str, marker: JsonObject, ts: int
+) -> JsonObject:
+    """It is in no room's graph. Its ID is the same every time, so a client shows it once."""
+    return {
+        "type": NOTICE_TYPE,
+        "room_id": room_id,
+        "event_id": "$notice-" + sha256(room_id.encode() + place).hexdigest()[:32],
+        "sender": notice_sender(front),
+        "origin_server_ts": ts,
+        "content": {"msgtype": "m.notice", "body": body, NOTICE_KEY: marker},
+        "unsigned": {NOTICE_KEY: marker},
+    }

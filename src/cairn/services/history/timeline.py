@@ -1,0 +1,153 @@
+"""Pages of a room's timeline, filling gaps from other servers on the way."""
+
+import asyncio
+import logging
+
+from msgspec import Raw
+from msgspec.structs import replace
+
+from cairn.cluster.shard import now_ms
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import MatrixError, not_found
+from cairn.rooms.client.cursors import cursor_token, position_token
+from cairn.rooms.client.dates import find_by_date
+from cairn.rooms.client.filters import EventFilter
+from cairn.rooms.client.news import Viewer
+from cairn.rooms.client.pages import Chunk, Walk, read_context, read_event, read_messages
+from cairn.rooms.model import Gap, Unknown
+from cairn.services.federation.backfill import backfill
+from cairn.services.front import Front
+from cairn.services.history import markers
+from cairn.services.sync.tokens import PREFIX, parse_token
+
+logger = logging.getLogger(__name__)
+
+BACKFILL_EVENTS = 100
+BACKFILL_PATIENCE_S = 15.0
+"""Well inside the 30 s after which clients give a request up."""
+MAX_BACKFILLS = 10
+
+
+def room_token(front: Front, room_id: str, token: str | None) -> str | None:
+    """A pagination token as it is, or the part of a sync token that concerns one room."""
+    if not token or not token.startswith(PREFIX):
+        return token or None
+    return position_token(parse_token(token).shards.get(front.cluster.shard_of(room_id), 0))
+
+
+async def messages(front: Front, room_id: str, viewer: Viewer, walk: Walk) -> JsonObject:
+    start = room_token(front, room_id, walk.start)
+    if walk.backwards and start == position_token(0):
+        # The token's holder was in no room of this shard, so it says nothing of this room.
+        start = None
+    asked = replace(walk, start=start, stop=room_token(front, room_id, walk.stop))
+    chunk = await _read_filling_gaps(front, room_id, viewer, asked)
+    reply: JsonObject = {
+        "start": walk.start or chunk.start,
+        "chunk": _events(front, room_id, chunk, walk.wanted, walk.backwards),
+        **_marks(front, room_id, [chunk]),
+    }
+    if chunk.end is not None:
+        reply["end"] = chunk.end
+    if chunk.members:
+        reply["state"] = list(map(Raw, chunk.members))
+    return reply
+
+
+async def event(front: Front, room_id: str, viewer: Viewer, event_id: str) -> bytes:
+    found = await front.cluster.call(read_event, room_id, viewer, event_id)
+    if isinstance(found, bytes):
+        return found
+    raise markers.no_such_event(front, room_id, event_id, found)
+
+
+async def context(
+    front: Front, room_id: str, viewer: Viewer, event_id: str, limit: int, wanted: EventFilter
+) -> JsonObject:
+    found, absent = await front.cluster.call(read_context, room_id, viewer, event_id, limit, wanted)
+    if found is None:
+        raise markers.no_such_event(front, room_id, event_id, absent or Unknown())
+    return {
+        "event": Raw(found.event),
+        "events_before": _events(front, room_id, found.before, wanted, backwards=True),
+        "events_after": _events(front, room_id, found.after, wanted, backwards=False),
+        "start": found.before.end or found.before.reached,
+        "end": found.after.end or found.after.reached,
+        "state": list(map(Raw, found.state)),
+        **_marks(front, room_id, [found.before, found.after]),
+    }
+
+
+async def event_at(front: Front, room_id: str, user_id: str, ts: int, back: bool) -> JsonObject:
+    deadline = asyncio.get_running_loop().time() + BACKFILL_PATIENCE_S
+    for _ in range(MAX_BACKFILLS):
+        nearest = await front.cluster.call(find_by_date, room_id, user_id, ts, back)
+        if nearest.gap is None or not await _fill(front, room_id, nearest.gap, deadline):
+            break
+    signed = markers.compacted_key(front, room_id, nearest.cut) if nearest.cut else {}
+    if nearest.event_id is None:
+        raise not_found("There is no event in that direction", signed)
+    return {"event_id": nearest.event_id, "origin_server_ts": nearest.origin_server_ts, **signed}
+
+
+async def _read_filling_gaps(front: Front, room_id: str, viewer: Viewer, walk: Walk) -> Chunk:
+    deadline = asyncio.get_running_loop().time() + BACKFILL_PATIENCE_S
+    chunk = await front.cluster.call(read_messages, room_id, viewer, walk)
+    for _ in range(MAX_BACKFILLS):
+        if chunk.gap is None or (walk.backwards and len(chunk.events) >= walk.limit):
+            break
+        filled = await _fill(front, room_id, chunk.gap, deadline)
+        if not filled:
+            # A client takes an empty chunk to be the end, so go on to the other side.
+            if filled is not None and walk.backwards and not chunk.events:
+                beyond = replace(walk, start=chunk.end, crosses_gap=True)
+                return await front.cluster.call(read_messages, room_id, viewer, beyond)
+            break
+        chunk = await front.cluster.call(read_messages, room_id, viewer, walk)
+    return chunk
+
+
+async def _fill(front: Front, room_id: str, gap: Gap, deadline: float) -> bool | None:
+    """Whether anything went into the gap. None if the fetching goes on past the deadline."""
+    fetching = front.tasks.spawn(_backfill(front, room_id, gap))
+    await asyncio.wait([fetching], timeout=max(0, deadline - asyncio.get_running_loop().time()))
+    return fetching.result() if fetching.done() else None
+
+
+async def _backfill(front: Front, room_id: str, gap: Gap) -> bool:
+    try:
+        return await backfill(front, room_id, BACKFILL_EVENTS, gap.missing) > 0
+    except MatrixError as error:
+        logger.info("No history of %s could be fetched: %s", room_id, error.message)
+        return False
+
+
+def _events(
+    front: Front, room_id: str, chunk: Chunk, wanted: EventFilter, backwards: bool
+) -> list[Raw | JsonObject]:
+    """A chunk's events, with a notice for people at each place where history is missing."""
+    events: list[Raw | JsonObject] = list(map(Raw, chunk.events))
+    if not wanted.allows(markers.NOTICE_TYPE, markers.notice_sender(front)):
+        return events
+    if chunk.gap is not None and chunk.crosses_gap:
+        events.insert(0, markers.gap_notice(front, room_id, chunk.gap, chunk.first_ts or now_ms()))
+    elif chunk.gap is not None and not backwards:
+        events.append(markers.gap_notice(front, room_id, chunk.gap, chunk.last_ts or now_ms()))
+    if chunk.cut is not None and backwards:
+        events.append(markers.cut_notice(front, room_id, chunk.cut, chunk.last_ts))
+    elif chunk.cut is not None:
+        events.insert(0, markers.cut_notice(front, room_id, chunk.cut, chunk.first_ts))
+    return events
+
+
+def _marks(front: Front, room_id: str, chunks: list[Chunk]) -> JsonObject:
+    marks: JsonObject = {}
+    for chunk in chunks:
+        if chunk.gap is not None:
+            gap = {"reason": "missing", "token": cursor_token(chunk.gap.cursor)}
+            marks.setdefault(markers.GAPS_KEY, []).append(gap)
+        if chunk.cut is not None:
+            cut = {"reason": "compacted", "checkpoint": chunk.cut.number}
+            marks.setdefault(markers.GAPS_KEY, []).append(cut)
+            marks |= markers.compacted_key(front, room_id, chunk.cut)
+    return marks

@@ -1,0 +1,30 @@
+"""Who is reading, with what their account says about how rooms look to them."""
+
+import asyncio
+
+from cairn.accounts.account_data import GLOBAL, read_account_data
+from cairn.accounts.memberships import membership_in
+from cairn.protocol.canonical import decode_object
+from cairn.rooms.client.news import Viewer
+from cairn.rooms.client.sight import not_in_room
+from cairn.services.front import Front
+
+
+async def read_ignored(front: Front, user_id: str) -> frozenset[str]:
+    stored = await front.cluster.call(read_account_data, user_id, GLOBAL, "m.ignored_user_list")
+    users = decode_object(stored or b"{}").get("ignored_users")
+    return frozenset(users) - {user_id} if isinstance(users, dict) else frozenset()
+
+
+async def viewer_of(front: Front, user_id: str, device_id: str, room_id: str) -> Viewer:
+    """Refuses a room that the user has forgotten."""
+    ignored, _ = await asyncio.gather(
+        read_ignored(front, user_id), check_remembered(front, user_id, room_id)
+    )
+    return Viewer(user_id, device_id, ignored)
+
+
+async def check_remembered(front: Front, user_id: str, room_id: str) -> None:
+    held = await front.cluster.call(membership_in, user_id, room_id)
+    if held is not None and held.is_forgotten:
+        raise not_in_room()

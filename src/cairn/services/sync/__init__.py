@@ -1,0 +1,1 @@
+"""Telling clients what has changed, from what shards push to this front."""

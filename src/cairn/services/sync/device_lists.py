@@ -1,0 +1,75 @@
+"""Turning the device changes of a user's rooms into `device_lists`."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from cairn.accounts.changes import account_changes
+from cairn.accounts.memberships import all_memberships
+from cairn.rooms.client.catch_up import Want, tracked_changes
+from cairn.rooms.client.companions import shared_rooms_of
+from cairn.rooms.client.news import News
+from cairn.services.front import Front
+from cairn.services.sync.tokens import ACCOUNT_STREAM, Token
+
+
+@dataclass(slots=True)
+class DeviceLists:
+    changed: set[str] = field(default_factory=set)
+    parted: dict[str, set[str]] = field(default_factory=dict)
+    """Users who no longer share some rooms with the reader, and those rooms."""
+
+    def add(self, news: News) -> None:
+        for change in news.devices:
+            if change.has_left:
+                self.parted.setdefault(change.user_id, set()).add(news.room_id)
+            else:
+                self.changed.add(change.user_id)
+
+    async def settle(self, front: Front, user_id: str, joined: set[str]) -> dict[str, list[str]]:
+        """`joined` is the reader's rooms. Whoever is still in one of those has not left."""
+        self.parted.pop(user_id, None)
+        # The user's own shard may not have heard yet of the departure that is being reported.
+        left = {
+            other
+            for other, rooms in (await _shared_rooms(front, self.parted)).items()
+            if joined.isdisjoint(set(rooms) - self.parted[other])
+        }
+        # One who left a room and also changed or came back is safest reported as changed.
+        return {"changed": sorted(self.changed), "left": sorted(left - self.changed)}
+
+
+async def changes_between(
+    front: Front, user_id: str, device_id: str, since: Token
+) -> dict[str, list[str]]:
+    """For `/keys/changes`. It reports everything up to now, which holds all that was asked for."""
+    call = front.cluster.call
+    own, memberships = await asyncio.gather(
+        call(account_changes, user_id, device_id, since.streams.get(ACCOUNT_STREAM, 1), 0),
+        call(all_memberships, user_id),
+    )
+    wants: dict[int, list[Want]] = defaultdict(list)
+    for room_id, held in memberships.items():
+        shard = front.cluster.shard_of(room_id)
+        is_news = held.position > since.behind.get(shard, since.memberships)
+        if held.membership == "join":
+            wants[shard].append(Want(room_id, held.room_position, is_new=is_news))
+        elif is_news and not held.shown:
+            wants[shard].append(Want(room_id, held.room_position, has_left=True))
+    lists = DeviceLists(set(own.devices_changed))
+    for found in await asyncio.gather(
+        *[call(tracked_changes, s, user_id, w, since.shards.get(s, 0)) for s, w in wants.items()]
+    ):
+        for news in found:
+            lists.add(news)
+    joined = {room_id for room_id, held in memberships.items() if held.membership == "join"}
+    return await lists.settle(front, user_id, joined)
+
+
+async def _shared_rooms(front: Front, user_ids: Iterable[str]) -> dict[str, list[str]]:
+    by_shard: dict[int, list[str]] = defaultdict(list)
+    for user_id in user_ids:
+        by_shard[front.cluster.shard_of(user_id)].append(user_id)
+    calls = [front.cluster.call(shared_rooms_of, shard, users) for shard, users in by_shard.items()]
+    return {user: rooms for found in await asyncio.gather(*calls) for user, rooms in found.items()}

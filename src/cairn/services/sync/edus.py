@@ -1,0 +1,69 @@
+"""Typing notices and receipts from other servers, passed on in one call a shard."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+
+from cairn.protocol.canonical import MAX_INTEGER, JsonObject
+from cairn.protocol.identifiers import fits_identifier, is_event_id, is_room_id, server_of
+from cairn.rooms.client.receipts import PUBLIC_RECEIPT, receive_receipts
+from cairn.rooms.client.typists import receive_typing
+from cairn.rooms.client.updates import Receipt
+from cairn.services.federation.edus import edu_handler
+from cairn.services.front import Front
+
+
+class _Typing(msgspec.Struct):
+    room_id: str
+    user_id: str
+    typing: bool
+
+
+class _ReceiptData(msgspec.Struct):
+    ts: int = 0
+    thread_id: str = ""
+
+
+class _Receipt(msgspec.Struct):
+    event_ids: list[str]
+    data: _ReceiptData
+
+
+@edu_handler("m.typing")
+async def on_typing(front: Front, origin: str, contents: list[JsonObject]) -> None:
+    notices: dict[int, list[tuple[str, str, bool]]] = defaultdict(list)
+    for content in contents:
+        try:
+            notice = msgspec.convert(content, _Typing)
+        except msgspec.ValidationError:
+            continue
+        if server_of(notice.user_id) == origin and is_room_id(notice.room_id):
+            shard = front.cluster.shard_of(notice.room_id)
+            notices[shard].append((notice.room_id, notice.user_id, notice.typing))
+    await asyncio.gather(*[front.cluster.call(receive_typing, *item) for item in notices.items()])
+
+
+@edu_handler("m.receipt")
+async def on_receipts(front: Front, origin: str, contents: list[JsonObject]) -> None:
+    found: dict[int, list[tuple[str, Receipt]]] = defaultdict(list)
+    for content in contents:
+        for room_id, kinds in content.items():
+            if is_room_id(room_id) and isinstance(kinds, dict):
+                for receipt in _receipts_in(kinds.get(PUBLIC_RECEIPT), origin):
+                    found[front.cluster.shard_of(room_id)].append((room_id, receipt))
+    await asyncio.gather(*[front.cluster.call(receive_receipts, *item) for item in found.items()])
+
+
+def _receipts_in(users: Any, origin: str) -> Iterator[Receipt]:
+    for user_id, value in users.items() if isinstance(users, dict) else ():
+        try:
+            receipt = msgspec.convert(value, _Receipt)
+        except msgspec.ValidationError:
+            continue
+        event_id, data = next(iter(receipt.event_ids), None), receipt.data
+        is_sound = fits_identifier(data.thread_id) and 0 <= data.ts <= MAX_INTEGER
+        if server_of(user_id) == origin and is_event_id(event_id) and is_sound:
+            yield Receipt(0, user_id, PUBLIC_RECEIPT, data.thread_id, event_id, data.ts)

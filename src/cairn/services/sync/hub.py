@@ -1,0 +1,203 @@
+"""Everything that a front follows for its syncing clients: each room once, and each user once."""
+
+import asyncio
+from collections import deque
+from collections.abc import Iterable
+from typing import TYPE_CHECKING
+
+from cairn.accounts.memberships import ROOMS_OF_USER, Membership
+from cairn.accounts.stream import ACCOUNT, EVERY_DEVICE, Announcement
+from cairn.cluster.connection import NOTHING
+from cairn.cluster.topics import FRONT_LEASE_S, RENEW
+from cairn.rooms.client.updates import ROOM, Line, Update
+from cairn.services.front import Front
+from cairn.services.history.viewers import read_ignored
+from cairn.services.site import Site
+from cairn.services.sync.pacer import Pacer, SyncSettings
+from cairn.services.sync.tail import UNKNOWN, Tail
+
+if TYPE_CHECKING:
+    from cairn.services.sync.watcher import Watcher
+
+GENERATION_S = 2.0
+MAX_GENERATIONS = 15
+MAX_TAIL_BYTES = 64 << 20
+UPDATE_OVERHEAD_BYTES = 400
+
+
+class Reader:
+    """A user who has a device syncing through this front."""
+
+    def __init__(self, user_id: str, home: int) -> None:
+        self.user_id = user_id
+        self.home = home
+        self.memberships: dict[int, dict[str, Membership]] = {}
+        """By the room's shard, then by room."""
+        self.position = 0
+        """Of the latest change to `memberships`."""
+        self.announced: dict[str, int] = {}
+        """The position of the latest change to the account, for every device and for each."""
+        self.ignored: frozenset[str] = frozenset()
+        self.ignored_at = -1
+        self.is_followed = False
+        self.tails: dict[str, Tail] = {}
+        self.watchers: set[Watcher] = set()
+
+    def is_ready(self) -> bool:
+        return self.is_followed and self.ignored_at == self.announced[EVERY_DEVICE]
+
+    def joined_rooms(self) -> set[str]:
+        return {
+            room_id
+            for rooms in self.memberships.values()
+            for room_id, membership in rooms.items()
+            if membership.membership == "join"
+        }
+
+
+class Hub:
+    def __init__(self, front: Front) -> None:
+        self.front = front
+        self.pacer = Pacer(front.settings.of(SyncSettings))
+        self.readers: dict[str, Reader] = {}
+        self.tails: dict[str, Tail] = {}
+        self._rooms = front.feeds.open(ROOM, self._on_room, self._on_room_lost)
+        self._memberships = front.feeds.open(ROOMS_OF_USER, self._on_moves, self._on_user_lost)
+        self._accounts = front.feeds.open(ACCOUNT, self._on_account, self._on_user_lost)
+        self._generations: deque[tuple[dict[Tail, int], int]] = deque()
+        """For each stretch of time, the last position that each tail reached, and bytes added."""
+        self._grown: dict[Tail, int] = {}
+        self._grown_bytes = 0
+        self.is_stopping = False
+        front.tasks.repeat(self._trim_tails, GENERATION_S)
+        front.tasks.spawn(self._end_polls_on_stop())
+
+    def attach(self, user_id: str, watcher: "Watcher") -> Reader:
+        if user_id not in self.readers:
+            self.readers[user_id] = Reader(user_id, self.front.cluster.shard_of(user_id))
+        self.readers[user_id].watchers.add(watcher)
+        return self.readers[user_id]
+
+    def detach(self, reader: Reader, watcher: "Watcher") -> None:
+        reader.watchers.discard(watcher)
+        for tail in reader.tails.values():
+            tail.waiting.discard(watcher)
+        if not reader.watchers:
+            del self.readers[reader.user_id]
+            self._memberships.drop(reader.user_id)
+            self._accounts.drop(reader.user_id)
+            for room_id in list(reader.tails):
+                self._release(reader, room_id)
+
+    def is_in(self, reader: Reader, room_id: str) -> bool:
+        held = reader.memberships.get(self.front.cluster.shard_of(room_id), {}).get(room_id)
+        return held is not None and held.membership == "join"
+
+    async def prepare(self, reader: Reader) -> None:
+        """Return at a moment when the user's memberships and ignored users are known."""
+        keys = [reader.user_id]
+        while not (reader.is_ready() and self._memberships.is_current(reader.user_id)):
+            await asyncio.gather(self._memberships.follow(keys), self._accounts.follow(keys))
+            feeds = (self._memberships, self._accounts)
+            reader.is_followed = all(feed.is_current(reader.user_id) for feed in feeds)
+            if reader.is_followed and not reader.is_ready():
+                announced = reader.announced[EVERY_DEVICE]
+                reader.ignored = await read_ignored(self.front, reader.user_id)
+                reader.ignored_at = announced
+
+    async def follow_rooms(self, reader: Reader, room_ids: list[str]) -> list[Tail]:
+        for room_id in room_ids:
+            if room_id not in reader.tails:
+                if room_id not in self.tails:
+                    self.tails[room_id] = Tail(room_id, self.front.cluster.shard_of(room_id))
+                reader.tails[room_id] = self.tails[room_id]
+                self.tails[room_id].readers += 1
+        tails = [reader.tails[room_id] for room_id in room_ids]
+        await self._rooms.follow(room_ids)
+        return tails
+
+    async def flush(self, shards: Iterable[int]) -> None:
+        """Return once each shard has either pushed all that it had acknowledged, or lost its lease.
+
+        A worker pushes before it replies to anyone, so one round trip to each worker is enough.
+        """
+        connections = filter(None, set(map(self.front.feeds.connection_to, shards)))
+        if echoes := [connection.call(RENEW, NOTHING) for connection in connections]:
+            await asyncio.wait(
+                [asyncio.gather(*echoes, return_exceptions=True)], timeout=FRONT_LEASE_S
+            )
+
+    def _release(self, reader: Reader, room_id: str) -> None:
+        if tail := reader.tails.pop(room_id, None):
+            tail.waiting -= reader.watchers
+            tail.readers -= 1
+            if not tail.readers:
+                del self.tails[room_id]
+                self._rooms.drop(room_id)
+
+    def _on_room(self, room_id: str, update: Update, is_first: bool) -> None:
+        if (tail := self.tails.get(room_id)) is None:
+            self._rooms.drop(room_id)
+            return
+        if is_first:
+            tail.restart(update.position)
+        tail.append(update)
+        self._grown[tail] = update.position
+        self._grown_bytes += UPDATE_OVERHEAD_BYTES
+        if isinstance(update, Line):
+            self._grown_bytes += len(update.json) + len(update.member)
+
+    def _on_room_lost(self, room_id: str) -> None:
+        if tail := self.tails.get(room_id):
+            tail.restart(UNKNOWN)
+
+    def _on_moves(self, user_id: str, moves: dict[str, Membership], is_first: bool) -> None:
+        if (reader := self.readers.get(user_id)) is None:
+            self._memberships.drop(user_id)
+            return
+        for room_id, membership in moves.items():
+            shard = self.front.cluster.shard_of(room_id)
+            rooms = reader.memberships.setdefault(shard, {})
+            if rooms.get(room_id) == membership:
+                continue
+            rooms[room_id] = membership
+            reader.position = max(reader.position, membership.position)
+            if membership.membership != "join":
+                self._release(reader, room_id)
+            for watcher in reader.watchers:
+                watcher.notice_move(shard)
+
+    def _on_account(self, user_id: str, news: Announcement, is_first: bool) -> None:
+        if (reader := self.readers.get(user_id)) is None:
+            self._accounts.drop(user_id)
+            return
+        if is_first:
+            reader.announced.clear()
+        reader.announced[news.device_id] = news.position
+        for watcher in reader.watchers:
+            if news.device_id in (EVERY_DEVICE, watcher.device_id):
+                watcher.wake()
+
+    def _on_user_lost(self, user_id: str) -> None:
+        if reader := self.readers.get(user_id):
+            reader.is_followed = False
+            for watcher in reader.watchers:
+                watcher.wake()
+
+    async def _end_polls_on_stop(self) -> None:
+        await self.front.service(Site).is_stopping.wait()
+        self.is_stopping = True
+        for reader in self.readers.values():
+            for watcher in reader.watchers:
+                watcher.wake()
+
+    async def _trim_tails(self) -> None:
+        generations = self._generations
+        generations.append((self._grown, self._grown_bytes))
+        self._grown, self._grown_bytes = {}, 0
+        while (
+            len(generations) > MAX_GENERATIONS
+            or sum(size for _, size in generations) > MAX_TAIL_BYTES
+        ):
+            for tail, position in generations.popleft()[0].items():
+                tail.trim(position)

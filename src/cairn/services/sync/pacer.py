@@ -1,0 +1,63 @@
+"""Deciding when a long-poll that has news is answered.
+
+A reply costs about the same whether it carries one event or ten. So a front answers at once while
+replies are few, and past that rate holds each for a moment, in which more news joins it.
+"""
+
+import asyncio
+import time
+from collections import deque
+from typing import ClassVar
+
+from cairn.cluster.settings import Seconds, Section
+
+TICK_S = 0.02
+
+
+class SyncSettings(Section, frozen=True):
+    table: ClassVar[str] = "sync"
+
+    prompt_replies_per_second: int = 400
+    """How many long-polls a front worker answers each second without holding them."""
+    longest_hold: Seconds = Seconds(0.4)
+
+
+class Pacer:
+    def __init__(self, settings: SyncSettings) -> None:
+        self._rate = settings.prompt_replies_per_second
+        self._hold_s = float(settings.longest_hold)
+        self._credit = float(self._rate)
+        self._credited_at = time.monotonic()
+        self._held: deque[tuple[float, asyncio.Future[None]]] = deque()
+        """At most one for each open request, in the order of their news."""
+
+    def admits(self) -> bool:
+        """Whether one more reply may go now."""
+        return not self._held and self._spend(time.monotonic())
+
+    def release(self, waiter: asyncio.Future[None], news_at: float) -> None:
+        """Complete `waiter` when its turn comes, or once its news has waited the longest hold."""
+        if self.admits():
+            waiter.set_result(None)
+            return
+        if not self._held:
+            asyncio.get_running_loop().call_later(TICK_S, self._tick)
+        self._held.append((news_at + self._hold_s, waiter))
+
+    def _spend(self, now: float) -> bool:
+        self._credit = min(self._rate, self._credit + (now - self._credited_at) * self._rate)
+        self._credited_at = now
+        if self._credit < 1:
+            return False
+        self._credit -= 1
+        return True
+
+    def _tick(self) -> None:
+        now, held = time.monotonic(), self._held
+        # Overdue replies use up credit too, or a front at its busiest would add early ones.
+        while held and (self._spend(now) or held[0][0] <= now):
+            waiter = held.popleft()[1]
+            if not waiter.done():
+                waiter.set_result(None)
+        if held:
+            asyncio.get_running_loop().call_later(TICK_S, self._tick)

@@ -1,0 +1,184 @@
+"""A `/sync` reply, put together from JSON that was rendered once for many readers."""
+
+import msgspec
+
+from cairn.accounts.memberships import Membership
+from cairn.protocol.canonical import JsonObject
+from cairn.rooms.client.filters import Filter
+from cairn.rooms.client.news import News
+from cairn.rooms.client.receipts import receipt_content
+from cairn.rooms.client.summary import heroes_for
+from cairn.rooms.client.updates import Summary
+from cairn.services.front import Front
+from cairn.services.history.markers import compacted_key
+from cairn.services.sync.device_lists import DeviceLists
+from cairn.services.sync.tail import Excerpt
+
+MAX_REMEMBERED_MEMBERS = 2000
+
+_encode = msgspec.json.Encoder().encode
+_OUTSIDE = {
+    "invite": ("invite", b'"invite_state":{"events":%b}'),
+    "knock": ("knock", b'"knock_state":{"events":%b}'),
+    "leave": ("leave", b'"timeline":{"events":%b,"limited":false},"state":{"events":[]}'),
+}
+
+
+class Style:
+    """How one device's rooms are written out, and which members it has been sent."""
+
+    __slots__ = ("filter", "front", "sent_members", "state_opening", "user_id")
+
+    def __init__(self, front: Front, user_id: str, wanted: Filter, state_name: str) -> None:
+        self.front = front
+        self.user_id = user_id
+        self.filter = wanted
+        self.state_opening = b',"%b":{"events":[' % state_name.encode()
+        self.sent_members: set[str] = set()
+
+
+class Reply:
+    __slots__ = (
+        "_fields",
+        "_others",
+        "_style",
+        "device_lists",
+        "filter",
+        "is_urgent",
+        "joined",
+        "left",
+        "new_rooms",
+        "rooms",
+    )
+
+    def __init__(self, style: Style) -> None:
+        self.filter = style.filter
+        self.joined: dict[str, bytes] = {}
+        """Each room's fields, as the inside of a JSON object."""
+        self.left: dict[str, bytes] = {}
+        self.rooms: list[Excerpt] = []
+        """The news from which `joined` was made."""
+        self.new_rooms: list[str] = []
+        """Those of which the device knew nothing."""
+        self.device_lists = DeviceLists()
+        self.is_urgent = False
+        """Worth sending even with nothing else in it."""
+        self._style = style
+        self._others: dict[str, dict[str, bytes]] = {}
+        self._fields: list[bytes] = []
+
+    def has_news(self) -> bool:
+        return bool(self.joined or self.left or self._others or self._fields or self.is_urgent)
+
+    def add_events(self, name: str, events: list[bytes]) -> None:
+        """Add a top-level section such as `presence`, unless it is empty."""
+        if events:
+            self._fields.append(b'"%b":{"events":[%b]}' % (name.encode(), b",".join(events)))
+
+    def add_field(self, name: str, value: object) -> None:
+        self._fields.append(b'"%b":%b' % (name.encode(), _encode(value)))
+
+    def add_room_field(self, room_id: str, field: bytes) -> None:
+        """Add `"name":value` to a joined room, which need have no other news."""
+        if self.filter.room.allows_room(room_id):
+            section = self.left if room_id in self.left else self.joined
+            section[room_id] = (section.get(room_id) or self._nothing()) + b"," + field
+
+    def add_joined(self, excerpts: list[Excerpt]) -> None:
+        self.rooms = excerpts
+        wanted = self.filter.room
+        for excerpt in excerpts:
+            news = excerpt.news
+            if news.devices:
+                self.device_lists.add(news)
+            if not wanted.allows_room(news.room_id):
+                continue
+            if news.is_snapshot:
+                self.new_rooms.append(news.room_id)
+            # Readers share an excerpt only if their views are equal, and so are these filters.
+            if excerpt.rendered is None:
+                excerpt.rendered = self._shared_fields(news)
+            if excerpt.rendered:
+                self.joined[news.room_id] = excerpt.rendered + self._own_fields(news)
+
+    def add_left(self, news: News) -> None:
+        self.device_lists.add(news)
+        if not self.filter.room.allows_room(news.room_id):
+            return
+        self.left[news.room_id] = self._timeline(news) + self._own_fields(news)
+        if news.is_snapshot:
+            self.new_rooms.append(news.room_id)
+
+    def add_outside(self, room_id: str, held: Membership) -> None:
+        section, template = _OUTSIDE.get(held.membership, _OUTSIDE["leave"])
+        rooms = self.left if section == "leave" else self._others.setdefault(section, {})
+        rooms[room_id] = template % held.shown
+
+    def finish(self, next_batch: str, key_counts: bytes) -> bytes:
+        sections = [_section(b"join", self.joined)] if self.joined else []
+        if self.left:
+            sections.append(_section(b"leave", self.left))
+        for name, rooms in self._others.items():
+            sections.append(_section(name.encode(), rooms))
+        fields = [key_counts, *self._fields]
+        if sections:
+            fields.append(b'"rooms":{%b}' % b",".join(sections))
+        return b'{"next_batch":"%b",%b}' % (next_batch.encode(), b",".join(fields))
+
+    def _nothing(self) -> bytes:
+        return b'"timeline":{"events":[],"limited":false}%b]}' % self._style.state_opening
+
+    def _shared_fields(self, news: News) -> bytes:
+        """Empty if the filter leaves nothing to tell."""
+        ephemeral = (
+            self._ephemeral(news) if self.filter.room.ephemeral.allows_room(news.room_id) else []
+        )
+        if not (ephemeral or news.timeline or news.state or news.is_limited or news.is_snapshot):
+            return b""
+        return b'%b,"ephemeral":{"events":%b}' % (self._timeline(news), _encode(ephemeral))
+
+    def _timeline(self, news: News) -> bytes:
+        more = b',"prev_batch":"%b"' % news.prev_batch.encode() if news.prev_batch else b""
+        if news.cut is not None:
+            more += b"," + _encode(compacted_key(self._style.front, news.room_id, news.cut))[1:-1]
+        limited = b"true" if news.is_limited else b"false"
+        events = b",".join(news.timeline)
+        return b'"timeline":{"events":[%b],"limited":%b%b}' % (events, limited, more)
+
+    def _ephemeral(self, news: News) -> list[JsonObject]:
+        wanted, events = self.filter.room.ephemeral, []
+        if news.typing is not None and wanted.allows_type("m.typing"):
+            events.append({"type": "m.typing", "content": {"user_ids": news.typing}})
+        if news.receipts and wanted.allows_type("m.receipt"):
+            events.append({"type": "m.receipt", "content": receipt_content(news.receipts)})
+        return events
+
+    def _own_fields(self, news: News) -> bytes:
+        style, state = self._style, news.state
+        if members := news.members:
+            sent = style.sent_members
+            if news.is_snapshot or self.filter.room.state.include_redundant_members:
+                state = [*state, *members.values()]
+            elif unsent := members.keys() - sent:
+                state = state + [members[event_id] for event_id in unsent]
+            if state is not news.state:
+                if len(sent) > MAX_REMEMBERED_MEMBERS:
+                    sent.clear()
+                sent.update(members)
+        fields = b"%b%b]}" % (style.state_opening, b",".join(state))
+        return fields if news.summary is None else fields + _summary(news.summary, style.user_id)
+
+
+def _summary(summary: Summary, user_id: str) -> bytes:
+    fields: JsonObject = {
+        "m.joined_member_count": summary.joined,
+        "m.invited_member_count": summary.invited,
+    }
+    if summary.heroes is not None:
+        fields["m.heroes"] = heroes_for(summary, user_id)
+    return b',"summary":' + _encode(fields)
+
+
+def _section(name: bytes, rooms: dict[str, bytes]) -> bytes:
+    members = [b"%b:{%b}" % (_encode(room_id), fields) for room_id, fields in rooms.items()]
+    return b'"%b":{%b}' % (name, b",".join(members))

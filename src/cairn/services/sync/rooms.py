@@ -1,0 +1,235 @@
+"""The rooms of one device's sync: from tails where they reach, and else from each room's shard.
+
+A token has one position for all the user's rooms in a shard, so those rooms move together. While
+a shard is being asked, and however long that takes, the others go on.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from cairn.accounts.memberships import PENDING, Membership
+from cairn.cluster.client import CALL_PATIENCE_S
+from cairn.rooms.client.catch_up import Answer, Question, Want, catch_up
+from cairn.rooms.client.news import QUIET, News, View, Viewer
+from cairn.services.sync.tail import Excerpt, Tail
+from cairn.services.sync.tokens import Token
+from cairn.services.sync.watcher import Watcher
+from cairn.storage.errors import Unavailable
+
+GRACE_S = 0.25
+"""How long a long-poll that has other news waits for a shard."""
+FIRST_RETRY_S, LAST_RETRY_S = 0.002, 0.25
+
+
+@dataclass(frozen=True, slots=True)
+class Scope:
+    """Which rooms a device reads, and how."""
+
+    view_of: Callable[[str], View]
+    include_leave: bool = False
+
+
+@dataclass(slots=True)
+class Harvest:
+    """What one reply says about rooms."""
+
+    joined: list[Excerpt] = field(default_factory=list)
+    left: list[News] = field(default_factory=list)
+    outside: dict[str, Membership] = field(default_factory=dict)
+    """Invites, knocks, and departures from rooms that this server is not in."""
+
+
+@dataclass(slots=True)
+class _Fetched:
+    answer: Answer
+    outside: dict[str, Membership]
+    tails: list[Tail]
+    whole: set[str]
+    memberships: int
+    """The reader's position when the question was put."""
+
+
+class RoomReader:
+    def __init__(self, watcher: Watcher, scope: Scope) -> None:
+        self.token = Token()
+        self.is_first = True
+        self.full_state = False
+        self.unsent: set[str] = set()
+        """Rooms to be sent whole."""
+        self._watcher = watcher
+        self._scope = scope
+        self._viewer = Viewer(watcher.reader.user_id, watcher.device_id)
+        self._asking: dict[int, asyncio.Task[_Fetched]] = {}
+        self._patient_until = 0.0
+
+    def resume(self, token: Token | None, full_state: bool) -> None:
+        """Start again from a token that is not the last one given out."""
+        self.stop()
+        self.token, self.is_first, self.full_state = token or Token(), token is None, full_state
+        watcher, reader = self._watcher, self._watcher.reader
+        watcher.changed.clear()
+        watcher.moved.clear()
+        self.unsent.clear()
+        for shard, rooms in reader.memberships.items():
+            known, since = self._known_in(shard), self.token.shards.get(shard, 0)
+            for room_id, membership in rooms.items():
+                is_joined = membership.membership == "join"
+                tail = reader.tails.get(room_id)
+                if membership.position > known or (is_joined and (full_state or not tail)):
+                    watcher.moved.add(shard)
+                elif tail:
+                    watcher.watch(tail, since)
+
+    def send_whole(self, room_id: str) -> None:
+        self.unsent.add(room_id)
+        self._watcher.moved.add(self._watcher.hub.front.cluster.shard_of(room_id))
+
+    def stop(self) -> None:
+        for task in self._asking.values():
+            task.cancel()
+        self._asking.clear()
+
+    async def harvest(self, *, is_strict: bool) -> Harvest:
+        """Take all that is ready, and move the token. A strict one waits for every shard."""
+        if self._viewer.ignored is not self._watcher.reader.ignored:
+            viewer = self._viewer
+            self._viewer = Viewer(viewer.user_id, viewer.device_id, self._watcher.reader.ignored)
+        if is_strict:
+            self._doubt_unleased()
+        plan = self._plan()
+        if self._asking:
+            await self._wait_for_shards(is_strict)
+            plan = self._plan()
+        return self._take(plan)
+
+    def _known_in(self, shard: int) -> int:
+        return self.token.behind.get(shard, self.token.memberships)
+
+    def _doubt_unleased(self) -> None:
+        watcher = self._watcher
+        is_leased = watcher.hub.front.feeds.is_leased
+        watcher.moved.update(shard for shard in self.token.shards if not is_leased(shard))
+        # An answer to an earlier request may be older than a write that this one must show.
+        watcher.moved.update(self._asking)
+        self.stop()
+
+    def _plan(self) -> list[tuple[Tail, Excerpt]]:
+        watcher, asking, positions = self._watcher, self._asking, self.token.shards
+        if watcher.moved:
+            for shard in watcher.moved - asking.keys():
+                self._ask(shard)
+        view_of, viewer, plan = self._scope.view_of, self._viewer, []
+        for tail in watcher.changed:
+            if tail.shard not in asking:
+                since = positions.get(tail.shard, 0)
+                if excerpt := tail.excerpt(since, view_of(tail.room_id), viewer):
+                    plan.append((tail, excerpt))
+                else:
+                    self._ask(tail.shard)
+        return [step for step in plan if step[0].shard not in asking] if asking else plan
+
+    async def _wait_for_shards(self, is_strict: bool) -> None:
+        patience_s = CALL_PATIENCE_S if is_strict else self._patient_until - time.monotonic()
+        if patience_s > 0:
+            _, unanswered = await asyncio.wait(self._asking.values(), timeout=patience_s)
+            if unanswered and is_strict:
+                raise Unavailable("A shard has no owner")
+
+    def _take(self, plan: list[tuple[Tail, Excerpt]]) -> Harvest:
+        watcher, positions, harvest = self._watcher, self.token.shards, Harvest()
+        watcher.take_news()
+        for tail, excerpt in plan:
+            harvest.joined.append(excerpt)
+            watcher.changed.remove(tail)
+            tail.waiting.add(watcher)
+            if tail.position > positions.get(tail.shard, 0):
+                positions[tail.shard] = tail.position
+        if self._asking or self.token.behind or watcher.reader.position > self.token.memberships:
+            self._take_answers(harvest)
+        self.is_first = False
+        return harvest
+
+    def _take_answers(self, harvest: Harvest) -> None:
+        watcher, token = self._watcher, self.token
+        known = {shard: self._known_in(shard) for shard in {*self._asking, *watcher.moved}}
+        answered = {shard: task.result() for shard, task in self._asking.items() if task.done()}
+        watcher.changed -= {tail for tail in watcher.changed if tail.shard in answered}
+        for shard, fetched in answered.items():
+            del self._asking[shard]
+            known[shard] = max(known[shard], fetched.memberships)
+            if shard not in watcher.moved:
+                self.unsent -= fetched.whole
+            if fetched.answer.position:
+                token.shards[shard] = fetched.answer.position
+            harvest.joined += map(Excerpt, fetched.answer.joined)
+            harvest.left += fetched.answer.left
+            harvest.outside |= fetched.outside
+            for tail in fetched.tails:
+                if tail.room_id in watcher.reader.tails:
+                    watcher.watch(tail, fetched.answer.position)
+        token.memberships = max(token.memberships, watcher.reader.position)
+        token.behind = {shard: at for shard, at in known.items() if at < token.memberships}
+        for shard in token.behind.keys() - watcher.moved - self._asking.keys():
+            del token.behind[shard]
+        if watcher.moved - self._asking.keys():
+            watcher.wake()
+
+    def _ask(self, shard: int) -> None:
+        self._watcher.moved.discard(shard)
+        since = None if self.is_first else self.token.shards.get(shard, 0)
+        question = Question(self._viewer, [], [], since, self.full_state)
+        work = self._fetch(shard, question, self._known_in(shard))
+        task = self._asking[shard] = self._watcher.hub.front.tasks.spawn(work)
+        task.add_done_callback(self._answered)
+        self._patient_until = time.monotonic() + GRACE_S
+
+    def _answered(self, task: asyncio.Task[_Fetched]) -> None:
+        if not task.cancelled():
+            self._watcher.wake()
+
+    async def _fetch(self, shard: int, question: Question, known: int) -> _Fetched:
+        hub, reader = self._watcher.hub, self._watcher.reader
+        rest_s = FIRST_RETRY_S
+        while True:
+            rooms = reader.memberships.get(shard, {})
+            joined = [room_id for room_id, held in rooms.items() if held.membership == "join"]
+            fetched = _Fetched(Answer(0), {}, [], self.unsent & rooms.keys(), reader.position)
+            self._fill(question, fetched, rooms, known)
+            if not (joined or question.wants):
+                return fetched
+            with contextlib.suppress(Unavailable):
+                fetched.tails = await hub.follow_rooms(reader, joined)
+                if answer := await hub.front.cluster.call(catch_up, shard, question):
+                    fetched.answer = answer
+                    return fetched
+            await asyncio.sleep(rest_s)
+            rest_s = min(rest_s * 2, LAST_RETRY_S)
+
+    def _fill(
+        self, question: Question, fetched: _Fetched, rooms: dict[str, Membership], known: int
+    ) -> None:
+        """Put each room that has anything to tell in the question, or else in `outside`."""
+        views: dict[View, int] = {}
+        question.wants, is_first = [], question.since is None
+        for room_id, held in rooms.items():
+            view = self._scope.view_of(room_id)
+            is_joined, is_unsent = held.membership == "join", room_id in fetched.whole
+            is_news = held.position > known
+            if is_first and not is_unsent and (view is QUIET or not self._shows_at_first(held)):
+                continue
+            if is_joined or ((is_news or is_unsent) and not held.shown):
+                index = views.setdefault(view, len(views))
+                want = Want(room_id, held.room_position, not is_joined, is_news, is_unsent, index)
+                question.wants.append(want)
+            elif (is_news or is_unsent) and view is not QUIET:
+                fetched.outside[room_id] = held
+        question.views = list(views)
+
+    def _shows_at_first(self, held: Membership) -> bool:
+        if held.membership in ("join", *PENDING):
+            return True
+        was_removed = held.sender != self._viewer.user_id
+        return not held.is_forgotten and (self._scope.include_leave or was_removed)

@@ -1,0 +1,151 @@
+"""`/sync`. A session is only a cache: any front can rebuild one from the token."""
+
+import time
+from dataclasses import dataclass
+from functools import lru_cache
+
+from lru import LRU
+
+from cairn.accounts.filters import read_filter
+from cairn.protocol.errors import invalid_param
+from cairn.rooms.client.filters import Filter, parse_filter
+from cairn.rooms.client.news import QUIET, View
+from cairn.services.front import Front
+from cairn.services.sync.account import AccountStream
+from cairn.services.sync.hub import Hub
+from cairn.services.sync.reply import Reply, Style
+from cairn.services.sync.rooms import RoomReader, Scope
+from cairn.services.sync.shelf import Shelf
+from cairn.services.sync.streams import STREAMS, Stream
+from cairn.services.sync.tokens import parse_token
+from cairn.services.sync.watcher import Watcher
+
+DEFAULT_TIMELINE_LIMIT = 10
+MAX_TIMEOUT_S = 300.0
+MAX_CACHED_FILTERS = 200_000
+
+
+@dataclass(slots=True)
+class SyncRequest:
+    user_id: str
+    device_id: str
+    since: str | None
+    timeout_s: float
+    filter: str
+    """JSON, the ID of a stored filter, or nothing."""
+    state_name: str
+    """`state`, or a name for the state at the end of the timeline."""
+    full_state: bool = False
+
+
+class Syncs:
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        self._hub = front.service(Hub)
+        self._shelf: Shelf[_Session] = Shelf(front)
+        self._filters: LRU[tuple[str, str], Filter] = LRU(MAX_CACHED_FILTERS)
+
+    async def sync(self, request: SyncRequest) -> bytes:
+        key, shape = (request.user_id, request.device_id), (request.filter, request.state_name)
+        session = self._shelf.take(key)
+        try:
+            if session is None or session.shape != shape:
+                old, session = session, _Session(self._hub, request, await self._filter(request))
+                if old is not None:
+                    old.close()
+            return await session.sync(request)
+        finally:
+            if session is not None:
+                self._shelf.put(key, session)
+
+    async def _filter(self, request: SyncRequest) -> Filter:
+        if not request.filter or request.filter.startswith("{"):
+            return parse_filter(request.filter or "{}")
+        key = (request.user_id, request.filter)
+        if (known := self._filters.get(key)) is None:
+            if (stored := await self._front.cluster.call(read_filter, *key)) is None:
+                raise invalid_param("No such filter")
+            known = self._filters[key] = parse_filter(stored.decode())
+        return known
+
+
+@lru_cache(maxsize=512)
+def _scope(wanted: Filter, state_after: bool) -> Scope:
+    room = wanted.room
+    limit = room.timeline.capped_limit(DEFAULT_TIMELINE_LIMIT)
+    view = View(limit, room.timeline, room.state, room.ephemeral, state_after)
+    return Scope(lambda room_id: view if room.allows_room(room_id) else QUIET, room.include_leave)
+
+
+class _Session:
+    def __init__(self, hub: Hub, request: SyncRequest, wanted: Filter) -> None:
+        self.shape = (request.filter, request.state_name)
+        self._hub = hub
+        self._watcher = Watcher(hub, request.user_id, request.device_id)
+        self._style = Style(hub.front, request.user_id, wanted, request.state_name)
+        self._rooms = RoomReader(self._watcher, _scope(wanted, request.state_name != "state"))
+        self._account = AccountStream(self._watcher)
+        self._streams: list[Stream] = [*(make(self._watcher) for make in STREAMS), self._account]
+        self._next_batch: str | None = None
+        """None unless the session stands exactly where its last reply left the device."""
+
+    async def sync(self, request: SyncRequest) -> bytes:
+        deadline = time.monotonic() + min(request.timeout_s, MAX_TIMEOUT_S)
+        is_strict = not request.timeout_s or request.since is None or request.full_state
+        is_known = request.since == self._next_batch and request.since and not request.full_state
+        self._next_batch = None
+        if is_strict or not is_known:
+            await self._start(request, is_known=bool(is_known), is_strict=is_strict)
+        else:
+            await self._watcher.wait(deadline - time.monotonic())
+        while True:
+            reply = await self._read(is_strict)
+            if (
+                is_strict
+                or reply.has_news()
+                or self._hub.is_stopping
+                or time.monotonic() >= deadline
+            ):
+                break
+            await self._watcher.wait(deadline - time.monotonic())
+        self._rooms.full_state = False
+        self._next_batch = self._rooms.token.text()
+        return reply.finish(self._next_batch, self._account.key_counts)
+
+    def close(self) -> None:
+        self._rooms.stop()
+        self._watcher.close()
+
+    async def _start(self, request: SyncRequest, *, is_known: bool, is_strict: bool) -> None:
+        hub, reader = self._hub, self._watcher.reader
+        token = None if is_known or request.since is None else parse_token(request.since)
+        # A token from another front can be ahead of what has been pushed to this one.
+        if is_strict or (token is not None and token.memberships > reader.position):
+            await hub.flush([reader.home, *reader.memberships])
+        await hub.prepare(reader)
+        if not is_known:
+            self._style.sent_members.clear()
+            self._rooms.resume(token, request.full_state)
+
+    async def _read(self, is_strict: bool) -> Reply:
+        reader, reply = self._watcher.reader, Reply(self._style)
+        if not reader.is_ready():
+            await self._hub.prepare(reader)
+        harvest = await self._rooms.harvest(is_strict=is_strict)
+        reply.add_joined(harvest.joined)
+        for news in harvest.left:
+            reply.add_left(news)
+        for room_id, held in harvest.outside.items():
+            if held.membership != "invite" or held.sender not in reader.ignored:
+                reply.add_outside(room_id, held)
+        token = self._rooms.token
+        for stream in self._streams:
+            if stream.is_stale(token, reply):
+                await stream.read(token, reply)
+        lists = reply.device_lists
+        if lists.changed or lists.parted:
+            joined = reader.joined_rooms() if lists.parted else set()
+            settled = await lists.settle(self._hub.front, reader.user_id, joined)
+            if any(settled.values()):
+                reply.add_field("device_lists", settled)
+        return reply

@@ -1,0 +1,232 @@
+"""A sliding-sync connection. It reads rooms as `/sync` does, each with a view of its own.
+
+Rooms out of view are still watched, for their place in the order and for device changes. One that
+comes into view, or is asked for in more detail, is sent whole.
+"""
+
+import asyncio
+import time
+from dataclasses import dataclass
+
+import msgspec
+
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import MatrixError
+from cairn.rooms.client.news import QUIET, View
+from cairn.rooms.client.state_pages import space_children
+from cairn.rooms.client.windows import Window, load_window, store_window
+from cairn.services.front import Front
+from cairn.services.sync.device_lists import DeviceLists
+from cairn.services.sync.hub import Hub
+from cairn.services.sync.rooms import GRACE_S, Harvest, RoomReader, Scope
+from cairn.services.sync.sessions import MAX_TIMEOUT_S
+from cairn.services.sync.shelf import Shelf
+from cairn.services.sync.sliding import results
+from cairn.services.sync.sliding.account import AccountExtensions
+from cairn.services.sync.sliding.lists import Selection, select
+from cairn.services.sync.sliding.request import Body, covers
+from cairn.services.sync.tokens import Token, parse_token
+from cairn.services.sync.watcher import Watcher
+
+
+@dataclass(slots=True)
+class SlidingRequest:
+    user_id: str
+    device_id: str
+    pos: str | None
+    timeout_s: float
+    body: Body
+
+
+WINDOW_STREAM = "w"
+"""A `pos` is a sync token that also holds the number of the connection's stored window."""
+
+
+def _unknown_pos() -> MatrixError:
+    return MatrixError(400, "M_UNKNOWN_POS", "That position has expired; start again")
+
+
+class SlidingSyncs:
+    def __init__(self, front: Front) -> None:
+        self._hub = front.service(Hub)
+        self._shelf: Shelf[_Connection] = Shelf(front)
+
+    async def sync(self, request: SlidingRequest) -> bytes:
+        key = (request.user_id, request.device_id, request.body.conn_id)
+        connection = self._shelf.take(key) or _Connection(self._hub, request)
+        try:
+            return msgspec.json.encode(await connection.sync(request))
+        finally:
+            self._shelf.put(key, connection)
+
+
+class _Connection:
+    def __init__(self, hub: Hub, request: SlidingRequest) -> None:
+        self._hub = hub
+        self._name = f"{request.device_id}\n{request.body.conn_id or ''}"
+        self._watcher = Watcher(hub, request.user_id, request.device_id)
+        self._reader = self._watcher.reader
+        self._rooms = RoomReader(self._watcher, Scope(self._view_of))
+        self._account = AccountExtensions(self._watcher)
+        self._selection = Selection()
+        self._stored: dict[str, View] = {}
+        self._shape: object = None
+        """The lists and subscriptions that `_selection` is for. None if it is out of date."""
+        self._pos: str | None = None
+
+    async def sync(self, request: SlidingRequest) -> JsonObject:
+        deadline = time.monotonic() + min(request.timeout_s, MAX_TIMEOUT_S)
+        is_strict = not request.timeout_s or request.pos is None
+        is_known, self._pos = request.pos is not None and request.pos == self._pos, None
+        if is_strict or not is_known:
+            await self._hub.flush([self._reader.home, *self._reader.memberships])
+        if not is_known:
+            await self._resume(request.pos)
+        counts = self._selection.counts if is_known else None
+        while True:
+            reply, has_news = await self._read(request, is_strict)
+            has_news |= counts is not None and counts != self._selection.counts
+            if is_strict or has_news or self._hub.is_stopping or time.monotonic() >= deadline:
+                break
+            await self._watcher.wait(deadline - time.monotonic())
+        await self._store()
+        reply["pos"] = self._pos = self._rooms.token.text()
+        if request.body.txn_id is not None:
+            reply["txn_id"] = request.body.txn_id
+        return reply
+
+    def close(self) -> None:
+        self._rooms.stop()
+        self._watcher.close()
+
+    def _view_of(self, room_id: str) -> View:
+        return self._selection.views.get(room_id, QUIET)
+
+    async def _resume(self, pos: str | None) -> None:
+        token, window = None, Window()
+        if pos is not None:
+            try:
+                token = parse_token(pos)
+            except MatrixError:
+                raise _unknown_pos() from None
+            window = await self._load(token)
+        await self._hub.prepare(self._reader)
+        self._stored = {room_id: window.views[index] for room_id, index in window.rooms.items()}
+        self._selection, self._shape = Selection(views=dict(self._stored)), None
+        self._rooms.resume(token, full_state=False)
+
+    async def _load(self, token: Token) -> Window:
+        if not (number := token.streams.get(WINDOW_STREAM)):
+            return Window()
+        call = self._hub.front.cluster.call
+        if (window := await call(load_window, self._reader.user_id, self._name, number)) is None:
+            raise _unknown_pos()
+        return window
+
+    async def _store(self) -> None:
+        unsent, streams = self._rooms.unsent, self._rooms.token.streams
+        sent = self._selection.views
+        if unsent:
+            sent = {room_id: view for room_id, view in sent.items() if room_id not in unsent}
+        if sent is not self._stored and sent != self._stored:
+            indexes = {view: index for index, view in enumerate(set(sent.values()))}
+            window = Window(list(indexes), {r: indexes[view] for r, view in sent.items()})
+            streams[WINDOW_STREAM] = await self._hub.front.cluster.call(
+                store_window,
+                self._reader.user_id,
+                self._name,
+                streams.get(WINDOW_STREAM, 0),
+                window,
+            )
+        self._stored = sent
+
+    async def _read(self, request: SlidingRequest, is_strict: bool) -> tuple[JsonObject, bool]:
+        body = request.body
+        await self._hub.prepare(self._reader)
+        if await self._account.refresh_labels() or self._may_have_slid(body):
+            await self._slide(body, is_strict)
+        harvest = await self._rooms.harvest(is_strict=is_strict)
+        lists = DeviceLists()
+        ephemeral: JsonObject = {}
+        rooms = self._room_results(request, harvest, lists, ephemeral)
+        new_rooms = [room_id for room_id, result in rooms.items() if "initial" in result]
+        extensions, has_news = await self._account.read(
+            body.extensions, self._rooms.token, new_rooms, lists
+        )
+        if body.extensions.e2ee.enabled and (lists.changed or lists.parted):
+            joined = self._reader.joined_rooms()
+            settled = await lists.settle(self._hub.front, request.user_id, joined)
+            extensions["e2ee"]["device_lists"] = settled
+            has_news |= any(settled.values())
+        counts = {name: {"count": count} for name, count in self._selection.counts.items()}
+        reply = {"lists": counts, "rooms": rooms, "extensions": extensions | ephemeral}
+        return reply, has_news or bool(rooms or ephemeral)
+
+    def _may_have_slid(self, body: Body) -> bool:
+        if self._shape != (body.lists, body.room_subscriptions) or self._watcher.moved:
+            return True
+        cards = self._selection.cards
+        return any(cards.get(tail.room_id) is not tail.card for tail in self._watcher.changed)
+
+    async def _slide(self, body: Body, is_strict: bool) -> None:
+        self._shape = None
+        if body.lists:
+            await self._read_cards(is_strict)
+            await self._read_spaces(body)
+        old = self._selection.views
+        self._selection = select(self._reader, body, self._account.labels, old)
+        self._rooms.unsent &= self._selection.views.keys()
+        for room_id, view in self._selection.views.items():
+            if room_id not in old or not covers(old[room_id], view):
+                self._rooms.send_whole(room_id)
+        self._shape = (body.lists, body.room_subscriptions)
+
+    async def _read_cards(self, is_strict: bool) -> None:
+        """Rooms on a shard that does not answer go last for now, unless all must be known."""
+        following = self._hub.front.tasks.spawn(
+            self._hub.follow_rooms(self._reader, list(self._reader.joined_rooms()))
+        )
+        try:
+            await asyncio.wait([following], timeout=None if is_strict else GRACE_S)
+        finally:
+            following.cancel()
+
+    async def _read_spaces(self, body: Body) -> None:
+        filters = [wanted.filters for wanted in body.lists.values() if wanted.filters]
+        spaces = {space for wanted in filters for space in wanted.spaces or ()}
+        self._account.labels.children = {
+            space: await self._hub.front.cluster.call(space_children, space)
+            for space in spaces
+            if self._hub.is_in(self._reader, space)
+        }
+
+    def _room_results(
+        self, request: SlidingRequest, harvest: Harvest, lists: DeviceLists, ephemeral: JsonObject
+    ) -> dict[str, JsonObject]:
+        views, unsent, rooms = self._selection.views, self._rooms.unsent, {}
+        for news in [excerpt.news for excerpt in harvest.joined] + harvest.left:
+            lists.add(news)
+            if news.room_id in views and news.room_id not in unsent:
+                is_live = request.pos is not None
+                if result := results.room_result(self._hub.front, news, request.user_id, is_live):
+                    rooms[news.room_id] = result
+                results.add_ephemeral(ephemeral, request.body.extensions, news)
+        for room_id, held in harvest.outside.items():
+            if room_id in views:
+                rooms[room_id] = results.outside_result(held)
+        for room_id, result in rooms.items():
+            tail = self._reader.tails.get(room_id)
+            result["bump_stamp"] = (tail.card if tail else self._selection.cards[room_id]).bumped_ms
+            result["is_dm"] = room_id in self._account.labels.direct
+        if self._has_slid_meanwhile(harvest):
+            self._shape = None
+            self._watcher.wake()
+        return rooms
+
+    def _has_slid_meanwhile(self, harvest: Harvest) -> bool:
+        """News that came while shards were being asked has not been seen by the lists."""
+        cards, tails = self._selection.cards, self._reader.tails
+        return self._selection.memberships != self._reader.position or any(
+            room_id in tails and cards.get(room_id) is not tails[room_id].card
+            for room_id in (excerpt.news.room_id for excerpt in harvest.joined)
+        )

@@ -1,0 +1,101 @@
+"""Sorting and filtering a user's rooms, to find those that a request has in view."""
+
+from collections.abc import Container, Mapping
+from dataclasses import dataclass, field
+
+from cairn.accounts.memberships import PENDING, Membership
+from cairn.protocol import names
+from cairn.protocol.canonical import decode_json
+from cairn.rooms.client.cards import ENCRYPTION_KEY, Card
+from cairn.rooms.client.news import View
+from cairn.services.sync.hub import Reader
+from cairn.services.sync.sliding.request import Body, Config, ListFilters, view_for
+
+
+@dataclass(slots=True)
+class Labels:
+    """What the user has said of their rooms."""
+
+    direct: set[str] = field(default_factory=set)
+    tags: dict[str, set[str]] = field(default_factory=dict)
+    children: dict[str, list[str]] = field(default_factory=dict)
+    """The rooms of each space that a filter names."""
+
+
+@dataclass(slots=True)
+class Selection:
+    counts: dict[str, int] = field(default_factory=dict)
+    views: dict[str, View] = field(default_factory=dict)
+    cards: dict[str, Card] = field(default_factory=dict)
+    memberships: int = 0
+    """The reader's position when it was made."""
+
+
+def select(reader: Reader, body: Body, labels: Labels, known: Container[str]) -> Selection:
+    """A room that the user left stays in the lists only for a connection that has been sent it."""
+    held = {
+        room_id: membership
+        for rooms in reader.memberships.values()
+        for room_id, membership in rooms.items()
+        if membership.membership == "join" or room_id in known or _is_listed(reader, membership)
+    }
+    tails = reader.tails
+    cards = {r: tails[r].card if r in tails else _card_outside(m) for r, m in held.items()}
+    order = sorted(cards, key=lambda room_id: cards[room_id].active_ms, reverse=True)
+    selection = Selection(cards=cards, memberships=reader.position)
+    configs: dict[str, list[Config]] = {}
+    for name, wanted in body.lists.items():
+        rooms = _filtered(order, wanted.filters, held, cards, labels) if wanted.filters else order
+        selection.counts[name] = len(rooms)
+        config = Config(wanted.timeline_limit, wanted.required_state)
+        for first, last in ((0, len(rooms)),) if wanted.ranges is None else wanted.ranges:
+            for room_id in rooms[first : last + 1]:
+                configs.setdefault(room_id, []).append(config)
+    for room_id, config in body.room_subscriptions.items():
+        if room_id in held:
+            configs.setdefault(room_id, []).append(config)
+    selection.views = {r: view_for(reader.user_id, tuple(c)) for r, c in configs.items()}
+    return selection
+
+
+def _is_listed(reader: Reader, held: Membership) -> bool:
+    if held.membership == "invite":
+        return held.sender not in reader.ignored
+    return held.membership == "knock" or (held.sender != reader.user_id and not held.is_forgotten)
+
+
+def _card_outside(held: Membership) -> Card:
+    card = Card(held.recorded_ms, held.recorded_ms)
+    for event in decode_json(held.shown) if held.membership in PENDING else ():
+        kind, content = event.get("type"), event.get("content")
+        card.is_encrypted |= kind == ENCRYPTION_KEY[0]
+        if kind == names.CREATE and isinstance(content, dict):
+            card.room_type = content["type"] if isinstance(content.get("type"), str) else None
+    return card
+
+
+def _filtered(
+    rooms: list[str],
+    wanted: ListFilters,
+    held: Mapping[str, Membership],
+    cards: Mapping[str, Card],
+    labels: Labels,
+) -> list[str]:
+    if wanted.is_dm is not None:
+        rooms = [r for r in rooms if (r in labels.direct) == wanted.is_dm]
+    if wanted.is_encrypted is not None:
+        rooms = [r for r in rooms if cards[r].is_encrypted == wanted.is_encrypted]
+    if wanted.is_invite is not None:
+        rooms = [r for r in rooms if (held[r].membership == "invite") == wanted.is_invite]
+    if wanted.room_types is not None:
+        rooms = [r for r in rooms if cards[r].room_type in wanted.room_types]
+    if wanted.not_room_types:
+        rooms = [r for r in rooms if cards[r].room_type not in wanted.not_room_types]
+    if wanted.tags is not None:
+        rooms = [r for r in rooms if not wanted.tags.isdisjoint(labels.tags.get(r, ()))]
+    if wanted.not_tags:
+        rooms = [r for r in rooms if wanted.not_tags.isdisjoint(labels.tags.get(r, ()))]
+    if wanted.spaces is not None:
+        inside = {child for space in wanted.spaces for child in labels.children.get(space, ())}
+        rooms = [r for r in rooms if r in inside]
+    return rooms

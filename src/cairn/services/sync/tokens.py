@@ -1,0 +1,63 @@
+"""Sync tokens: how far a device has read in each shard that holds something of its own.
+
+Positions are data in a shard's log, so a token means the same on every front, and after any
+failover, compaction or move. It names only the shards of its user's rooms.
+"""
+
+from binascii import a2b_base64, b2a_base64
+from typing import Annotated, Any
+
+import msgspec
+
+from cairn.protocol.errors import invalid_param
+
+PREFIX = "s1"
+"""The format's version."""
+MAX_TOKEN_CHARS = 32 << 10
+ACCOUNT_STREAM = "a"
+
+Position = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+
+_TO_URL = bytes.maketrans(b"+/", b"-_")
+_FROM_URL = bytes.maketrans(b"-_", b"+/")
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Token(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    memberships: Position = 0
+    """Changes to the user's memberships are known up to here, in the user's shard."""
+    streams: dict[str, Position] = {}
+    """The position of each stream that is not a room's, by its short name."""
+    shards: dict[int, Position] = {}
+    """Everything in the user's joined rooms is known up to here."""
+    behind: dict[int, Position] = {}
+    """Replaces `memberships` for the rooms of a shard that was down when they changed."""
+
+    def text(self) -> str:
+        return PREFIX + to_text(self)
+
+    def copy(self) -> "Token":
+        return Token(self.memberships, dict(self.streams), dict(self.shards), dict(self.behind))
+
+
+_decoder = msgspec.msgpack.Decoder(Token)
+
+
+def parse_token(text: str) -> Token:
+    token: Token = from_text(text, PREFIX, _decoder)
+    return token
+
+
+def to_text(value: object) -> str:
+    """MessagePack in base64 that needs no escaping in a URL or in JSON."""
+    return b2a_base64(_encode(value), newline=False).translate(_TO_URL, b"=").decode()
+
+
+def from_text(text: str, prefix: str, decoder: "msgspec.msgpack.Decoder[Any]") -> Any:
+    try:
+        if text.startswith(prefix) and len(text) <= MAX_TOKEN_CHARS:
+            body = text[len(prefix) :].encode("ascii").translate(_FROM_URL)
+            return decoder.decode(a2b_base64(body + b"=" * (-len(body) % 4), strict_mode=True))
+    except (ValueError, RecursionError, msgspec.DecodeError):
+        pass
+    raise invalid_param("This server did not issue that token")
