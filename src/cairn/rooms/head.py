@@ -4,6 +4,7 @@ import msgspec
 from msgspec import Struct
 
 from cairn.cluster.shard import Shard
+from cairn.protocol.events import Event
 from cairn.rooms.model import EMPTY_STATE, StateVersion
 from cairn.rooms.schema import HEADS
 
@@ -29,6 +30,7 @@ class Head(Struct, array_like=True):
     format: int = FORMAT
     last: int = 0
     """The last event number in use."""
+    last_slot: int = 0
     position: int = 0
     received_s: int = 0
     tips: list[Tip] = []
@@ -47,13 +49,15 @@ class Head(Struct, array_like=True):
     waiting_redactions: int = 0
     importing: str | None = None
     """The ID of the join whose state is being staged."""
+    join: Event | None = None
+    """That join, while the staged state is made current."""
     checkpoints: int = 0
     cut: int = 0
     swept: int = 0
     """Bodies up to here have been deleted. It trails `cut`."""
     horizon: int = 0
     """Anchors up to here have expired, except those of events that are kept."""
-    horizon_swept: int = 0
+    messages: int = 0
     message_bytes: int = 0
     """JSON that a cut could drop, before any packing."""
     state_bytes: int = 0

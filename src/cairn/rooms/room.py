@@ -18,7 +18,7 @@ from cairn.protocol.events import Event, StateLookup
 from cairn.protocol.names import MEMBER, StateKey
 from cairn.protocol.power import PowerLevels
 from cairn.protocol.versions import ROOM_VERSIONS
-from cairn.rooms import checkpoints, current, importing, ingest, local_events, pins
+from cairn.rooms import checkpoints, importing, ingest, local_events, pins
 from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.event_store import EventStore
 from cairn.rooms.head import Head
@@ -39,6 +39,7 @@ from cairn.rooms.model import (
 )
 from cairn.rooms.resolution.pool import Resolvers
 from cairn.rooms.roster import Roster
+from cairn.rooms.settling import settle
 from cairn.rooms.timeline import Timeline
 
 _NO_STATES: Mapping[str, StateVersion] = {}
@@ -88,7 +89,7 @@ class Room:
     @property
     def checkpoint(self) -> Checkpoint | None:
         """The latest."""
-        return checkpoints.numbered(self, self.head.checkpoints)
+        return checkpoints.latest(self)
 
     # Writing.
 
@@ -96,9 +97,9 @@ class Room:
     def writing(self) -> Iterator[None]:
         """The writers' lock. It is re-entrant, and both taking and leaving it may pause."""
         with self.shard.lock(self.prefix):
-            current.settle(self)
+            settle(self)
             yield
-            current.settle(self)
+            settle(self)
 
     def receive(
         self, event: Event, parent_states: Mapping[str, StateVersion] = _NO_STATES
@@ -204,12 +205,12 @@ class Room:
         return self.events.event(number)
 
     def event_id(self, number: int) -> str:
-        """Like `event(number).event_id`, with no parsing. Fastest in rising order of number."""
-        return self.events.body(number)[0]
+        """Like `event(number).event_id`, leaving the cache alone. Fastest by rising number."""
+        return self.events.event_id(number)
 
     def event_json(self, number: int) -> bytes:
         """Like `event(number).json`, with no parsing. Fastest in rising order of number."""
-        return self.events.body(number)[1]
+        return self.events.json(number)
 
     # The timeline.
 

@@ -1,50 +1,54 @@
 """The tables of rooms.
 
-Keys start with the room's four-byte prefix. Most go on with a five-byte event number, so rows
-that were written together stay together, and a cut is a range of keys.
+Keys start with the room's four-byte prefix. Most go on with an eight-byte event number, so rows
+that were written together stay together, and a cut is a range of keys. What grows with history is
+sealed into the vault. What follows the current state stays in the engine.
 """
 
+from cairn.cluster.sealed import SealedTable
 from cairn.cluster.tables import Keep, Retention, Table
+from cairn.rooms.horizon import dead_anchors, dead_records
+from cairn.rooms.packs import EVENTS
 
 PREFIX_BYTES = 4
 NUMBER_BYTES = 5
+"""In values and cursors."""
 
 _ROOM = Retention(Keep.FLOOR, "A row for each room.")
 _MEMBER = Retention(Keep.FLOOR, "At most a row for each entry of a room's current state.")
-_STATE = Retention(Keep.FLOOR, "A row for each state event or change of state.")
+_STATE = Retention(Keep.FLOOR, "At most a row for each state event or change of state.")
 _CUT = Retention(Keep.COMPACTED, "Until the cut passes the event.")
 _HORIZON = Retention(Keep.COMPACTED, "Until the anchor horizon passes the event.")
 
 ROOM_PREFIXES = Table(20, "room prefixes", _ROOM)
 HEADS = Table(21, "room heads", _ROOM)
-SHARD_FACTS = Table(22, "anchor key", Retention(Keep.FLOOR, "Two rows a shard."))
+ANCHOR_KEY = Table(22, "anchor key", Retention(Keep.FLOOR, "One row a shard."))
 
-ANCHORS = Table(23, "anchors", _HORIZON)
-"""A fingerprint of an event ID, to a room prefix and an event number."""
-RECORDS = Table(24, "event records", _HORIZON)
-MESSAGES = Table(25, "messages", _CUT)
-AUTH_EVENTS = Table(26, "auth events", _STATE)
-OTHER_STATE = Table(
-    27, "other state events", Retention(Keep.COMPACTED, "While in a state inside the horizon.")
-)
+ANCHORS = SealedTable(23, "anchors", _HORIZON, is_filtered=True, dead_rows=dead_anchors)
+"""A fingerprint of an event ID, to a room prefix, an event number and whether it may expire."""
+RECORDS = SealedTable(24, "event records", _HORIZON, dead_rows=dead_records, position_bytes=8)
+MESSAGES = SealedTable(25, "messages", _CUT, EVENTS, is_expiring=True, position_bytes=8)
+AUTH_EVENTS = SealedTable(26, "auth events", _STATE, EVENTS, position_bytes=8)
+OTHER_STATE = SealedTable(27, "other state events", _STATE, EVENTS, position_bytes=8)
 PINNED = Table(28, "pinned messages", Retention(Keep.COMPACTED, "Until a cut finds no need."))
 
-TIMELINE = Table(29, "timeline", _CUT)
-PLACES = Table(30, "places in gaps", _HORIZON)
+TIMELINE = SealedTable(29, "timeline", _CUT)
+"""By cursor. The value is the event's number, or empty if the cursor starts with that."""
+PLACES = SealedTable(30, "places in gaps", _STATE, position_bytes=8)
 """The cursor of each event that is not at the place its own number gives."""
 GAPS = Table(31, "gaps", _CUT)
 WANTED = Table(32, "missing parents", Retention(Keep.FLOOR, "Until the parent arrives."))
 COVERED = Table(33, "extremities behind refused events", _HORIZON)
-PAST_TIPS = Table(34, "past extremities", _CUT)
+PAST_TIPS = SealedTable(34, "past extremities", _CUT, is_expiring=True, position_bytes=8)
 FAR_CHILDREN = Table(35, "children far from their parents", _CUT)
 
-NODES = Table(36, "auth graph", _STATE)
+NODES = SealedTable(36, "auth graph", _STATE, position_bytes=8)
 CITATIONS = Table(37, "auth chain counts", _STATE)
-CITED_ACROSS = Table(38, "events cited under other keys", _STATE)
+CITED_ACROSS = Table(38, "keys cited under other keys", _MEMBER)
 CURRENT = Table(39, "current state", _MEMBER)
-SUPERSEDED = Table(40, "superseded state", _STATE)
-CHANGES = Table(41, "state changes", _STATE)
-LINES = Table(42, "state branches", Retention(Keep.FLOOR, "A row for each fork of state."))
+SUPERSEDED = SealedTable(40, "superseded state", _STATE)
+CHANGES = SealedTable(41, "state changes", _STATE)
+LINES = SealedTable(42, "state branches", _STATE, position_bytes=8)
 STAGED = Table(43, "state being imported", Retention(Keep.QUEUE, "Until the join ends."))
 
 MEMBERS = Table(44, "members", _MEMBER)

@@ -1,0 +1,227 @@
+"""Storing a judged event, and moving the extremities and the current state past it.
+
+Whatever may pause comes first, and leaves nothing behind but an outlier and unused state versions.
+Then one step gives the event its place.
+"""
+
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from cairn.protocol.names import CREATE, StateKey
+from cairn.rooms import current, redactions
+from cairn.rooms.arrival import Arrival
+from cairn.rooms.event_store import LIVE, kind_of
+from cairn.rooms.head import Tip, save_head
+from cairn.rooms.model import Cursor, Entry, StateChange, StateVersion, Verdict
+from cairn.rooms.observers import on_event, on_gap_filled
+from cairn.rooms.record import DISPLACED, KEPT, MARK, PLACED, REDACTED, UNSETTLED, Record
+from cairn.rooms.schema import (
+    COVERED,
+    FAR_CHILDREN,
+    NUMBER_BYTES,
+    PAST_TIPS,
+    pack_numbers,
+    unpack_numbers,
+)
+
+if TYPE_CHECKING:
+    from cairn.rooms.room import Room
+
+NEAR = 64
+"""A cut finds children this close to their parents by reading on. Farther ones are noted."""
+
+
+class Outcome(Struct, gc=False):
+    """What an event does to the room."""
+
+    after: StateVersion
+    covered: set[int] = set()
+    """The extremities that it descends from."""
+    tips: list[Tip] | None = None
+    """The extremities that stay. None if they do not change."""
+    is_tip: bool = False
+    changes: dict[StateKey, int] = {}
+    target: StateVersion | None = None
+    """Instead of `changes`, if they are too many for one step."""
+    equal: list[StateVersion] = []
+    """Versions that hold the same state as the new current one."""
+
+
+def store(room: "Room", arrival: Arrival) -> Record:
+    """Store the body, with an outlier's record that the caller saves."""
+    event, events, old = arrival.event, room.events, arrival.record
+    redacted_by = 0
+    if old is not None:
+        if old.flags & KEPT:
+            return old
+        # A message needs a number as new as its place, or a cut could take its body too soon.
+        redacted_by = events.redacted_by(old.number)
+        events.discard_message(old)
+    verdict = Verdict.REJECTED if arrival.verdict is Verdict.REJECTED else Verdict.ACCEPTED
+    record = events.add(event, arrival.fingerprint, kind_of(event, verdict) | verdict)
+    arrival.record = record
+    if record.flags & KEPT:
+        room.resolvers.note_cited(room.graph.add(record.number, event, arrival.auth))
+        if event.type == CREATE:
+            room.head.create = record.number
+    if room.head.waiting_redactions and not redacted_by:
+        redacted_by = redactions.take_waiting(room, event, arrival.fingerprint)
+    if redacted_by:
+        redactions.redact(room, record, event, redacted_by)
+    return record
+
+
+def store_outlier(room: "Room", arrival: Arrival) -> Record:
+    record = store(room, arrival)
+    room.events.save(record)
+    save_head(room.shard, room.prefix, room.head)
+    return record
+
+
+def admit(room: "Room", arrival: Arrival, moves_tips: bool = True, is_own: bool = False) -> Record:
+    event, head = arrival.event, room.head
+    is_state = event.state_key is not None and arrival.verdict is not Verdict.REJECTED
+    outcome = Outcome(arrival.before, _covered(room, arrival))
+    if moves_tips and arrival.verdict is Verdict.ACCEPTED:
+        outcome.tips = [tip for tip in head.tips if tip.number not in outcome.covered]
+        outcome.is_tip = not (outcome.tips and arrival.children and _has_heir(room, arrival))
+    if outcome.is_tip and not outcome.tips and arrival.before == head.current:
+        # The usual case: nothing to resolve, so nothing to pause for.
+        record = store(room, arrival)
+        if is_state:
+            outcome.changes[event.key] = record.number
+            outcome.after = head.current + 1
+        return commit(room, arrival, record, outcome, is_own)
+    if is_state:
+        number = store_outlier(room, arrival).number
+        outcome.after = room.history.derive(arrival.before, {event.key: number})
+    if outcome.tips is not None:
+        _resolve_tips(room, outcome, outcome.tips)
+    return commit(room, arrival, store(room, arrival), outcome, is_own)
+
+
+def _covered(room: "Room", arrival: Arrival) -> set[int]:
+    """Parents, and the extremities behind any parents that were refused."""
+    covered = set()
+    for parent in arrival.parents:
+        covered.add(parent.number)
+        if parent.flags & 3:
+            covered.update(unpack_numbers(COVERED.get(room.shard, room.events.key(parent.number))))
+    return covered
+
+
+def _has_heir(room: "Room", arrival: Arrival) -> bool:
+    records = map(room.events.record, arrival.children)
+    return any(child is None or child.verdict is Verdict.ACCEPTED for child in records)
+
+
+def _resolve_tips(room: "Room", outcome: Outcome, staying: list[Tip]) -> None:
+    states = {tip.state for tip in staying}
+    if outcome.is_tip:
+        states.add(outcome.after)
+    if states == {tip.state for tip in room.head.tips}:
+        return
+    changes, equal = room.resolvers.changes_to_current(states)
+    if len(changes) <= current.MAX_STEP_CHANGES:
+        outcome.changes, outcome.equal = changes, equal
+    else:
+        outcome.target = equal[0] if equal else room.history.derive(room.current, changes)
+
+
+def commit(
+    room: "Room", arrival: Arrival, record: Record, outcome: Outcome, is_own: bool
+) -> Record:
+    """The one step that gives a stored event its place. It never pauses."""
+    head, events = room.head, room.events
+    is_shown = arrival.verdict is Verdict.ACCEPTED
+    if (is_shown and arrival.cursor is None) or outcome.changes or outcome.target is not None:
+        head.position = room.shard.next_position()
+    changes = _move_tips(room, arrival, record.number, outcome, is_own)
+    slot = record
+    if record.number != head.last or record.number <= head.cut:
+        slot = events.new_record(MARK)
+    slot.current, slot.position = head.current, head.position
+    slot.flags |= 0 if outcome.target is None else UNSETTLED
+    record.flags = record.flags & ~3 | PLACED | _stored_verdict(arrival, record)
+    record.before, record.after = arrival.before, outcome.after
+    cursor = _place(room, arrival, record, slot.number, outcome)
+    events.save(record)
+    if slot is not record:
+        events.save(slot)
+    if changes:
+        current.announce(room, changes)
+    if is_shown:
+        _announce(room, arrival, record, cursor)
+    save_head(room.shard, room.prefix, head)
+    return record
+
+
+def _stored_verdict(arrival: Arrival, record: Record) -> Verdict:
+    """States and auth chains may already rest on an outlier, so it is too late to reject it."""
+    if arrival.verdict is Verdict.REJECTED and record.flags & KEPT:
+        return Verdict.SOFT_FAILED
+    return arrival.verdict
+
+
+def _move_tips(
+    room: "Room", arrival: Arrival, number: int, outcome: Outcome, is_own: bool
+) -> list[StateChange]:
+    head, event = room.head, arrival.event
+    if outcome.tips is None:
+        watched = {tip.number for tip in (*head.tips, head.own_tip) if tip is not None}
+        if arrival.verdict is not Verdict.ACCEPTED and (behind := watched & outcome.covered):
+            COVERED.put(room.shard, room.events.key(number), pack_numbers(sorted(behind)))
+        return []
+    changes = current.apply(room, outcome.changes) if outcome.changes else []
+    head.tips, head.target = outcome.tips, outcome.target
+    if outcome.equal:
+        current.repoint_tips(room, outcome.equal)
+        if outcome.after in outcome.equal:
+            outcome.after = head.current
+    tip = Tip(number, event.event_id, event.depth, outcome.after)
+    if outcome.is_tip:
+        head.tips.append(tip)
+    if is_own or (head.own_tip is not None and head.own_tip.number in outcome.covered):
+        head.own_tip = tip
+    return changes
+
+
+def _place(room: "Room", arrival: Arrival, record: Record, slot: int, outcome: Outcome) -> Cursor:
+    head, shard, key = room.head, room.shard, room.events.key
+    cursor = arrival.cursor
+    if cursor is None:
+        cursor, head.last_slot = slot.to_bytes(NUMBER_BYTES) + LIVE, slot
+    room.order.place(record, cursor)
+    if arrival.children:
+        room.order.close_gap(arrival.event.event_id, arrival.fingerprint, arrival.children)
+    if arrival.absent_parents:
+        room.order.open_gap(record.number, cursor, arrival.absent_parents)
+    # A slot with no row here stands for its own event being the only extremity.
+    is_usual = arrival.cursor is None and len(head.tips) == 1 and head.tips[0].number == slot
+    if not is_usual and (arrival.cursor is None or outcome.tips is not None):
+        PAST_TIPS.put(shard, key(slot), pack_numbers([tip.number for tip in head.tips]))
+    for parent in arrival.parents:
+        if slot - parent.number > NEAR and not parent.flags & KEPT:
+            FAR_CHILDREN.put(shard, key(parent.number), slot.to_bytes(NUMBER_BYTES))
+    return cursor
+
+
+def _announce(room: "Room", arrival: Arrival, record: Record, cursor: Cursor) -> None:
+    event = arrival.event
+    entry: Entry | None
+    if record.flags & (DISPLACED | REDACTED):
+        entry = room.events.entry(record.number)
+    else:
+        states = record.before, record.after
+        entry = Entry(event, record.number, Verdict.ACCEPTED, cursor, record.position, *states)
+    if entry is None:
+        return
+    if event.redacts is not None:
+        redactions.on_redaction_accepted(room, entry, event.redacts)
+    if arrival.cursor is None:
+        for observer in on_event.observers:
+            observer(room, entry)
+    elif not room.order.is_behind_cut(cursor):
+        for observer in on_gap_filled.observers:
+            observer(room, entry)

@@ -1,0 +1,40 @@
+"""The compacted answer: what we say, signed, in place of history that we have dropped."""
+
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.signing import SigningKey, sign_json
+from cairn.rooms.model import Checkpoint, Compacted, Unknown
+
+COMPACTED_KEY = "coop.kettleworth.compacted"
+
+
+def compacted_answer(
+    room_id: str | None, event_id: str | None, reason: Compacted | Unknown | Checkpoint
+) -> JsonObject | None:
+    """The unsigned statement. None for an ID that we can be sure we never saw.
+
+    A bare checkpoint is for a list that comes back short. The caller has checked that the asker
+    could have seen what is gone.
+    """
+    status, checkpoint = "compacted", None
+    if isinstance(reason, Checkpoint):
+        checkpoint = reason
+    elif isinstance(reason, Compacted) or reason.may_have_expired:
+        checkpoint = reason.checkpoint
+        status = "unknown_or_expired" if isinstance(reason, Unknown) else status
+    else:
+        return None
+    statement: JsonObject = {"version": 1, "status": status}
+    if checkpoint is not None:
+        room_id, statement["checkpoint"] = checkpoint.room_id, checkpoint.body()
+    if room_id is not None:
+        statement["room_id"] = room_id
+    if event_id is not None:
+        statement["event_id"] = event_id
+    return statement
+
+
+def sign_answer(statement: JsonObject, key: SigningKey) -> JsonObject:
+    """The checkpoint is signed by itself too, so that it can be passed on alone."""
+    if "checkpoint" in statement:
+        statement = {**statement, "checkpoint": sign_json(statement["checkpoint"], key)}
+    return sign_json(statement, key)

@@ -1,0 +1,119 @@
+"""An event on its way into a room: what is known of it, and how it is judged."""
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from cairn.protocol.auth import auth_keys, check_against_auth_events, check_against_state
+from cairn.protocol.events import Event
+from cairn.protocol.names import CREATE
+from cairn.rooms.model import Cursor, StateVersion, Verdict
+from cairn.rooms.record import AUTH, KIND, PLACED, Record
+from cairn.rooms.schema import ANCHORS, PREFIX_BYTES
+
+if TYPE_CHECKING:
+    from cairn.rooms.room import Room
+
+
+class Arrival(Struct, gc=False):
+    event: Event
+    fingerprint: bytes
+    record: Record | None
+    """Set once the event is stored, if only as an outlier."""
+    verdict: Verdict = Verdict.ACCEPTED
+    reason: str | None = None
+    auth: tuple[int, ...] = ()
+    parents: list[Record] = []
+    absent_parents: list[str] = []
+    """Those that have no place here."""
+    children: list[int] = []
+    """Events that were placed without this one."""
+    before: StateVersion = 0
+    cursor: Cursor | None = None
+    """Its place in a gap. None for the end of the timeline."""
+
+    def refuse(self, verdict: Verdict, reason: str | None) -> None:
+        if reason is not None:
+            self.verdict, self.reason = verdict, reason
+
+
+def identify(room: "Room", event: Event) -> Arrival | None:
+    """None if the event, or in old room versions its ID, belongs to another room."""
+    fingerprint = room.events.fingerprint(event.event_id)
+    anchor = ANCHORS.get(room.shard, fingerprint)
+    if event.room_id != room.room_id or (anchor and anchor[:PREFIX_BYTES] != room.prefix):
+        return None
+    return Arrival(event, fingerprint, (anchor and room.events.anchored(anchor)) or None)
+
+
+def find_parents(
+    room: "Room", arrival: Arrival, supplied: Mapping[str, StateVersion]
+) -> set[StateVersion] | None:
+    """The parents' states, or None if one of them is neither known nor supplied."""
+    states, is_complete = set(), True
+    for event_id in dict.fromkeys(arrival.event.prev_events):
+        record = room.events.find(event_id)
+        if record is not None and record.flags & PLACED:
+            arrival.parents.append(record)
+            states.add(_state_after(room, record))
+        else:
+            arrival.absent_parents.append(event_id)
+            if event_id in supplied:
+                states.add(supplied[event_id])
+            else:
+                is_complete = False
+    return states if is_complete else None
+
+
+def _state_after(room: "Room", record: Record) -> StateVersion:
+    for tip in room.head.tips:
+        if tip.number == record.number:
+            return tip.state
+    return record.after
+
+
+def check_auth_events(room: "Room", arrival: Arrival) -> list[str]:
+    """Judge the event by what it cites. Gives the auth events that are missing, if any are."""
+    event, events = arrival.event, room.events
+    cited: dict[str, Event] = {}
+    numbers, missing, unfit = [], [], None
+    for event_id in event.auth_events:
+        record = events.find(event_id)
+        if record is None:
+            missing.append(event_id)
+        elif record.flags & KIND == AUTH:
+            numbers.append(record.number)
+            cited[event_id] = events.event(record.number, event_id)
+        else:
+            # Decided by the record, so that the verdict is the same once the body is compacted.
+            unfit = f"Auth event {event_id} was rejected, or can authorise nothing"
+    if missing:
+        return missing
+    arrival.auth = tuple(numbers)
+    if arrival.record is not None:
+        if arrival.record.verdict is Verdict.REJECTED:
+            arrival.refuse(Verdict.REJECTED, "Its auth events do not allow it")
+    elif event.type == CREATE and (room.head.create or event.state_key != ""):
+        arrival.refuse(Verdict.REJECTED, "A room has only one create event")
+    else:
+        reason = unfit or check_against_auth_events(event, room.version, cited.__getitem__, _never)
+        arrival.refuse(Verdict.REJECTED, reason)
+    return missing
+
+
+def check_state(room: "Room", arrival: Arrival, state: StateVersion, otherwise: Verdict) -> None:
+    """Judge by some state an event that its own auth events allow."""
+    if arrival.verdict is not Verdict.ACCEPTED:
+        return
+    event, get = arrival.event, room.history.get
+    numbers = {get(state, key) for key in auth_keys(event, room.version)}
+    numbers.discard(0)
+    if numbers != set(arrival.auth):
+        arrival.refuse(
+            otherwise, check_against_state(event, room.version, room.state_lookup(state))
+        )
+
+
+def _never(_: str) -> bool:
+    return False

@@ -1,0 +1,46 @@
+"""Bounded caches that all the rooms of a process share."""
+
+from itertools import count
+from typing import Generic, TypeVar
+
+K = TypeVar("K")
+V = TypeVar("V")
+
+_owners = count(1)
+
+
+def new_owner() -> int:
+    """A number to add to an event number, or pair with a key, to make it unique in the process.
+
+    A reopened room gets a new one, so it can never see what a failed commit left in a cache.
+    """
+    return next(_owners) << 64
+
+
+class Cache(Generic[K, V]):
+    """Two generations of a dictionary. A hit costs one lookup, and eviction is wholesale."""
+
+    __slots__ = ("_old", "_room_left", "_weight", "_young")
+
+    def __init__(self, weight: int) -> None:
+        self._weight = self._room_left = weight // 2
+        self._young: dict[K, V] = {}
+        self._old: dict[K, V] = {}
+
+    def get(self, key: K) -> V | None:
+        value = self._young.get(key)
+        if value is None and (value := self._old.pop(key, None)) is not None:
+            self.put(key, value)
+        return value
+
+    def put(self, key: K, value: V) -> None:
+        self._young[key] = value
+        self._room_left -= self.weigh(value)
+        if self._room_left < 0:
+            self._old, self._young, self._room_left = self._young, {}, self._weight
+
+    def clear(self) -> None:
+        self._old, self._young, self._room_left = {}, {}, self._weight
+
+    def weigh(self, value: V) -> int:
+        return 1

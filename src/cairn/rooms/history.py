@@ -1,0 +1,263 @@
+"""Every state that a room has had, each stored as changes from another.
+
+Versions form a tree of *lines*. Line 0, the trunk, is the succession of current states, and is
+indexed by key: a row for the newest value, and one for each value that was superseded. Any other
+state is on a side line, which holds only what differs and is indexed in memory when it is read.
+A version is its line's number and its place on that line, and what it names never changes.
+"""
+
+import heapq
+import struct
+from bisect import bisect_right
+from collections.abc import Iterator, Mapping
+from itertools import groupby, islice
+from operator import itemgetter
+
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import PAGE_ROWS, key_of, parts_of
+from cairn.protocol.names import MEMBER, StateKey
+from cairn.rooms.auth_graph import AuthGraph
+from cairn.rooms.cache import Cache, new_owner
+from cairn.rooms.head import Head, save_head
+from cairn.rooms.model import StateVersion
+from cairn.rooms.schema import CHANGES, CURRENT, LINES, SUPERSEDED, pack_numbers, unpack_numbers
+from cairn.storage.engine import prefix_end
+
+LINE_SHIFT = 32
+MAX_DEPTH = 8
+"""Of side lines that branch from side lines. Past it, a state is rewritten from the trunk."""
+CHANGES_PER_VERSION = 256
+
+_PLACE = (1 << LINE_SHIFT) - 1
+_VALUE = struct.Struct(">QI")
+"""An event number, and the trunk version since which the key has had it."""
+_ABSENT = (0, 0)
+
+Difference = dict[StateKey, tuple[int, int]]
+_Span = tuple[StateVersion, StateVersion]
+"""The versions after the first, up to the second, on one line."""
+
+
+class _Line:
+    def __init__(self, parent: StateVersion, start: StateVersion) -> None:
+        self.parent = parent
+        self.indexed = start
+        self.values: dict[StateKey, list[tuple[StateVersion, int]]] = {}
+
+
+_lines: Cache[int, _Line] = Cache(1024)
+_newest: Cache[tuple[int, StateKey], tuple[int, int]] = Cache(100_000)
+
+
+class StateHistory:
+    def __init__(self, shard: Shard, prefix: bytes, head: Head, graph: AuthGraph) -> None:
+        self._shard = shard
+        self._prefix = prefix
+        self._head = head
+        self._graph = graph
+        self._owner = new_owner()
+
+    @property
+    def current(self) -> StateVersion:
+        return self._head.current
+
+    # Reading.
+
+    def get(self, version: StateVersion, key: StateKey) -> int:
+        while version > _PLACE:
+            line = self._indexed_line(version)
+            values = line.values.get(key, ())
+            if values and (place := bisect_right(values, version, key=itemgetter(0))):
+                return values[place - 1][1]
+            version = line.parent
+        number, since = _newest.get((self._owner, key)) or self._read_newest(key)
+        return number if since <= version else self._superseded(key_of(*key), version)
+
+    def items(
+        self, version: StateVersion, type: str | None, skip_members: bool, after: StateKey | None
+    ) -> Iterator[tuple[StateKey, int]]:
+        trunk = self._ancestry(version)[0]
+        rows = self._trunk_items(trunk, type, skip_members, after)
+        if trunk != version:
+            own = sorted(
+                (key, new)
+                for key, (_, new) in self.difference(trunk, version).items()
+                if type in (None, key[0])
+                and not (skip_members and key[0] == MEMBER)
+                and (after is None or key > after)
+            )
+            merged = heapq.merge(own, rows, key=itemgetter(0))
+            rows = (next(same) for _, same in groupby(merged, itemgetter(0)))
+        return (row for row in rows if row[1])
+
+    def difference(self, old: StateVersion, new: StateVersion) -> Difference:
+        """Takes time that follows the path between the two versions."""
+        net: dict[int, int] = {}
+        for sign, spans in zip((-1, 1), self._path(old, new), strict=True):
+            for span in spans:
+                for _, numbers in self._changes(*span):
+                    self._shard.pause()
+                    for removed, added in zip(numbers[::2], numbers[1::2], strict=True):
+                        net[removed] = net.get(removed, 0) - sign
+                        net[added] = net.get(added, 0) + sign
+        difference: Difference = {}
+        for number, sign in net.items():
+            if number and sign:
+                self._shard.pause()
+                key = self._graph.node(number).key
+                was, now = difference.get(key, _ABSENT)
+                difference[key] = (was, number) if sign > 0 else (number, now)
+        return difference
+
+    def distance(self, one: StateVersion, other: StateVersion) -> int:
+        """How many versions lie between two: a guess at the cost of their difference."""
+        if one >> LINE_SHIFT == other >> LINE_SHIFT:
+            return abs(one - other)
+        return sum(last - first for spans in self._path(one, other) for first, last in spans)
+
+    # Writing.
+
+    def advance(self, changes: Mapping[StateKey, int]) -> Difference:
+        """Add a version to the trunk, which makes it current. The caller saves the head."""
+        shard, version = self._shard, self._head.current + 1
+        difference: Difference = {}
+        numbers: list[int] = []
+        for key, new in changes.items():
+            old, since = _newest.get((self._owner, key)) or self._read_newest(key)
+            row_key = self._prefix + key_of(*key)
+            if old:
+                SUPERSEDED.put(shard, row_key + version.to_bytes(4), _VALUE.pack(old, since))
+            CURRENT.put(shard, row_key, _VALUE.pack(new, version))
+            _newest.put((self._owner, key), (new, version))
+            difference[key] = (old, new)
+            numbers += (old, new)
+        CHANGES.put(shard, self._prefix + version.to_bytes(8), pack_numbers(numbers))
+        self._head.current = version
+        return difference
+
+    def derive(self, parent: StateVersion, changes: Mapping[StateKey, int]) -> StateVersion:
+        """Name the state that is `parent` with these changes, off the trunk. Pauses."""
+        if not changes:
+            return parent
+        version = parent
+        if parent <= _PLACE or CHANGES.get(self._shard, self._key(parent + 1)) is not None:
+            ancestry = self._ancestry(parent)
+            if len(ancestry) > MAX_DEPTH:
+                inherited = self.difference(ancestry[0], parent)
+                changes = {**{key: new for key, (_, new) in inherited.items()}, **changes}
+                parent = ancestry[0]
+            version = self._branch(parent)
+        pending = iter(changes.items())
+        while batch := list(islice(pending, CHANGES_PER_VERSION)):
+            numbers = [number for key, new in batch for number in (self.get(parent, key), new)]
+            version += 1
+            CHANGES.put(self._shard, self._key(version), pack_numbers(numbers))
+            self._shard.pause()
+        return version
+
+    def _branch(self, parent: StateVersion) -> StateVersion:
+        self._head.lines += 1
+        line = self._head.lines
+        LINES.put(self._shard, self._key(line), parent.to_bytes(8))
+        save_head(self._shard, self._prefix, self._head)
+        _lines.put(self._owner + line, _Line(parent, line << LINE_SHIFT))
+        return line << LINE_SHIFT
+
+    # The trunk.
+
+    def _read_newest(self, key: StateKey) -> tuple[int, int]:
+        data = CURRENT.get(self._shard, self._prefix + key_of(*key))
+        value: tuple[int, int] = _ABSENT if data is None else _VALUE.unpack(data)
+        _newest.put((self._owner, key), value)
+        return value
+
+    def _superseded(self, packed_key: bytes, version: StateVersion) -> int:
+        stem = self._prefix + packed_key
+        rows = SUPERSEDED.scan(self._shard, stem + (version + 1).to_bytes(4), prefix_end(stem), 1)
+        number, since = _VALUE.unpack(rows[0][1]) if rows else _ABSENT
+        return number if since <= version else 0
+
+    def _trunk_items(
+        self, version: StateVersion, type: str | None, skip_members: bool, after: StateKey | None
+    ) -> Iterator[tuple[StateKey, int]]:
+        """A key that was ever set keeps its row, so the newest rows name every key there was."""
+        stem = self._prefix + (b"" if type is None else key_of(type))
+        ranges = [(stem, prefix_end(stem))]
+        if skip_members:
+            members = self._prefix + key_of(MEMBER)
+            ranges = [(stem, min(members, ranges[0][1])), (prefix_end(members), ranges[0][1])]
+        floor = stem if after is None else max(stem, self._prefix + key_of(*after) + b"\0")
+        for first, end in ranges:
+            start = max(first, floor)
+            while rows := CURRENT.scan(self._shard, start, end, PAGE_ROWS):
+                for row_key, value in rows:
+                    packed_key = row_key[len(self._prefix) :]
+                    number, since = _VALUE.unpack(value)
+                    if since > version:
+                        number = self._superseded(packed_key, version)
+                    yield parts_of(packed_key, str, str), number
+                start = rows[-1][0] + b"\0" if len(rows) == PAGE_ROWS else end
+
+    # The tree of lines.
+
+    def _key(self, number: int) -> bytes:
+        return self._prefix + number.to_bytes(8)
+
+    def _line(self, version: StateVersion) -> _Line:
+        number = version >> LINE_SHIFT
+        line = _lines.get(self._owner + number)
+        if line is None:
+            parent = LINES.get(self._shard, self._key(number))
+            if parent is None:
+                raise ValueError(f"{self._head.room_id} has no state version {version}")
+            line = _Line(int.from_bytes(parent), number << LINE_SHIFT)
+            _lines.put(self._owner + number, line)
+        return line
+
+    def _indexed_line(self, version: StateVersion) -> _Line:
+        line = self._line(version)
+        if line.indexed < version:
+            for at, numbers in self._changes(line.indexed, version):
+                pairs = zip(numbers[::2], numbers[1::2], strict=True)
+                values = [
+                    (self._graph.node(old or new).key, new) for old, new in pairs if old != new
+                ]
+                # Another reader may have got here while those reads were suspended.
+                if at > line.indexed:
+                    line.indexed = at
+                    for key, new in values:
+                        line.values.setdefault(key, []).append((at, new))
+        return line
+
+    def _changes(self, after: StateVersion, last: StateVersion) -> Iterator[tuple[int, list[int]]]:
+        """Each version in the span, with its old and new event numbers in turn."""
+        while after < last:
+            start, end = self._key(after + 1), self._key(last + 1)
+            if after + 1 < last:
+                rows = CHANGES.scan(self._shard, start, end, PAGE_ROWS)
+            else:
+                rows = [(start, data)] if (data := CHANGES.get(self._shard, start)) else []
+            if not rows:
+                raise ValueError(f"{self._head.room_id} has no state version {after + 1}")
+            for key, data in rows:
+                after = int.from_bytes(key[-8:])
+                yield after, unpack_numbers(data)
+
+    def _ancestry(self, version: StateVersion) -> list[StateVersion]:
+        """The last version on each line from the trunk to this one."""
+        ancestry = [version]
+        while ancestry[-1] > _PLACE:
+            ancestry.append(self._line(ancestry[-1]).parent)
+        return ancestry[::-1]
+
+    def _path(self, one: StateVersion, other: StateVersion) -> tuple[list[_Span], list[_Span]]:
+        """The spans that lead to each of two versions from their last common ancestor."""
+        left, right = self._ancestry(one), self._ancestry(other)
+        while left[1:] and right[1:] and left[1] >> LINE_SHIFT == right[1] >> LINE_SHIFT:
+            left, right = left[1:], right[1:]
+        common = min(left[0], right[0])
+
+        def spans(ancestry: list[StateVersion]) -> list[_Span]:
+            return [(common, ancestry[0]), *((last & ~_PLACE, last) for last in ancestry[1:])]
+
+        return spans(left), spans(right)

@@ -1,0 +1,93 @@
+"""States that other servers give us: across a gap, and in answer to a join."""
+
+from collections.abc import Iterable, Iterator
+from typing import TYPE_CHECKING
+
+from cairn.cluster.tables import key_of
+from cairn.protocol.auth import check_against_state
+from cairn.protocol.errors import MatrixError, bad_json, forbidden
+from cairn.protocol.events import Event
+from cairn.protocol.names import StateKey
+from cairn.rooms.arrival import check_auth_events, identify
+from cairn.rooms.head import IMPORTED, save_head
+from cairn.rooms.model import Entry, StateVersion
+from cairn.rooms.record import KEPT, PLACED
+from cairn.rooms.schema import NUMBER_BYTES, STAGED
+from cairn.rooms.settling import settle
+
+if TYPE_CHECKING:
+    from cairn.rooms.room import Room
+
+
+def state_from_ids(room: "Room", event_ids: Iterable[str]) -> StateVersion:
+    settle(room)
+    wanted = dict(_entries(room, event_ids))
+    for key, number in room.state_items():
+        room.shard.pause()
+        if wanted.setdefault(key, 0) == number:
+            del wanted[key]
+    return room.history.derive(room.current, wanted)
+
+
+def begin(room: "Room", join_id: str) -> None:
+    settle(room)
+    room.head.importing = None
+    save_head(room.shard, room.prefix, room.head)
+    clear_stage(room)
+    room.head.importing = join_id
+    save_head(room.shard, room.prefix, room.head)
+
+
+def add_state(room: "Room", join_id: str, event_ids: Iterable[str]) -> None:
+    _require_import(room, join_id)
+    for key, number in _entries(room, event_ids):
+        STAGED.put(room.shard, room.prefix + key_of(*key), number.to_bytes(NUMBER_BYTES))
+
+
+def finish(room: "Room", join: Event) -> Entry:
+    settle(room)
+    arrival = identify(room, join)
+    if arrival is None or join.membership is None or join.state_key is None:
+        raise bad_json("That is not a member event of this room")
+    if arrival.record is None or not arrival.record.flags & PLACED:
+        _require_import(room, join.event_id)
+        if check_auth_events(room, arrival):
+            raise forbidden("The answer to the join lacks some of the join's auth events")
+        reason = arrival.reason or check_against_state(
+            join, room.version, lambda key: _staged_event(room, key)
+        )
+        if reason is not None:
+            raise forbidden(reason)
+        room.head.join, room.head.target = join, IMPORTED
+        save_head(room.shard, room.prefix, room.head)
+        settle(room)
+    entry = room.entry(room.events.require(join.event_id))
+    if entry is None:
+        raise RuntimeError(f"The join {join.event_id} was not stored")
+    return entry
+
+
+def _require_import(room: "Room", join_id: str) -> None:
+    if room.head.importing != join_id:
+        raise MatrixError(409, "M_UNKNOWN", "Another join to this room has overtaken this one")
+
+
+def _entries(room: "Room", event_ids: Iterable[str]) -> Iterator[tuple[StateKey, int]]:
+    for event_id in event_ids:
+        room.shard.pause()
+        record = room.events.find(event_id)
+        if record is None:
+            raise bad_json(f"The state names {event_id}, which we have not been given")
+        if record.flags & KEPT:
+            yield room.graph.node(record.number).key, record.number
+
+
+def _staged_event(room: "Room", key: StateKey) -> Event | None:
+    number = STAGED.get(room.shard, room.prefix + key_of(*key))
+    return None if number is None else room.event(int.from_bytes(number))
+
+
+def clear_stage(room: "Room") -> None:
+    for key, _ in STAGED.under(room.shard, room.prefix):
+        STAGED.delete(room.shard, key)
+        room.shard.pause()

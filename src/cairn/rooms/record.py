@@ -1,0 +1,57 @@
+"""The fixed-width facts about an event that outlive its body."""
+
+import struct
+from typing import Final
+
+from msgspec import Struct
+
+from cairn.rooms.model import StateVersion, Verdict
+
+# The low two bits of the flags are the verdict.
+PLACED: Final = 0x04
+"""It has a state and a place in the timeline, so it is not an outlier."""
+DISPLACED: Final = 0x08
+REDACTED: Final = 0x10
+UNSETTLED: Final = 0x20
+"""The change of current state that it caused ends at a later record, so no cut may fall here."""
+
+KIND: Final = 0xC0
+MESSAGE: Final = 0x00
+"""Rejected state events count as messages: no state or auth chain can name them."""
+MARK: Final = 0x40
+"""No event: a place in the timeline for an older one, or the end of a large change of state."""
+AUTH: Final = 0x80
+OTHER: Final = 0xC0
+KEPT: Final = 0x80
+"""The bit that both kinds of state event have."""
+
+_LAYOUT = struct.Struct(">BQQQQI")
+_VERDICTS = tuple(Verdict)
+
+
+class Record(Struct, gc=False):
+    number: int
+    flags: int
+    before: StateVersion
+    after: StateVersion
+    current: StateVersion
+    """The room's state once the event was in. With the last two, it never falls as numbers rise."""
+    position: int
+    received_s: int
+
+    @property
+    def verdict(self) -> Verdict:
+        return _VERDICTS[self.flags & 3]
+
+    @property
+    def states(self) -> tuple[StateVersion | None, StateVersion | None]:
+        return (self.before, self.after) if self.flags & PLACED else (None, None)
+
+    def encode(self) -> bytes:
+        return _LAYOUT.pack(
+            self.flags, self.before, self.after, self.current, self.position, self.received_s
+        )
+
+
+def decode_record(number: int, data: bytes) -> Record:
+    return Record(number, *_LAYOUT.unpack(data))

@@ -1,0 +1,169 @@
+"""Iterative authorisation over events that come and go.
+
+Each event has a rank that sorts it into the order of the specification. Its verdict is reused
+until its rank changes, or until something changes the value that it would read under some key.
+"""
+
+import heapq
+from bisect import bisect_left, bisect_right, insort
+from collections.abc import Callable
+from operator import attrgetter
+from typing import Any
+
+from msgspec import Struct
+
+from cairn.protocol.auth import check_against_state
+from cairn.protocol.events import Event
+from cairn.protocol.names import CREATE_KEY, JOIN_AUTHORISER, POWER_LEVELS_KEY, StateKey
+from cairn.rooms.auth_graph import AuthGraph
+from cairn.rooms.event_store import EventStore
+
+Rank = tuple[Any, ...]
+
+FIRST: Rank = ()
+AFTER_POWER: Rank = (1,)
+"""Ranks of power events and their ancestors start with 0, and all others with 1."""
+LAST: Rank = (2,)
+
+_AUTHORISER = JOIN_AUTHORISER.encode()
+
+
+class Step(Struct, gc=False):
+    number: int
+    key: StateKey
+    rank: Rank
+    reads: tuple[StateKey, ...] = ()
+    is_allowed: bool = False
+    is_doubtful: bool = False
+
+
+_rank = attrgetter("rank")
+
+
+class Replay:
+    def __init__(
+        self,
+        events: EventStore,
+        graph: AuthGraph,
+        base: Callable[[StateKey], int],
+        tick: Callable[[], None],
+    ) -> None:
+        self.steps: dict[int, Step] = {}
+        self.changed_keys: set[StateKey] = set()
+        """Those whose last value may have changed. The caller empties it."""
+        self._events = events
+        self._graph = graph
+        self._base = base
+        self._tick = tick
+        self._writers: dict[StateKey, list[Step]] = {}
+        self._readers: dict[StateKey, list[Step]] = {}
+        self._doubtful: list[tuple[Rank, int]] = []
+
+    def written_before(self, key: StateKey, rank: Rank) -> int:
+        writers = self._writers.get(key)
+        place = bisect_left(writers, rank, key=_rank) if writers else 0
+        return writers[place - 1].number if writers and place else 0
+
+    def put(self, number: int, rank: Rank) -> None:
+        self.remove(number)
+        step = self.steps[number] = Step(number, self._graph.node(number).key, rank)
+        self._doubt(step)
+
+    def remove(self, number: int) -> None:
+        if (step := self.steps.pop(number, None)) is not None:
+            self._set_reads(step, ())
+            self._set_allowed(step, False)
+
+    def doubt_readers(self, key: StateKey, after: Rank) -> None:
+        """The key's value changed from this rank on, up to the next event that sets it."""
+        if not (readers := self._readers.get(key)):
+            return
+        writers = self._writers.get(key, ())
+        following = bisect_right(writers, after, key=_rank)
+        until = writers[following].rank if following < len(writers) else LAST
+        for place in range(
+            bisect_right(readers, after, key=_rank), bisect_right(readers, until, key=_rank)
+        ):
+            self._tick()
+            self._doubt(readers[place])
+
+    def run(self, until: Rank) -> None:
+        """Judge again every doubtful event before a rank. Doubt only ever spreads forwards."""
+        heap = self._doubtful
+        while heap and heap[0][0] < until:
+            self._tick()
+            rank, number = heapq.heappop(heap)
+            step = self.steps.get(number)
+            if step is not None and step.rank is rank and step.is_doubtful:
+                step.is_doubtful = False
+                self._judge(step)
+
+    def _doubt(self, step: Step) -> None:
+        if not step.is_doubtful:
+            step.is_doubtful = True
+            heapq.heappush(self._doubtful, (step.rank, step.number))
+
+    def _judge(self, step: Step) -> None:
+        event, version = self._events.event(step.number), self._events.version
+        # A room has one create event. Levels that must be integers cannot be malformed, and that
+        # is the only way in which they bear on a plain join or leave.
+        ignores_levels = version.integer_levels and _is_plain_join_or_leave(event)
+        reads: dict[StateKey, None] = {}
+
+        def lookup(key: StateKey) -> Event | None:
+            if key == POWER_LEVELS_KEY and ignores_levels:
+                return None
+            number = 0
+            if key != CREATE_KEY:
+                reads[key] = None
+                number = self.written_before(key, step.rank) or self._base(key)
+            number = number or self._cited(step.number, key)
+            return self._events.event(number) if number else None
+
+        is_allowed = check_against_state(event, version, lookup) is None
+        self._set_reads(step, tuple(step.key if key == step.key else key for key in reads))
+        self._set_allowed(step, is_allowed)
+
+    def _cited(self, number: int, key: StateKey) -> int:
+        node = self._graph.node
+        for cited in reversed(node(number).auth):
+            if node(cited).key == key:
+                return cited
+        return 0
+
+    def _set_reads(self, step: Step, reads: tuple[StateKey, ...]) -> None:
+        if reads != step.reads:
+            for key in step.reads:
+                _unlist(self._readers, key, step)
+            for key in reads:
+                _list(self._readers, key, step)
+            step.reads = reads
+
+    def _set_allowed(self, step: Step, is_allowed: bool) -> None:
+        if is_allowed != step.is_allowed:
+            step.is_allowed = is_allowed
+            (_list if is_allowed else _unlist)(self._writers, step.key, step)
+            self.changed_keys.add(step.key)
+            self.doubt_readers(step.key, step.rank)
+
+
+def _is_plain_join_or_leave(event: Event) -> bool:
+    is_own = event.sender == event.state_key
+    return is_own and event.membership in ("join", "leave") and _AUTHORISER not in event.json
+
+
+def _list(lists: dict[StateKey, list[Step]], key: StateKey, step: Step) -> None:
+    steps = lists.get(key)
+    if steps is None:
+        lists[key] = [step]
+    elif steps[-1].rank < step.rank:
+        steps.append(step)
+    else:
+        insort(steps, step, key=_rank)
+
+
+def _unlist(lists: dict[StateKey, list[Step]], key: StateKey, step: Step) -> None:
+    steps = lists[key]
+    del steps[bisect_left(steps, step.rank, key=_rank)]
+    if not steps:
+        del lists[key]

@@ -1,0 +1,194 @@
+"""The resolution of a set of states, kept up to date as the set changes.
+
+The work of each change follows the change, and not the size of the conflict. See
+`cairn.protocol.resolution` for the algorithm done in full, which the tests compare this with.
+"""
+
+from collections.abc import Callable, Mapping
+
+from cairn.protocol.names import POWER_LEVELS_KEY, StateKey
+from cairn.protocol.resolution import EventSource, resolve
+from cairn.protocol.versions import Resolution
+from cairn.rooms.auth_graph import AuthGraph
+from cairn.rooms.event_store import EventStore
+from cairn.rooms.history import Difference, StateHistory
+from cairn.rooms.model import StateVersion
+from cairn.rooms.resolution.fork import Fork, note, rebase
+from cairn.rooms.resolution.ranking import MainlineOrder, PowerOrder
+from cairn.rooms.resolution.replay import AFTER_POWER, FIRST, LAST, Replay
+from cairn.rooms.resolution.subgraph import Subgraph
+
+MAX_SPARE_FORKS = 2
+WORTH_SPARING = 1000
+"""A fork this large is kept as a duplicate, which changes no result, rather than copied again."""
+
+
+class Resolver:
+    def __init__(
+        self, events: EventStore, graph: AuthGraph, history: StateHistory, tick: Callable[[], None]
+    ) -> None:
+        self.forks = [Fork(graph, history)]
+        self.result: dict[StateKey, int] = {}
+        """Where the resolved state differs from the current one."""
+        self.conflicted: dict[StateKey, tuple[int, ...]] = {}
+        self.idle_changes = 0
+        self._events = events
+        self._history = history
+        self._tick = tick
+        self._kind = events.version.resolution
+        # States hold no rejected events, and neither do the auth chains of accepted ones.
+        self._source = EventSource(events.version, events.by_id, lambda _: False, tick)
+        self._conflicted_events: set[int] = set()
+        self._auth_difference: set[int] = set()
+        self._full_set: set[int] = set()
+        self.subgraph = Subgraph(graph, self._conflicted_events, tick)
+        self._replay = Replay(events, graph, self._base, tick)
+        self._power = PowerOrder(self._source, events, graph, self._replay)
+        self._rest = MainlineOrder(events, graph, self._replay, tick)
+
+    @property
+    def size(self) -> int:
+        return len(self._full_set) + max(len(fork.values) for fork in self.forks)
+
+    def cost(self, states: set[StateVersion]) -> int:
+        """Roughly how many changes `update` would have to follow."""
+        held, distance = {fork.version for fork in self.forks}, self._history.distance
+        arriving = sum(min(distance(old, new) for old in held) for new in states - held)
+        return arriving + sum(min(distance(old, new) for new in states) for old in held - states)
+
+    def update(self, states: set[StateVersion]) -> None:
+        self.idle_changes = 0
+        keys, crossed = self._move_forks(states)
+        changed = self._find_conflicts(keys)
+        if self._kind is Resolution.V1:
+            self._resolve_in_full(keys)
+            return
+        if self._kind is Resolution.V2_1:
+            changed |= self.subgraph.update(changed)
+        for number in crossed:
+            self._tick()
+            if len({fork.count(number) > 0 for fork in self.forks}) > 1:
+                self._auth_difference.add(number)
+            else:
+                self._auth_difference.discard(number)
+        self._reorder(self._update_full_set(changed | crossed))
+        keys |= self._replay.changed_keys
+        self._replay.changed_keys = set()
+        for key in keys:
+            self._tick()
+            number = self._unconflicted(key) or self._replay.written_before(key, LAST)
+            note(self.result, key, number, self._current(key))
+
+    def changes_from(self, fork: Fork) -> dict[StateKey, int]:
+        """What turns one of the states into the result. Only the full set's keys can differ."""
+        changes = {}
+        for key in self.conflicted.keys() | {step.key for step in self._replay.steps.values()}:
+            self._tick()
+            current = self._current(key)
+            if (number := self.result.get(key, current)) != fork.values.get(key, current):
+                changes[key] = number
+        return changes
+
+    def follow_current(self, difference: Difference, counts: Mapping[int, tuple[int, int]]) -> None:
+        self.idle_changes += len(difference)
+        rebase(self.result, difference)
+        for fork in self.forks:
+            fork.follow_current(difference, counts)
+
+    def _move_forks(self, states: set[StateVersion]) -> tuple[set[StateKey], set[int]]:
+        keys: set[StateKey] = set()
+        crossed: set[int] = set()
+        distance = self._history.distance
+
+        def move(fork: Fork, version: StateVersion) -> None:
+            if fork.version != version:
+                difference, numbers = fork.move(version, self._tick)
+                keys.update(difference)
+                crossed.update(numbers)
+
+        taken = {fork.version: fork for fork in self.forks if fork.version in states}
+        spare = [fork for fork in self.forks if taken.get(fork.version) is not fork]
+        for state in sorted(states - taken.keys()):
+            fork = min([*spare, *taken.values()], key=lambda each: distance(each.version, state))
+            if fork in spare:
+                spare.remove(fork)
+            else:
+                fork = fork.copy()
+            move(fork, state)
+            taken[state] = fork
+        # A fork leaves by becoming equal to one that stays.
+        for fork in spare:
+            move(fork, min(states, key=lambda state: distance(fork.version, state)))
+        large = [fork for fork in spare if len(fork.values) > WORTH_SPARING]
+        self.forks = [*taken.values(), *large[:MAX_SPARE_FORKS]]
+        return keys, crossed
+
+    def _find_conflicts(self, keys: set[StateKey]) -> set[int]:
+        """Gives the events that became or ceased to be conflicted."""
+        changed: set[int] = set()
+        for key in keys:
+            self._tick()
+            current = self._current(key)
+            values = {fork.values.get(key, current) for fork in self.forks}
+            old = self.conflicted.pop(key, ())
+            new = tuple(values - {0}) if len(values) > 1 else ()
+            if new:
+                self.conflicted[key] = new
+            changed.update(set(old).symmetric_difference(new))
+            if self._kind is Resolution.V2 and not (old and new):
+                self._replay.doubt_readers(key, FIRST)
+        self._conflicted_events ^= changed
+        return changed
+
+    def _update_full_set(self, candidates: set[int]) -> set[int]:
+        parts = self._conflicted_events, self._auth_difference, self.subgraph.members
+        wanted = set().union(*(candidates & part for part in parts))
+        changed = wanted ^ (candidates & self._full_set)
+        self._full_set ^= changed
+        return changed
+
+    def _reorder(self, changed: set[int]) -> None:
+        replay, power, rest = self._replay, self._power, self._rest
+        joining = []
+        for number in sorted(changed | power.update(changed, self._full_set)):
+            self._tick()
+            is_wanted = number in self._full_set and number not in power.ranks
+            if is_wanted and number not in rest:
+                joining.append(number)
+            elif not is_wanted and number in rest:
+                rest.discard(number)
+                if number not in power.ranks:
+                    replay.remove(number)
+        replay.run(AFTER_POWER)
+        top = replay.written_before(POWER_LEVELS_KEY, AFTER_POWER)
+        rest.set_top(top or self._base(POWER_LEVELS_KEY))
+        for number in joining:
+            self._tick()
+            rest.add(number)
+        replay.run(LAST)
+
+    def _resolve_in_full(self, keys: set[StateKey]) -> None:
+        """Room version 1 has its own algorithm, which reads no auth chains."""
+        event_id = self._events.event_id
+        conflicted = {key: list(map(event_id, numbers)) for key, numbers in self.conflicted.items()}
+
+        def unconflicted(key: StateKey) -> str | None:
+            return event_id(number) if (number := self._unconflicted(key)) else None
+
+        decided = resolve(self._source, conflicted, unconflicted, ())
+        for key in keys | decided.keys():
+            winner = decided.get(key)
+            number = self._events.require(winner) if winner else self._unconflicted(key)
+            note(self.result, key, number, self._current(key))
+
+    def _current(self, key: StateKey) -> int:
+        return self._history.get(self._history.current, key)
+
+    def _unconflicted(self, key: StateKey) -> int:
+        if key in self.conflicted:
+            return 0
+        number = self.forks[0].values.get(key)
+        return self._current(key) if number is None else number
+
+    def _base(self, key: StateKey) -> int:
+        return 0 if self._kind is Resolution.V2_1 else self._unconflicted(key)

@@ -1,0 +1,95 @@
+"""The conflicted subgraph of resolution 2.1: the auth paths from one conflicted event to another.
+
+We walk back from the conflicted events, but only through those that could descend from one. An
+event can do so along its own key, if it is no older than that key's oldest conflicted event. Or
+through another key, which must then be one that is cited across keys: the power levels, or a
+moderator's membership. Ordinary members are not, so their long histories are never read.
+"""
+
+import heapq
+from collections.abc import Callable, Iterable
+
+from cairn.protocol.names import StateKey
+from cairn.rooms.auth_graph import AuthGraph
+
+_NEVER = 1 << 62
+
+
+class Subgraph:
+    def __init__(self, graph: AuthGraph, conflicted: set[int], tick: Callable[[], None]) -> None:
+        self.members: set[int] = set()
+        self._graph = graph
+        self._conflicted = conflicted
+        self._tick = tick
+        self._floor = _NEVER
+        self._key_floors: dict[StateKey, int] = {}
+        """Floors only fall. One that is too low costs time, and changes no answer."""
+        self._walked: set[int] = set()
+        self._citers: dict[int, set[int]] = {}
+        """Among the walked events."""
+        self._beneath: dict[StateKey, set[int]] = {}
+        """Events at which the walk stopped, and goes on if a floor falls."""
+        self._woken: list[int] = []
+
+    def note_cited(self, key: StateKey) -> None:
+        if (floor := self._key_floors.get(key, _NEVER)) < self._floor:
+            self._floor = floor
+            self._woken += (number for each in self._beneath.values() for number in each)
+            self._beneath.clear()
+
+    def update(self, changed: Iterable[int]) -> set[int]:
+        """Given the events that became or ceased to be conflicted, gives the members that did."""
+        changed = sorted(changed)
+        for number in changed:
+            self._tick()
+            key = self._graph.node(number).key
+            if number in self._conflicted and number < self._key_floors.get(key, _NEVER):
+                self._key_floors[key] = number
+                self._woken += self._beneath.pop(key, ())
+                if number < self._floor and self._graph.is_cited_across(key):
+                    self.note_cited(key)
+        pending, self._woken = changed + self._woken, []
+        return self._descend({*changed, *self._walk(pending)})
+
+    def _walk(self, pending: list[int]) -> list[int]:
+        turned = []
+        while pending:
+            self._tick()
+            node = self._graph.node(number := pending.pop())
+            is_wanted = number in self._conflicted or number in self._citers
+            if is_wanted and number < min(self._floor, self._key_floors.get(node.key, _NEVER)):
+                self._beneath.setdefault(node.key, set()).add(number)
+            elif is_wanted != (number in self._walked):
+                self._walked ^= {number}
+                turned.append(number)
+                pending += (cited for cited in node.auth if toggle(self._citers, cited, number))
+        return turned
+
+    def _descend(self, doubtful: set[int]) -> set[int]:
+        heap, changed, last = sorted(doubtful), set(), 0
+        while heap:
+            self._tick()
+            if (number := heapq.heappop(heap)) == last:
+                continue
+            last = number
+            is_member = number in self._walked and (
+                number in self._conflicted
+                or not self.members.isdisjoint(self._graph.node(number).auth)
+            )
+            if is_member != (number in self.members):
+                self.members ^= {number}
+                changed.add(number)
+                for citer in self._citers.get(number, ()):
+                    heapq.heappush(heap, citer)
+        return changed
+
+
+def toggle(citers: dict[int, set[int]], cited: int, citer: int) -> bool:
+    """Add or remove an edge. True if `cited` gained its first citer or lost its last."""
+    if (known := citers.get(cited)) is None:
+        citers[cited] = {citer}
+        return True
+    known ^= {citer}
+    if not known:
+        del citers[cited]
+    return not known

@@ -1,0 +1,76 @@
+"""Changes of current state that are too large for one step.
+
+The head names the target, and the trunk moves towards it in slices. Until it arrives the room
+cannot be opened or written to. After a crash, the next to try either finishes the work.
+"""
+
+from collections.abc import Iterator
+from itertools import islice
+from typing import TYPE_CHECKING
+
+from cairn.cluster.tables import key_of, parts_of
+from cairn.protocol.names import StateKey
+from cairn.rooms import current
+from cairn.rooms.admission import Outcome, commit, store
+from cairn.rooms.arrival import check_auth_events, find_parents, identify
+from cairn.rooms.head import IMPORTED, save_head
+from cairn.rooms.record import MARK
+from cairn.rooms.schema import STAGED
+
+if TYPE_CHECKING:
+    from cairn.rooms.room import Room
+
+
+def settle(room: "Room") -> None:
+    head, target = room.head, room.head.target
+    if target is None:
+        return
+    if target == IMPORTED:
+        _apply_in_slices(room, _towards_import(room))
+        _place_join(room)
+        return
+    difference = room.history.difference(head.current, target)
+    _apply_in_slices(room, ((key, new) for key, (_, new) in difference.items()))
+    head.target, head.position = None, room.shard.next_position()
+    current.repoint_tips(room, [target])
+    room.events.save(room.events.new_record(MARK))
+    save_head(room.shard, room.prefix, head)
+    current.announce(room, [])
+
+
+def _apply_in_slices(room: "Room", remaining: Iterator[tuple[StateKey, int]]) -> None:
+    while batch := dict(islice(remaining, current.MAX_STEP_CHANGES)):
+        room.head.position = room.shard.next_position()
+        changes = current.apply(room, batch)
+        save_head(room.shard, room.prefix, room.head)
+        current.announce(room, changes)
+        room.shard.pause()
+
+
+def _towards_import(room: "Room") -> Iterator[tuple[StateKey, int]]:
+    shard, prefix, version = room.shard, room.prefix, room.head.current
+    for key, _ in room.state_items(version):
+        shard.pause()
+        if STAGED.get(shard, prefix + key_of(*key)) is None:
+            yield key, 0
+    for row_key, value in STAGED.under(shard, prefix):
+        shard.pause()
+        key, number = parts_of(row_key[len(prefix) :], str, str), int.from_bytes(value)
+        if room.history.get(version, key) != number:
+            yield key, number
+
+
+def _place_join(room: "Room") -> None:
+    """The imported state is current. The join goes on top of it as the only extremity."""
+    join = room.head.join
+    arrival = None if join is None else identify(room, join)
+    if join is None or arrival is None:
+        raise RuntimeError(f"The import into {room.room_id} has lost its join")
+    check_auth_events(room, arrival)
+    find_parents(room, arrival, {})
+    arrival.before = room.current
+    arrival.children = room.order.waiting_children(arrival.fingerprint)
+    record = store(room, arrival)
+    room.head.join = room.head.importing = None
+    outcome = Outcome(room.current + 1, tips=[], is_tip=True, changes={join.key: record.number})
+    commit(room, arrival, record, outcome, is_own=True)
