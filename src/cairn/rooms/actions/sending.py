@@ -9,6 +9,7 @@ from cairn.rooms.actions import transactions
 from cairn.rooms.client.own_events import sent_from
 from cairn.rooms.model import Found
 from cairn.rooms.registry import open_room
+from cairn.rooms.relations.reading import check_relation
 from cairn.rooms.room import Room
 
 
@@ -32,6 +33,7 @@ def send_message(
         fields = decode_object(content)
         if type == names.REDACTION:
             _check_redaction(room, sender, fields)
+        check_relation(room, sender, type, fields)
         with sent_from(room, device_id, txn_id):
             event_id = room.send(sender, type, fields).event.event_id
         transactions.remember(shard, transaction, event_id)

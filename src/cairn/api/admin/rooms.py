@@ -1,0 +1,84 @@
+"""Listing and blocking rooms, at Synapse's paths."""
+
+from msgspec import Struct
+
+from cairn.api.admin.auth import require_admin
+from cairn.api.http import Reply, Request, route
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import invalid_param
+from cairn.protocol.identifiers import is_room_id
+from cairn.rooms.actions import blocking, inventory
+from cairn.rooms.actions.inventory import Particulars
+
+_ROOMS = "/_synapse/admin/v1/rooms"
+_LARGEST_FIRST = ("joined_members", "joined_local_members", "events")
+
+
+class _Block(Struct):
+    block: bool
+
+
+@route("GET", _ROOMS)
+async def list_rooms(request: Request) -> Reply:
+    await require_admin(request)
+    field = request.param("order_by") or "name"
+    if field not in Particulars.__struct_fields__:
+        raise invalid_param(f"order_by must be one of {', '.join(Particulars.__struct_fields__)}")
+    term = (request.param("search_term") or "").casefold()
+    rooms = [
+        room
+        for share in await request.front.cluster.call_all(inventory.list_rooms)
+        for room in share
+        if any(
+            term in (t or "").casefold() for t in (room.room_id, room.name, room.canonical_alias)
+        )
+    ]
+    rooms.sort(
+        key=lambda room: (getattr(room, field) is None, getattr(room, field), room.room_id),
+        reverse=(field in _LARGEST_FIRST) != (request.param("dir") == "b"),
+    )
+    start, limit = request.count("from", 0), request.count("limit", 100)
+    page: JsonObject = {
+        "rooms": rooms[start : start + limit],
+        "offset": start,
+        "total_rooms": len(rooms),
+    }
+    if start + limit < len(rooms):
+        page["next_batch"] = start + limit
+    if start:
+        page["prev_batch"] = max(0, start - limit)
+    return page
+
+
+@route("GET", _ROOMS + "/{room_id}")
+async def get_room(request: Request, room_id: str) -> Reply:
+    await require_admin(request)
+    return await request.front.cluster.call(inventory.room_particulars, room_id)
+
+
+@route("GET", _ROOMS + "/{room_id}/members")
+async def get_members(request: Request, room_id: str) -> Reply:
+    await require_admin(request)
+    members: list[str] = []
+    while page := await request.front.cluster.call(
+        inventory.joined_users, room_id, None, members[-1] if members else None
+    ):
+        members += page
+    return {"members": members, "total": len(members)}
+
+
+@route("GET", _ROOMS + "/{room_id}/block")
+async def get_block(request: Request, room_id: str) -> Reply:
+    await require_admin(request)
+    by = await request.front.cluster.call(blocking.blocked_by, room_id)
+    return {"block": False} if by is None else {"block": True, "user_id": by}
+
+
+@route("PUT", _ROOMS + "/{room_id}/block")
+async def put_block(request: Request, room_id: str) -> Reply:
+    admin = await require_admin(request) or "operator"
+    if not is_room_id(room_id):
+        raise invalid_param("That is not a room ID")
+    wish = await request.json(_Block)
+    await request.front.cluster.call(blocking.set_blocked, room_id, admin if wish.block else None)
+    return wish

@@ -1,0 +1,72 @@
+"""Relations and threads."""
+
+from msgspec import Raw
+
+from cairn.api.client.history import viewer_in
+from cairn.api.http import Reply, Request, route
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import invalid_param
+from cairn.rooms.model import Unknown
+from cairn.rooms.relations.reading import (
+    RECURSION_DEPTH,
+    Listed,
+    Query,
+    read_relations,
+    read_threads,
+)
+from cairn.services.history import markers
+from cairn.services.history.timeline import room_token
+
+DEFAULT_LIMIT, MAX_LIMIT = 20, 500
+_ROOM = "/_matrix/client/v1/rooms/{room_id}"
+
+
+@route("GET", _ROOM + "/relations/{event_id}")
+@route("GET", _ROOM + "/relations/{event_id}/{rel_type}")
+@route("GET", _ROOM + "/relations/{event_id}/{rel_type}/{type}")
+async def relations(
+    request: Request,
+    room_id: str,
+    event_id: str,
+    rel_type: str | None = None,
+    type: str | None = None,
+) -> Reply:
+    front, viewer = request.front, await viewer_in(request, room_id)
+    if (direction := request.param("dir") or "b") not in ("b", "f"):
+        raise invalid_param("dir must be b or f")
+    start, stop = (room_token(front, room_id, request.param(name)) for name in ("from", "to"))
+    recurse = request.flag("recurse")
+    query = Query(start, stop, direction == "b", _limit(request), rel_type, type, recurse)
+    listed, absent = await front.cluster.call(read_relations, room_id, viewer, event_id, query)
+    if listed is None:
+        raise markers.no_such_event(front, room_id, event_id, absent or Unknown())
+    reply = _page(request, room_id, listed)
+    if start is not None:
+        reply["prev_batch"] = request.param("from")
+    if "recurse" in request.query:
+        reply["recursion_depth"] = RECURSION_DEPTH if recurse else 1
+    return reply
+
+
+@route("GET", _ROOM + "/threads")
+async def threads(request: Request, room_id: str) -> Reply:
+    viewer = await viewer_in(request, room_id)
+    if (include := request.param("include") or "all") not in ("all", "participated"):
+        raise invalid_param("include must be all or participated")
+    listed = await request.front.cluster.call(
+        read_threads, room_id, viewer, include != "all", request.param("from"), _limit(request)
+    )
+    return _page(request, room_id, listed)
+
+
+def _limit(request: Request) -> int:
+    return max(1, min(request.count("limit", DEFAULT_LIMIT), MAX_LIMIT))
+
+
+def _page(request: Request, room_id: str, listed: Listed) -> JsonObject:
+    page: JsonObject = {"chunk": list(map(Raw, listed.events))}
+    if listed.next is not None:
+        page["next_batch"] = listed.next
+    if listed.cut is not None:
+        page |= markers.compacted_key(request.front, room_id, listed.cut)
+    return page

@@ -1,0 +1,72 @@
+"""Rooms as the server's admins see them."""
+
+from itertools import islice
+
+from msgspec import Struct
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.protocol import names
+from cairn.rooms.actions.summaries import PUBLISHED, summarise
+from cairn.rooms.registry import open_room, require_room, room_ids
+from cairn.rooms.room import Room
+
+MEMBERS_PER_PAGE = 2000
+
+
+class Particulars(Struct):
+    """In the form that Synapse's admin API gives, with `events` added."""
+
+    room_id: str
+    name: str | None
+    topic: str | None
+    canonical_alias: str | None
+    joined_members: int
+    joined_local_members: int
+    version: str
+    creator: str
+    encryption: str | None
+    public: bool
+    join_rules: str | None
+    room_type: str | None
+    events: int
+
+
+@operation
+def list_rooms(shard: Shard, index: int) -> list[Particulars]:
+    found = []
+    for room_id in room_ids(shard):
+        if (room := open_room(shard, room_id)) is not None:
+            found.append(_particulars(room))
+        shard.pause()
+    return found
+
+
+@operation
+def room_particulars(shard: Shard, room_id: str) -> Particulars:
+    return _particulars(require_room(shard, room_id))
+
+
+@operation
+def joined_users(shard: Shard, room_id: str, server: str | None, after: str | None) -> list[str]:
+    members = require_room(shard, room_id).members("join", server, after)
+    return [user_id for user_id, _ in islice(members, MEMBERS_PER_PAGE)]
+
+
+def _particulars(room: Room) -> Particulars:
+    summary = summarise(room)
+    return Particulars(
+        room_id=room.room_id,
+        name=summary.name,
+        topic=summary.topic,
+        canonical_alias=summary.canonical_alias,
+        joined_members=summary.num_joined_members,
+        joined_local_members=room.joined_servers.get(room.shard.server_name, 0),
+        version=room.version.identifier,
+        creator=room.event(room.state_number(names.CREATE_KEY)).sender,
+        encryption=summary.encryption,
+        public=PUBLISHED.get(room.shard, room.room_id) is not None,
+        join_rules=summary.join_rule,
+        room_type=summary.room_type,
+        events=room.last_number,
+    )

@@ -1,0 +1,225 @@
+"""Indexing each event under the one it relates to, and summing up what relates to an event."""
+
+from collections.abc import Iterator
+from functools import partial
+from hashlib import blake2b
+
+import msgspec
+
+from cairn.cluster.sealed import SealedTable
+from cairn.cluster.sealed.packing import RowTest
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import PAGE_ROWS, Keep, Retention, Table
+from cairn.protocol.events import Event
+from cairn.protocol.identifiers import fits_identifier, server_of
+from cairn.rooms.model import END, START, Checkpoint, Cursor, Entry, Found
+from cairn.rooms.observers import on_cut, on_event, on_gap_filled, on_redaction
+from cairn.rooms.room import Room
+from cairn.rooms.schema import PREFIX_BYTES
+
+THREAD, REPLACE, REFERENCE, ANNOTATION = "m.thread", "m.replace", "m.reference", "m.annotation"
+MAX_REFERENCES = 50
+_NUMBER_BYTES = 5
+
+
+class Relation(msgspec.Struct, gc=False):
+    rel_type: str
+    event_id: str
+    key: object = None
+
+
+class Child(msgspec.Struct, array_like=True, gc=False):
+    rel_type: str
+    type: str
+    sender: str
+
+
+class Bundle(msgspec.Struct, array_like=True, gc=False):
+    """What an event shows of its children. Events are named by number."""
+
+    edit: int = 0
+    edit_rank: tuple[int, str] = (0, "")
+    replies: int = 0
+    last_reply: Cursor = START
+    local_repliers: list[str] = []
+    references: list[str] = []
+
+
+def _is_behind_cut(cuts: dict[bytes, int], key: bytes, value: bytes) -> bool:
+    return int.from_bytes(value[:_NUMBER_BYTES]) <= cuts.get(key[:PREFIX_BYTES], 0)
+
+
+def _dead_rows(shard: Shard) -> RowTest:
+    return partial(_is_behind_cut, {room: int.from_bytes(cut) for room, cut in CUTS.under(shard)})
+
+
+_WITH_EVENTS = Retention(Keep.COMPACTED, "Until the events that it indexes are compacted.")
+CUTS = Table(195, "relation cuts", Retention(Keep.FLOOR, "A row for each compacted room."))
+# Each value in these starts with the number of the newest event that it depends on.
+CHILDREN = SealedTable(196, "relations", _WITH_EVENTS, dead_rows=_dead_rows)
+BUNDLES = SealedTable(197, "bundles", _WITH_EVENTS, is_filtered=True, dead_rows=_dead_rows)
+THREADS = SealedTable(198, "threads", _WITH_EVENTS, dead_rows=_dead_rows)
+REACTIONS = SealedTable(
+    199, "local reactions", _WITH_EVENTS, is_filtered=True, dead_rows=_dead_rows
+)
+
+_decode_child = msgspec.msgpack.Decoder(Child).decode
+_decode_bundle = msgspec.msgpack.Decoder(Bundle).decode
+
+
+def relation_of(event: Event) -> Relation | None:
+    return relation_in(event.content) if b'"m.relates_to":' in event.json else None
+
+
+def relation_in(content: dict[str, object]) -> Relation | None:
+    try:
+        relation = msgspec.convert(content.get("m.relates_to"), Relation)
+    except msgspec.ValidationError:
+        return None
+    return relation if fits_identifier(relation.rel_type) else None
+
+
+def bundle_of(room: Room, event_id: str) -> Bundle | None:
+    value = BUNDLES.get(room.shard, _subject(room, event_id))
+    return None if value is None else _decode_bundle(value[_NUMBER_BYTES:])
+
+
+def children_of(
+    room: Room, event_id: str, low: Cursor = START, high: Cursor = END, backwards: bool = True
+) -> Iterator[tuple[Cursor, int, Child]]:
+    """In timeline order, with their numbers. Some may have been compacted."""
+    for cursor, number, value in _scan(
+        room, CHILDREN, _subject(room, event_id), low, high, backwards
+    ):
+        yield cursor, number, _decode_child(value)
+
+
+def threads_of(room: Room, before: Cursor) -> Iterator[tuple[Cursor, str]]:
+    """Roots, by their last reply, newest first."""
+    for cursor, _, root in _scan(room, THREADS, room.prefix, START, before, True):
+        yield cursor, root.decode()
+
+
+def has_reacted(room: Room, sender: str, type: str, relation: Relation) -> bool:
+    value = REACTIONS.get(room.shard, _reaction_key(room, sender, type, relation))
+    return value is not None and int.from_bytes(value) > room.head.cut
+
+
+def is_valid_edit(edit: Event, original: Event) -> bool:
+    earlier = relation_of(original)
+    return (
+        (edit.sender, edit.type) == (original.sender, original.type)
+        and edit.state_key is None
+        and original.state_key is None
+        and (earlier is None or earlier.rel_type != REPLACE)
+        and (edit.type == "m.room.encrypted" or "m.new_content" in edit.content)
+    )
+
+
+@on_event
+@on_gap_filled
+def _index(room: Room, entry: Entry) -> None:
+    event = entry.event
+    if entry.cursor is None or (relation := relation_of(event)) is None:
+        return
+    number = entry.number.to_bytes(_NUMBER_BYTES)
+    child = msgspec.msgpack.encode(Child(relation.rel_type, event.type, event.sender))
+    CHILDREN.put(room.shard, _subject(room, relation.event_id) + entry.cursor, number + child)
+    if relation.rel_type == ANNOTATION and server_of(event.sender) == room.shard.server_name:
+        REACTIONS.put(room.shard, _reaction_key(room, event.sender, event.type, relation), number)
+    elif relation.rel_type in (THREAD, REPLACE, REFERENCE):
+        bundle = bundle_of(room, relation.event_id) or Bundle()
+        last_reply = bundle.last_reply
+        _add(room, bundle, relation, entry)
+        _store(room, relation.event_id, bundle, last_reply)
+
+
+@on_gap_filled
+def _adopt_edits(room: Room, entry: Entry) -> None:
+    """Backfill brings edits before their originals, when they cannot yet be judged."""
+    if (bundle := bundle_of(room, entry.event.event_id)) is not None:
+        _choose_edit(room, bundle, entry.event.event_id)
+        _store(room, entry.event.event_id, bundle, bundle.last_reply)
+
+
+@on_redaction
+def _unindex(room: Room, target: Entry, redaction: Entry) -> None:
+    event = target.event
+    if target.cursor is None or (relation := relation_of(event)) is None:
+        return
+    key = _subject(room, relation.event_id) + target.cursor
+    if CHILDREN.get(room.shard, key) is None:
+        return
+    CHILDREN.delete(room.shard, key)
+    if relation.rel_type == ANNOTATION:
+        REACTIONS.delete(room.shard, _reaction_key(room, event.sender, event.type, relation))
+    elif (bundle := bundle_of(room, relation.event_id)) is not None:
+        last_reply = bundle.last_reply
+        if relation.rel_type == THREAD:
+            left = children_of(room, relation.event_id)
+            bundle.replies -= 1
+            bundle.last_reply = next((at for at, _, c in left if c.rel_type == THREAD), START)
+        elif bundle.edit == target.number:
+            _choose_edit(room, bundle, relation.event_id)
+        elif event.event_id in bundle.references:
+            bundle.references.remove(event.event_id)
+        _store(room, relation.event_id, bundle, last_reply)
+
+
+@on_cut
+def _note_cut(room: Room, checkpoint: Checkpoint) -> None:
+    CUTS.put(room.shard, room.prefix, checkpoint.cut.to_bytes(_NUMBER_BYTES))
+
+
+def _add(room: Room, bundle: Bundle, relation: Relation, entry: Entry) -> None:
+    event = entry.event
+    if relation.rel_type == THREAD:
+        bundle.replies += 1
+        bundle.last_reply = max(bundle.last_reply, entry.cursor or START)
+        is_local = server_of(event.sender) == room.shard.server_name
+        if is_local and event.sender not in bundle.local_repliers:
+            bundle.local_repliers.append(event.sender)
+    elif relation.rel_type == REFERENCE:
+        bundle.references = [*bundle.references, event.event_id][:MAX_REFERENCES]
+    elif (rank := (event.origin_server_ts, event.event_id)) > bundle.edit_rank:
+        original = room.lookup(relation.event_id)
+        if isinstance(original, Found) and is_valid_edit(event, original.entry.event):
+            bundle.edit, bundle.edit_rank = entry.number, rank
+
+
+def _choose_edit(room: Room, bundle: Bundle, event_id: str) -> None:
+    bundle.edit, bundle.edit_rank = 0, (0, "")
+    for _, number, child in children_of(room, event_id):
+        if child.rel_type == REPLACE and (entry := room.entry(number)):
+            _add(room, bundle, Relation(REPLACE, event_id), entry)
+
+
+def _store(room: Room, event_id: str, bundle: Bundle, old_last_reply: Cursor) -> None:
+    number = room.last_number.to_bytes(_NUMBER_BYTES)
+    BUNDLES.put(room.shard, _subject(room, event_id), number + msgspec.msgpack.encode(bundle))
+    if bundle.last_reply != old_last_reply:
+        if old_last_reply:
+            THREADS.delete(room.shard, room.prefix + old_last_reply)
+        if bundle.last_reply:
+            THREADS.put(room.shard, room.prefix + bundle.last_reply, number + event_id.encode())
+
+
+def _scan(
+    room: Room, table: SealedTable, stem: bytes, low: Cursor, high: Cursor, backwards: bool
+) -> Iterator[tuple[Cursor, int, bytes]]:
+    start, end, limit = stem + low, stem + high, 8
+    while rows := table.scan(room.shard, start, end, limit, backwards):
+        for key, value in rows:
+            yield key[len(stem) :], int.from_bytes(value[:_NUMBER_BYTES]), value[_NUMBER_BYTES:]
+        if len(rows) < limit:
+            return
+        start, end = (start, rows[-1][0]) if backwards else (rows[-1][0] + b"\0", end)
+        limit = min(limit * 4, PAGE_ROWS)
+
+
+def _subject(room: Room, text: str) -> bytes:
+    return room.prefix + blake2b(text.encode(), digest_size=10).digest()
+
+
+def _reaction_key(room: Room, sender: str, type: str, relation: Relation) -> bytes:
+    return _subject(room, repr((sender, type, relation.event_id, relation.key)))

@@ -1,0 +1,152 @@
+"""Showing a user what relates to an event."""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import MatrixError
+from cairn.rooms.client.cursors import cursor_from, cursor_token
+from cairn.rooms.client.news import Viewer
+from cairn.rooms.client.pages import Absent, find_visible
+from cairn.rooms.client.rendering import annotate
+from cairn.rooms.client.sight import Sight, look_into
+from cairn.rooms.model import END, START, Checkpoint, Cursor, Entry, Found
+from cairn.rooms.relations import index
+from cairn.rooms.relations.index import ANNOTATION, THREAD, Bundle, children_of
+from cairn.rooms.room import Room
+
+RECURSION_DEPTH = 3
+MAX_DESCENDANTS = 20_000
+MAX_HIDDEN_REPLIES = 100
+
+
+class Query(msgspec.Struct, array_like=True):
+    start: str | None
+    stop: str | None
+    backwards: bool
+    limit: int
+    rel_type: str | None = None
+    type: str | None = None
+    recurse: bool = False
+
+
+class Listed(msgspec.Struct, array_like=True):
+    events: list[bytes]
+    next: str | None
+    cut: Checkpoint | None
+    """Set if compaction may have shortened the list."""
+
+
+@operation
+def read_relations(
+    shard: Shard, room_id: str, viewer: Viewer, event_id: str, query: Query
+) -> tuple[Listed | None, Absent | None]:
+    sight, _ = look_into(shard, room_id, viewer)
+    room, parent = sight.room, find_visible(sight, event_id)
+    if not isinstance(parent, Entry):
+        return None, parent
+    tokens = (query.stop, query.start) if query.backwards else (query.start, query.stop)
+    low = cursor_from(room, tokens[0]) if tokens[0] else START
+    high = cursor_from(room, tokens[1]) if tokens[1] else END
+    if query.recurse:
+        found = (c for c in _descendants(room, event_id, query.backwards) if low <= c[0] < high)
+    else:
+        found = (c for c in children_of(room, event_id, low, high, query.backwards))
+    listed = Listed([], None, room.checkpoint if parent.number <= room.head.cut else None)
+    for cursor, number, child in found:
+        shard.pause()
+        if query.rel_type not in (None, child.rel_type) or query.type not in (None, child.type):
+            continue
+        entry = None if child.sender in viewer.ignored else room.entry(number)
+        if entry is not None and sight.sees(entry):
+            if len(listed.events) == query.limit:
+                listed.next = cursor_token(entry.after if query.backwards else cursor)
+                break
+            listed.events.append(sight.render(entry))
+    return listed, None
+
+
+@operation
+def read_threads(
+    shard: Shard, room_id: str, viewer: Viewer, only_own: bool, start: str | None, limit: int
+) -> Listed:
+    sight, _ = look_into(shard, room_id, viewer)
+    room, events = sight.room, list[bytes]()
+    for cursor, root_id in index.threads_of(room, cursor_from(room, start) if start else END):
+        shard.pause()
+        root, bundle = find_visible(sight, root_id), index.bundle_of(room, root_id)
+        if not isinstance(root, Entry) or bundle is None or root.event.sender in viewer.ignored:
+            continue
+        if not only_own or _took_part(viewer.user_id, root, bundle):
+            if len(events) == limit:
+                return Listed(events, cursor_token(cursor + b"\0"), None)
+            events.append(sight.render(root))
+    return Listed(events, None, room.checkpoint)
+
+
+def check_relation(room: Room, sender: str, type: str, content: JsonObject) -> None:
+    """Refuse a local event whose relation no client could show."""
+    if "m.relates_to" not in content or (relation := index.relation_in(content)) is None:
+        return
+    if relation.rel_type == ANNOTATION and index.has_reacted(room, sender, type, relation):
+        raise MatrixError(400, "M_DUPLICATE_ANNOTATION", "You have already sent this reaction")
+    if relation.rel_type == THREAD and room.membership(sender) == "join":
+        root = room.lookup(relation.event_id)
+        if isinstance(root, Found) and index.relation_of(root.entry.event):
+            raise MatrixError(400, "M_UNKNOWN", "A thread cannot start at a related event")
+
+
+@annotate
+def _bundle(room: Room, entry: Entry, user_id: str, unsigned: JsonObject) -> None:
+    event = entry.event
+    if event.state_key is not None or (bundle := index.bundle_of(room, event.event_id)) is None:
+        return
+    sight = Sight(room, Viewer(user_id))
+    shown: JsonObject = {}
+    edit = room.entry(bundle.edit) if bundle.edit and not entry.redacted_by else None
+    if edit is not None and sight.sees(edit):
+        shown["m.replace"] = msgspec.Raw(sight.render(edit))
+    if bundle.references:
+        shown["m.reference"] = {"chunk": [{"event_id": known} for known in bundle.references]}
+    # Only a root shows a thread, which also bounds the nesting of bundles.
+    is_root = bundle.replies and index.relation_of(event) is None
+    if is_root and (latest := _latest_reply(sight, event.event_id)):
+        shown["m.thread"] = {
+            "latest_event": msgspec.Raw(sight.render(latest)),
+            "count": bundle.replies,
+            "current_user_participated": _took_part(user_id, entry, bundle),
+        }
+    if shown:
+        unsigned["m.relations"] = shown
+
+
+def _latest_reply(sight: Sight, root_id: str) -> Entry | None:
+    replies = (n for _, n, child in children_of(sight.room, root_id) if child.rel_type == THREAD)
+    for _, number in zip(range(MAX_HIDDEN_REPLIES), replies, strict=False):
+        if (entry := sight.room.entry(number)) is not None and sight.sees(entry):
+            return entry
+    return None
+
+
+def _took_part(user_id: str, root: Entry, bundle: Bundle) -> bool:
+    return user_id == root.event.sender or user_id in bundle.local_repliers
+
+
+def _descendants(
+    room: Room, event_id: str, backwards: bool
+) -> Iterator[tuple[Cursor, int, index.Child]]:
+    found: list[tuple[Cursor, int, index.Child]] = []
+    level = [event_id]
+    for _ in range(RECURSION_DEPTH):
+        parents, level = level, []
+        for row in (row for parent in parents for row in children_of(room, parent)):
+            if len(found) == MAX_DESCENDANTS:
+                raise MatrixError(400, "M_TOO_LARGE", "Too many relations to list recursively")
+            found.append(row)
+            if entry := room.entry(row[1]):
+                level.append(entry.event.event_id)
+            room.shard.pause()
+    return iter(sorted(found, key=lambda row: row[0], reverse=backwards))
