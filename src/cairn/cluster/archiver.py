@@ -20,7 +20,7 @@ from cairn.cluster.records import encode_record, encode_segment
 from cairn.cluster.replica import RECORDS_PER_READ
 from cairn.cluster.shard import now_ms
 from cairn.storage.errors import Unavailable
-from cairn.storage.log import Change, Log
+from cairn.storage.log import Change, Log, read_key
 
 TICK_S = 0.5
 STANDBY_GRACE_TICKS = 3
@@ -34,6 +34,8 @@ MAX_SEGMENTS = 256
 SNAPSHOT_BLOB_BYTES = 2 << 20
 SNAPSHOT_MAX_AGE_MS = 24 * 3600 * 1000
 """Deleted and overwritten rows linger in segments for no longer than this."""
+PINNED_GROWTH, MIN_PINNED_BYTES = 3, 16 << 20
+"""A pin is ignored once the segments outgrow both this multiple of the snapshot and this size."""
 UPKEEP_INTERVAL_S = 10.0
 
 
@@ -103,16 +105,24 @@ class Archiver:
         manifest = self.manifest
         is_due = (
             self._shard.wants_snapshot
-            or sum(segment.size for segment in manifest.segments) > manifest.snapshot_bytes
+            or manifest.segment_bytes() > manifest.snapshot_bytes
             or len(manifest.segments) > MAX_SEGMENTS
             or now_ms() - manifest.snapshot_ms > SNAPSHOT_MAX_AGE_MS
         )
-        if is_due and self._holding.sequence > manifest.snapshot_sequence:
+        is_due = is_due and self._holding.sequence > manifest.snapshot_sequence
+        if is_due and not await self._is_pinned():
             self._shard.wants_snapshot = False
             await self._snapshot()
 
+    async def _is_pinned(self) -> bool:
+        """A new snapshot would make a cluster that is copying the present one start again."""
+        most = max(PINNED_GROWTH * self.manifest.snapshot_bytes, MIN_PINNED_BYTES)
+        if self.manifest.segment_bytes() > most:
+            return False
+        return int(await read_key(self._log, directory.pin_key(self._shard.index)) or 0) > now_ms()
+
     async def _snapshot(self) -> None:
-        sequence, stored = self._holding.sequence, 0
+        sequence, digest, stored = self._holding.sequence, self._holding.replica.digest, 0
         with self._staged() as names:
             rows: Writes = {}
             size = 0
@@ -127,7 +137,7 @@ class Archiver:
             async with self._manifest_lock:
                 later = [segment for segment in self.manifest.segments if segment.last > sequence]
                 await self._publish(
-                    Manifest(names, sequence, stored, now_ms(), later, self.manifest.trimmed)
+                    Manifest(names, sequence, stored, now_ms(), later, self.manifest.trimmed, digest)
                 )
 
     async def _publish(self, manifest: Manifest) -> None:

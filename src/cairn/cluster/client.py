@@ -6,6 +6,8 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import Concatenate, ParamSpec, TypeVar
 
+from msgspec import Raw
+
 from cairn.cluster.connection import pack
 from cairn.cluster.directory import View
 from cairn.cluster.operations import Operation, shard_of
@@ -26,6 +28,8 @@ class Cluster:
         self.shard_count = shard_count
         self.dialer = dialer
         self.view = View()
+        self.successor: Callable[[int, str, Raw], Awaitable[Raw]] | None = None
+        """Takes the calls that are still open when the server moves to another cluster."""
         self._addresses = [""] * shard_count
 
     def adopt(self, view: View) -> None:
@@ -51,6 +55,10 @@ class Cluster:
         index = shard_of(args[0], self.shard_count)  # type: ignore[arg-type]
         call_id = os.urandom(12) if operation.is_once else b""
         body = pack((index, call_id, operation.encode_arguments(args, kwargs)))
+        return operation.decode_result(await self.send(index, operation.name, body))
+
+    async def send(self, index: int, name: str, body: Raw) -> Raw:
+        """The body holds the call's ID, so a command happens once wherever it is sent."""
         deadline, rest_s = time.monotonic() + CALL_PATIENCE_S, FIRST_RETRY_S
         while True:
             try:
@@ -59,8 +67,10 @@ class Cluster:
                 connection = self.dialer.connections.get(address)
                 if connection is None or not connection.is_open:
                     connection = await self.dialer.connect(address)
-                return operation.decode_result(await connection.call(operation.name, body))
+                return await connection.call(name, body)
             except Unavailable:
+                if self.successor is not None:
+                    return await self.successor(index, name, body)
                 if time.monotonic() > deadline:
                     raise
             await asyncio.sleep(rest_s)

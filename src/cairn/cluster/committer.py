@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from cairn.cluster import directory
 from cairn.cluster.directory import Head
 from cairn.cluster.records import encode_record
-from cairn.cluster.replica import Replica
+from cairn.cluster.replica import Replica, extend_digest
 from cairn.cluster.shard import CROWDED_BYTES, MAX_STEP_BYTES, Batch, Shard
 from cairn.storage.errors import Unavailable
 from cairn.storage.log import MAX_COMMIT_BYTES, Change, Log, single
@@ -35,6 +35,7 @@ class _Attempt:
     batch: Batch
     head: bytes
     record: bytes
+    digest: int
 
     def change(self) -> Change:
         holding, index = self.holding, self.holding.shard.index
@@ -87,9 +88,11 @@ class Committer:
             if (batch := holding.shard.cut()) is None:
                 continue
             if batch.writes:
-                head = directory.encode(Head(holding.shard.epoch, holding.sequence + 1))
-                attempts.append(_Attempt(holding, batch, head, encode_record(batch.writes)))
-                size += len(attempts[-1].record)
+                record = encode_record(batch.writes)
+                digest = extend_digest(holding.replica.digest, record)
+                head = directory.encode(Head(holding.shard.epoch, holding.sequence + 1, digest))
+                attempts.append(_Attempt(holding, batch, head, record, digest))
+                size += len(record)
             else:
                 _land(holding, batch, None)
         return attempts
@@ -142,7 +145,7 @@ def _land(holding: Holding, batch: Batch, attempt: _Attempt | None) -> None:
             holding.head = attempt.head
             holding.sequence += 1
             holding.logged_bytes += len(attempt.record)
-            holding.replica.apply(holding.sequence, batch.writes)
+            holding.replica.apply(holding.sequence, attempt.digest, batch.writes)
         shard.committed(batch)
     except Exception as error:
         shard.host.give_up(shard, error)

@@ -17,7 +17,9 @@ FORMAT_KEY = b"c/format"
 PLAN_KEY = b"c/plan"
 BUDGET_KEY = b"c/budget"
 SEAL_KEY = b"c/seal"
-"""While this key exists, no shard can commit."""
+"""While this key exists, no shard can commit or gain an owner, and owners let go of theirs."""
+DEPARTURE_KEY, ARRIVAL_KEY = b"c/departure", b"c/arrival"
+"""The state of a move out of this cluster, and of the one into it."""
 WORKER_PREFIX = b"c/w/"
 INCARNATION_SPAN = Span(b"i/", prefix_end(b"i/"))
 VIEW_SPAN = Span(b"c/", prefix_end(b"c/"))
@@ -68,6 +70,8 @@ class Head(msgspec.Struct, array_like=True, frozen=True):
 
     epoch: int = 0
     sequence: int = 0
+    digest: int = 0
+    """The running digest of every record so far."""
 
 
 class Segment(msgspec.Struct, array_like=True, frozen=True):
@@ -88,6 +92,10 @@ class Manifest(msgspec.Struct, frozen=True):
     segments: list[Segment] = []
     trimmed: int = 0
     """The last record that is no longer in the log."""
+    snapshot_digest: int = 0
+
+    def segment_bytes(self) -> int:
+        return sum(segment.size for segment in self.segments)
 
     def blobs(self) -> set[str]:
         return {*self.snapshot, *(segment.blob for segment in self.segments)}
@@ -100,6 +108,8 @@ class View(msgspec.Struct, frozen=True):
     plan: list[Seat] = []
     budget_bytes: int = 0
     seal: bytes | None = None
+    departure: bytes | None = None
+    arrival: bytes | None = None
 
     def fronts(self) -> list[str]:
         return sorted({front for worker in self.workers.values() for front in worker.fronts})
@@ -109,7 +119,7 @@ class View(msgspec.Struct, frozen=True):
         return bool(self.plan) and all(
             not seat.is_moving
             and seat.owner in self.workers
-            and index in self.workers[seat.owner].serving
+            and (index in self.workers[seat.owner].serving or self.seal is not None)
             for index, seat in enumerate(self.plan)
         )
 
@@ -125,6 +135,8 @@ def parse_view(rows: list[Row]) -> View:
         plan=decode(values[PLAN_KEY], type=list[Seat]) if PLAN_KEY in values else [],
         budget_bytes=int(values.get(BUDGET_KEY, 0)),
         seal=values.get(SEAL_KEY),
+        departure=values.get(DEPARTURE_KEY),
+        arrival=values.get(ARRIVAL_KEY),
     )
 
 
@@ -150,6 +162,11 @@ def head_key(shard: int) -> bytes:
 
 def manifest_key(shard: int) -> bytes:
     return b"m/%03d" % shard
+
+
+def pin_key(shard: int) -> bytes:
+    """Holds the time until which another cluster is copying the shard's snapshot."""
+    return b"p/%03d" % shard
 
 
 def record_key(shard: int, sequence: int) -> bytes:

@@ -57,20 +57,25 @@ class Keeper:
         seat = self._seat()
         if self._closed is not None:
             return True
-        if seat.owner == self._name:
+        if self._should_serve():
             return self.holding is None
         if self._claim is not None:
             return True
+        if seat.owner == self._name:
+            self._needed_at = time.monotonic()
+            return False
         if seat.standby == self._name:
             return not self.is_warm or self._lags(seat)
         return self.replica.sequence is not None
 
     async def tend(self) -> None:
-        if self._seat().owner == self._name:
+        if self._should_serve():
             await self.dismiss_fronts()
             await self._take()
             return
         await self._release()
+        if self._seat().owner == self._name:
+            return
         if self._seat().standby == self._name:
             await self.replica.catch_up()
             self.is_warm, self._needed_at = True, time.monotonic()
@@ -95,7 +100,13 @@ class Keeper:
         plan = self._cluster.view.plan
         return plan[self.index] if plan else Seat()
 
+    def _should_serve(self) -> bool:
+        """Under a seal the planned owner keeps its copy, and runs no operation or job."""
+        return self._seat().owner == self._name and self._cluster.view.seal is None
+
     def _lags(self, seat: Seat) -> bool:
+        if self._cluster.view.seal is not None:
+            return True
         owner = self._cluster.view.workers.get(seat.owner)
         return owner is not None and owner.serving.get(self.index, 0) > (self.replica.sequence or 0)
 
@@ -110,7 +121,7 @@ class Keeper:
 
     async def _take(self) -> None:
         await self.replica.catch_up()
-        while self._seat().owner == self._name and self._heartbeat.is_member:
+        while self._should_serve() and self._heartbeat.is_member:
             if claim := await self._stake_claim():
                 await self._open(claim)
                 return
@@ -124,7 +135,8 @@ class Keeper:
         claim = Tenure(last.epoch + 1, self._heartbeat.incarnation)
         if last.incarnation in {value.decode() for _, value in members} - {claim.incarnation}:
             return None
-        change = Change([(key, stored), self._heartbeat.guard()], [(key, directory.encode(claim))])
+        guards = [(key, stored), self._heartbeat.guard(), (directory.SEAL_KEY, None)]
+        change = Change(guards, [(key, directory.encode(claim))])
         if not await directory.commit_for_certain(self._log, change):
             return None
         self._claim = claim
@@ -137,14 +149,14 @@ class Keeper:
         head, manifest = (rows[0][1] if rows else None for rows in found)
         if not self._heartbeat.is_member or self._heartbeat.incarnation != claim.incarnation:
             return
-        sequence = directory.decode(head, type=Head).sequence if head else 0
-        if sequence != self.replica.sequence:
+        last = directory.decode(head, type=Head) if head else Head()
+        if (last.sequence, last.digest) != (self.replica.sequence, self.replica.digest):
             logger.error("The copy of shard %d does not match the log. Rebuilding it.", self.index)
             self.replica.erase()
             return
         store = Overlay(self._engine, self.replica.prefix)
         shard = Shard(self._host, self.index, claim.epoch, store)
-        self.holding = Holding(shard, self.replica, directory.encode(claim), head, sequence)
+        self.holding = Holding(shard, self.replica, directory.encode(claim), head, last.sequence)
         self.is_warm = True
         shard.local(Courier).resume(self._cluster)
         self.archiver = Archiver(self.holding, self._log, manifest)

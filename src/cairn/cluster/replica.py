@@ -6,7 +6,9 @@ the exact state, and no snapshot has to freeze the engine.
 """
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
+
+from xxhash import xxh3_64_intdigest
 
 from cairn.cluster import directory
 from cairn.cluster.directory import Manifest
@@ -19,6 +21,12 @@ from cairn.storage.vault import BlobMissing, Vault
 
 RECORDS_PER_READ = 128
 ROWS_PER_SLICE = 1000
+FIRST_KEY, END_KEY = b"\1", b"\xff"
+
+
+def extend_digest(digest: int, record: bytes) -> int:
+    """Equal running digests mean that two copies were made from the same records."""
+    return xxh3_64_intdigest(record, digest)
 
 
 class Replica:
@@ -30,32 +38,46 @@ class Replica:
         self._vault = vault
         self._mark_key = self.prefix + b"\0"
         mark = engine.get(self._mark_key)
-        self.sequence = None if mark is None else int.from_bytes(mark)
+        self.sequence = None if mark is None else int.from_bytes(mark[:8])
         """The last record applied, or None if there is no usable copy here."""
+        self.digest = 0 if mark is None else int.from_bytes(mark[8:])
+        self.erasures = 0
+        self.on_replay: Callable[[Writes], None] | None = None
+        self._catching_up = asyncio.Lock()
 
-    def apply(self, sequence: int, writes: Writes) -> None:
+    def apply(self, sequence: int, digest: int, writes: Writes) -> None:
         prefix = self.prefix
         rows = [(prefix + key, value) for key, value in writes.items()]
-        rows.append((self._mark_key, sequence.to_bytes(8)))
+        rows.append((self._mark_key, sequence.to_bytes(8) + digest.to_bytes(8)))
         self._engine.write(rows)
-        self.sequence = sequence
+        self.sequence, self.digest = sequence, digest
 
     def erase(self) -> None:
         self.sequence = None
+        self.erasures += 1
         self._engine.write([(self._mark_key, None)])
         self._engine.clear(self.prefix, prefix_end(self.prefix))
 
-    async def pages(self) -> AsyncIterator[list[Row]]:
-        """All committed rows in key order. Later commits may show in later pages."""
-        start, end = self.prefix + b"\1", prefix_end(self.prefix)
-        while rows := self._engine.scan(start, end, ROWS_PER_SLICE):
-            yield [(key[1:], value) for key, value in rows]
+    def page(self, start: bytes, end: bytes = END_KEY) -> list[Row]:
+        rows = self._engine.scan(self.prefix + start, self.prefix + end, ROWS_PER_SLICE)
+        return [(key[1:], value) for key, value in rows]
+
+    async def pages(
+        self, start: bytes = FIRST_KEY, end: bytes = END_KEY
+    ) -> AsyncIterator[list[Row]]:
+        """Committed rows in key order. Later commits may show in later pages."""
+        while rows := self.page(start, end):
+            yield rows
             start = rows[-1][0] + b"\0"
             await asyncio.sleep(0)
 
-    async def catch_up(self) -> None:
-        """Apply everything that was committed before this call."""
-        while True:
+    async def catch_up(self, through: int = 1 << 63) -> None:
+        """Apply what was committed before this call. Only a snapshot can overshoot `through`."""
+        async with self._catching_up:
+            await self._catch_up(through)
+
+    async def _catch_up(self, through: int) -> None:
+        while self.sequence is None or self.sequence < through:
             tail = directory.records_after(self.index, self.sequence or 0, RECORDS_PER_READ)
             found, records = await self._log.read(
                 [single(directory.manifest_key(self.index)), tail]
@@ -63,24 +85,24 @@ class Replica:
             manifest = directory.parse_manifest(found)
             if self.sequence is None or self.sequence < manifest.trimmed:
                 try:
-                    await self._restore(manifest)
+                    await self._restore(manifest, through)
                 except BlobMissing as error:
                     raise Unavailable(f"Shard {self.index} cannot read {error}") from error
                 continue
             for key, record in records:
-                await self._replay(directory.sequence_of(key), record)
+                await self._replay(directory.sequence_of(key), record, through)
             if len(records) < RECORDS_PER_READ:
                 return
 
-    async def _restore(self, manifest: Manifest) -> None:
+    async def _restore(self, manifest: Manifest, through: int) -> None:
         oldest = manifest.segments[0].first if manifest.segments else manifest.trimmed + 1
         if self.sequence is None or self.sequence + 1 < oldest:
             await self._load_snapshot(manifest)
         for segment in manifest.segments:
-            if segment.last > (self.sequence or 0):
+            if min(segment.last, through) > (self.sequence or 0):
                 records = decode_segment(await self._vault.read(segment.blob))
                 for sequence, record in enumerate(records, segment.first):
-                    await self._replay(sequence, record)
+                    await self._replay(sequence, record, through)
 
     async def _load_snapshot(self, manifest: Manifest) -> None:
         self.erase()
@@ -90,13 +112,18 @@ class Replica:
                 page = rows[start : start + ROWS_PER_SLICE]
                 self._engine.write([(self.prefix + key, value) for key, value in page])
                 await asyncio.sleep(0)
-        self.apply(manifest.snapshot_sequence, {})
+        self.apply(manifest.snapshot_sequence, manifest.snapshot_digest, {})
 
-    async def _replay(self, sequence: int, record: bytes) -> None:
+    async def _replay(self, sequence: int, record: bytes, through: int) -> None:
+        if sequence > through:
+            return
         expected = (self.sequence or 0) + 1
         if sequence > expected:
             raise RuntimeError(f"Shard {self.index} lacks record {expected}")
         if sequence == expected:
-            self.apply(sequence, decode_record(record))
+            writes = decode_record(record)
+            self.apply(sequence, extend_digest(self.digest, record), writes)
+            if self.on_replay is not None:
+                self.on_replay(writes)
             if sequence % 8 == 0:
                 await asyncio.sleep(0)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -87,6 +88,9 @@ class Worker:
             Keeper(index, identity.name, self, self.cluster, self._heartbeat, engine, log)
             for index in range(identity.shard_count)
         ]
+        self.on_view: list[Callable[[], None]] = []
+        """Called after each look at the cluster, before any shard is taken or let go."""
+        self._beating = asyncio.Lock()
         self._tending: dict[int, asyncio.Task[None]] = {}
         self._tasks = Tasks()
         self._is_draining = False
@@ -98,7 +102,7 @@ class Worker:
         server.handlers[RENEW] = self._on_renew
         server.provide(self._viewpoint, current_view)
         self._tasks.repeat(self._committer.run, 0)
-        self._tasks.repeat(self._beat, BEAT_INTERVAL_S)
+        self._tasks.repeat(self.beat, BEAT_INTERVAL_S)
         self._tasks.repeat(self._engine.reclaim, RECLAIM_INTERVAL_S)
 
     async def drain(self) -> None:
@@ -142,11 +146,18 @@ class Worker:
         for keeper in self.keepers:
             keeper.close()
 
+    async def beat(self) -> None:
+        """Renew the lease and follow the plan. Call it to act on a change without delay."""
+        async with self._beating:
+            await self._beat()
+
     async def _beat(self) -> None:
         if time.monotonic() > self._heartbeat.lease_end + CUT_OFF_S:
             self._close_shards()
         view = await self._heartbeat.beat(self._describe)
         self.cluster.adopt(view)
+        for callback in self.on_view:
+            callback()
         nodes = {worker.node for worker in view.workers.values()}
         self._committer.interval_s = COMMIT_INTERVAL_PER_NODE_S * len(nodes)
         for keeper in self.keepers:
