@@ -10,7 +10,7 @@ from cairn.accounts.device_keys import (
     keep_signatures,
     put_device_keys,
 )
-from cairn.accounts.device_lists import Change, publish_change, tell_own_devices
+from cairn.accounts.device_lists import SIGNING_UPDATE, Change, publish_change, tell_own_devices
 from cairn.accounts.quotas import Quota
 from cairn.accounts.sessions import DEVICES
 from cairn.cluster.operations import command, operation
@@ -169,4 +169,4 @@ def _signing_keys_changed(shard: Shard, user_id: str) -> None:
     held = signing_keys_of(shard, user_id)
     public = {f"{usage}_key": held[usage] for usage in (MASTER, SELF_SIGNING) if usage in held}
     tell_own_devices(shard, user_id, about=user_id)
-    publish_change(shard, Change(user_id, "m.signing_key_update", {"user_id": user_id} | public))
+    publish_change(shard, Change(user_id, SIGNING_UPDATE, {"user_id": user_id} | public))

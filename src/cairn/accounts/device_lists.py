@@ -12,6 +12,8 @@ from cairn.cluster.shard import Shard
 from cairn.cluster.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.canonical import JsonObject
 
+DEVICE_UPDATE, SIGNING_UPDATE = "m.device_list_update", "m.signing_key_update"
+
 
 @dataclass(frozen=True, slots=True)
 class Change:
@@ -46,7 +48,7 @@ def device_changed(shard: Shard, user_id: str, device_id: str, details: JsonObje
         "stream_id": previous + 1,
         "prev_id": [previous] if previous else [],
     }
-    publish_change(shard, Change(user_id, "m.device_list_update", update | details))
+    publish_change(shard, Change(user_id, DEVICE_UPDATE, update | details))
 
 
 def tell_own_devices(shard: Shard, user_id: str, about: str) -> None:

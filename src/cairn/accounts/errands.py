@@ -21,6 +21,8 @@ class Errand(msgspec.Struct, array_like=True, frozen=True):
     kind: str
     user_id: str
     details: bytes = b""
+    number: int = 0
+    """Given when it is added. It rises."""
 
 
 ERRANDS = Records(113, "account errands", Errand, Retention(Keep.QUEUE, "Until done."))
@@ -35,17 +37,20 @@ def doorbell_of(index: int, shard_count: int) -> str:
 
 
 def add_errand(shard: Shard, errand: Errand) -> None:
-    ERRANDS.put(shard, shard.next_position(), value=errand)
+    number = shard.next_position()
+    ERRANDS.put(shard, number, value=msgspec.structs.replace(errand, number=number))
     DOORBELL.publish(shard, doorbell_of(shard.index, shard.host.shard_count), True)
 
 
 @operation
-def pending_errands(shard: Shard, index: int, after: int) -> list[tuple[int, Errand]]:
-    rows = islice(ERRANDS.under(shard, start=(after + 1,)), PAGE)
-    return [(int.from_bytes(number), errand) for number, errand in rows]
+def pending_errands(shard: Shard, index: int, after: int) -> list[Errand]:
+    return [errand for _, errand in islice(ERRANDS.under(shard, start=(after + 1,)), PAGE)]
 
 
 @operation
-def finish_errands(shard: Shard, index: int, numbers: list[int]) -> None:
-    for number in numbers:
-        ERRANDS.delete(shard, number)
+def finish_errand(shard: Shard, user_id: str, number: int) -> bool:
+    """False if it was finished before."""
+    if ERRANDS.get(shard, number) is None:
+        return False
+    ERRANDS.delete(shard, number)
+    return True

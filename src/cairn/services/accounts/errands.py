@@ -8,7 +8,7 @@ from cairn.accounts.errands import (
     DOORBELL,
     Errand,
     doorbell_of,
-    finish_errands,
+    finish_errand,
     pending_errands,
 )
 from cairn.protocol.errors import MatrixError
@@ -69,16 +69,16 @@ class Errands:
             await self._feed.follow([key])
             self._bells[key].clear()
             while page := await self._front.cluster.call(pending_errands, index, started):
-                for number, pending in page:
+                for pending in page:
                     await self._slots.acquire()
-                    self._start(index, number, pending)
-                started = page[-1][0]
+                    self._start(pending)
+                started = page[-1].number
             await self._bells[key].wait()
 
-    def _start(self, index: int, number: int, pending: Errand) -> None:
+    def _start(self, pending: Errand) -> None:
         """One user's errands of one kind run in order."""
         lane = (pending.user_id, pending.kind)
-        work = self._run(index, number, pending, self._last.get(lane))
+        work = self._run(pending, self._last.get(lane))
         task = self._last[lane] = self._front.tasks.spawn(work)
 
         def finished(_: object) -> None:
@@ -88,16 +88,15 @@ class Errands:
 
         task.add_done_callback(finished)
 
-    async def _run(
-        self, index: int, number: int, pending: Errand, previous: asyncio.Task[None] | None
-    ) -> None:
+    async def _run(self, pending: Errand, previous: asyncio.Task[None] | None) -> None:
         if previous is not None:
             await asyncio.wait([previous])
         rest_s = FIRST_RETRY_S
         while True:
             try:
                 await _RUNNERS[pending.kind](self._front, pending)
-                return await self._front.cluster.call(finish_errands, index, [number])
+                await self._front.cluster.call(finish_errand, pending.user_id, pending.number)
+                return
             except (Unavailable, MatrixError) as error:
                 logger.info("Will try again to %s of %s: %s", pending.kind, pending.user_id, error)
             await asyncio.sleep(rest_s)

@@ -18,7 +18,7 @@ class Seals:
 
     def open(self, purpose: bytes, sealed: str, lifetime_s: int) -> bytes | None:
         try:
-            content = self._fernet.decrypt(sealed + "==", lifetime_s)
+            content = self._fernet.decrypt(sealed + "=" * (-len(sealed) % 4), lifetime_s)
         except (InvalidToken, ValueError):
             return None
         sealed_for, _, note = content.partition(b"\0")

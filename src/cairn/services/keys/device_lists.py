@@ -4,9 +4,18 @@ import asyncio
 
 import msgspec
 
-from cairn.accounts.device_lists import LISTENERS, Change, publish_change
-from cairn.accounts.errands import Errand, add_errand
+from cairn.accounts.device_keys import key_details
+from cairn.accounts.device_lists import (
+    DEVICE_UPDATE,
+    LISTENERS,
+    SIGNING_UPDATE,
+    VERSIONS,
+    Change,
+    publish_change,
+)
+from cairn.accounts.errands import Errand, add_errand, finish_errand
 from cairn.accounts.memberships import memberships_of, rooms_of
+from cairn.accounts.sessions import list_devices
 from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.protocol.canonical import JsonObject
@@ -38,7 +47,7 @@ async def announce_keys(front: Front, pending: Errand) -> None:
     rooms = await front.cluster.call(rooms_of, pending.user_id)
     servers = set[str]().union(*await scatter(front, servers_in, rooms)) - {front.server_name}
     if servers:
-        await front.cluster.call(queue_update, pending.user_id, sorted(servers), pending.details)
+        await front.cluster.call(queue_update, pending.user_id, sorted(servers), pending)
 
 
 @operation
@@ -51,14 +60,33 @@ def servers_in(shard: Shard, index: int, room_ids: list[str]) -> set[str]:
 
 
 @operation
-def queue_update(shard: Shard, user_id: str, servers: list[str], edu: bytes) -> None:
-    edu_type, content = _decode_edu(edu)
+def queue_update(shard: Shard, user_id: str, servers: list[str], pending: Errand) -> None:
+    """Finishing in the same step stops a slow front from sending old keys after newer ones."""
+    if not finish_errand(shard, user_id, pending.number):
+        return
+    edu_type, content = _decode_edu(pending.details)
     # A server that missed updates sees the gap in `prev_id`, and fetches the whole list.
     queue_edu(shard, servers, edu_type, content, subject=f"{edu_type} {user_id}")
 
 
-@edu_handler("m.device_list_update", durable=True)
-@edu_handler("m.signing_key_update", durable=True)
+async def introduce_devices(front: Front, user_id: str, room_id: str) -> None:
+    """After a join by handshake, during which the room's servers were told of no change."""
+    [servers] = await scatter(front, servers_in, [room_id])
+    await front.cluster.call(queue_introduction, user_id, sorted(servers))
+
+
+@operation
+def queue_introduction(shard: Shard, user_id: str, servers: list[str]) -> None:
+    """An update that follows no other makes its receiver fetch the whole list."""
+    if device_id := next(iter(list_devices(shard, user_id)), None):
+        version = VERSIONS.get(shard, user_id) or 0
+        update = {"user_id": user_id, "device_id": device_id, "stream_id": version, "prev_id": []}
+        content = update | key_details(shard, user_id, device_id)
+        queue_edu(shard, servers, DEVICE_UPDATE, content, subject=f"{DEVICE_UPDATE} {user_id}")
+
+
+@edu_handler(DEVICE_UPDATE, durable=True)
+@edu_handler(SIGNING_UPDATE, durable=True)
 async def receive_updates(front: Front, origin: str, contents: list[JsonObject]) -> None:
     """Remote keys are not stored, so all that matters is whose changed."""
     users = {user_id for content in contents if is_user_id(user_id := content.get("user_id"))}

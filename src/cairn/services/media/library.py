@@ -13,7 +13,7 @@ from cairn.services.accounts.threads import Threads
 from cairn.services.front import Front
 from cairn.services.media.names import Medium
 from cairn.services.media.remote import fetch
-from cairn.services.media.thumbnails import Shape, make_thumbnail
+from cairn.services.media.thumbnails import Shape, make_thumbnail, not_an_image
 from cairn.services.media.transfer import read, store
 
 DEFAULT_WAIT_MS, MAX_WAIT_MS = 20_000, 50_000
@@ -48,6 +48,8 @@ class Library:
         if file := await self._stored(medium, shape.variant, min(wait_ms, MAX_WAIT_MS)):
             return file
         original = await self.original(medium, wait_ms, caller)
+        if not original.content_type.lower().startswith("image/"):
+            raise not_an_image()
         return await self._shared.run((medium, shape), lambda: self._make(medium, shape, original))
 
     async def _stored(self, medium: Medium, variant: str, wait_ms: int) -> File | None:

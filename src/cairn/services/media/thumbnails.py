@@ -29,6 +29,10 @@ _BOXES = [
 ] + [Shape(1600, 1200, "scale")]
 
 
+def not_an_image() -> MatrixError:
+    return MatrixError(400, "M_UNKNOWN", "Only PNG, JPEG, GIF and WebP images have thumbnails")
+
+
 def shape_for(width: int, height: int, method: str) -> Shape:
     """The least standard shape that is large enough. Any size on demand would fill the cache."""
     shapes = _SQUARES + _BOXES if method == "crop" else _BOXES
@@ -46,7 +50,7 @@ def make_thumbnail(data: bytes, shape: Shape, max_pixels: int) -> tuple[bytes, s
     except Image.DecompressionBombError:
         raise too_large(f"Images of over {max_pixels} pixels get no thumbnails") from None
     except (OSError, ValueError, SyntaxError, EOFError):
-        raise MatrixError(400, "M_UNKNOWN", "This file is not an image with thumbnails") from None
+        raise not_an_image() from None
     encoded = io.BytesIO()
     small.save(encoded, "JPEG" if is_photo else "PNG", quality=JPEG_QUALITY)
     return encoded.getvalue(), "image/jpeg" if is_photo else "image/png"
