@@ -9,7 +9,6 @@ from cairn.protocol.canonical import encode_plain
 from cairn.protocol.hashes import content_hash, derive_event_id, reference_bytes
 from cairn.protocol.signing import encode_base64
 from cairn.protocol.versions import ROOM_VERSIONS
-from cairn.rooms.packs.form import join_value
 
 KINDS = ("membership", "message", "megolm")
 WORDS = [word for topic in sorted(topics) for word in topics[topic].split() if word.isalpha()]
@@ -18,10 +17,9 @@ for first, second in pairwise(WORDS):
     FOLLOWERS.setdefault(first, []).append(second)
 
 
-def row_of(pdu, version="12"):
+def id_of(pdu, version="12"):
     rules = ROOM_VERSIONS[version]
-    event_id = derive_event_id(pdu, reference_bytes(pdu, rules), rules)
-    return join_value(int(version), event_id, encode_plain(pdu))
+    return derive_event_id(pdu, reference_bytes(pdu, rules), rules)
 
 
 class Room:
@@ -67,18 +65,21 @@ class Room:
             "sender": sender,
             "depth": self.depth,
             "origin_server_ts": self.now,
+            "origin": server,
             "prev_events": self.recent[-2:] if rng.random() < 0.1 else self.recent[-1:],
         } | getattr(self, kind)(sender, name)
+        if int(self.version) > 10:
+            del pdu["origin"]
         digest = content_hash(pdu, ROOM_VERSIONS[self.version])
         pdu["hashes"] = {"sha256": encode_base64(digest)}
         pdu["signatures"] = {server: {key_id: self.noise(64)}}
-        self.recent = [self.recent[-1], row_of(pdu, self.version)[2:46].decode()]
+        self.recent = [self.recent[-1], id_of(pdu, self.version)]
         if kind == "membership":
             self.members[sender] = self.recent[-1]
         return pdu
 
     def rows(self, kind, count):
-        return [row_of(self.event(kind), self.version) for _ in range(count)]
+        return [encode_plain(self.event(kind)) for _ in range(count)]
 
     def membership(self, sender, name):
         earlier = [self.members[sender]] if sender in self.members else []

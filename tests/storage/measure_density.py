@@ -15,9 +15,9 @@ from cairn.rooms.packs import EVENTS
 from tests.storage.event_samples import Room
 
 
-def report(name, codec, rows, position_bytes=0, filter_bits=0):
+def report(name, codec, rows, group_bytes=0, filter_bits=0):
     started = time.process_time()
-    packed = pack_rows(Recipe(codec, position_bytes, filter_bits, True, None), rows)
+    packed = pack_rows(Recipe(codec, group_bytes, filter_bits, True, None), rows)
     packed_at = time.process_time()
     offsets = decode_index(packed.data[packed.index_offset :]).offsets
     blocks = [Block(packed.data[a:b], codec) for a, b in pairwise(offsets)]
@@ -39,8 +39,8 @@ def main():
     ]:
         values = Room(1, senders).rows(kind, count)
         rows = [(number.to_bytes(9), value) for number, value in enumerate(values)]
-        report(f"{kind}, {senders} senders", EVENTS, rows, position_bytes=5)
-        report("  the same, only compressed", ColumnCodec(256, 1 << 20), rows[-10_000:], 5)
+        report(f"{kind}, {senders} senders", EVENTS, rows, group_bytes=4)
+        report("  the same, only compressed", ColumnCodec(256, 1 << 20), rows[-10_000:], 4)
     rng = random.Random(1)
     rooms = rng.choices(range(140), [1 / n for n in range(1, 141)], k=500_000)
     counters = [iter(range(1 << 20)) for _ in range(140)]
@@ -48,7 +48,7 @@ def main():
     anchors = sorted((rng.randbytes(10), place) for place in places)
     report("anchors", COLUMNS, anchors, filter_bits=12)
     metadata = [(place, place + (int.from_bytes(place) // 7).to_bytes(8)) for place in places]
-    report("rising counters", COLUMNS, sorted(metadata), position_bytes=5)
+    report("rising counters", COLUMNS, sorted(metadata), group_bytes=4)
 
 
 if __name__ == "__main__":

@@ -16,7 +16,7 @@ from tests.rigs.local import LocalCluster
 RULE = Retention(Keep.COMPACTED, "Only tests write here.")
 TINY = ColumnCodec(block_rows=8)
 PLAIN = SealedTable(16, "test plain", RULE, TINY, is_filtered=True)
-TIMELINE = SealedTable(17, "test timeline", RULE, TINY, position_bytes=8, is_expiring=True)
+TIMELINE = SealedTable(17, "test timeline", RULE, TINY, group_bytes=8, is_expiring=True)
 DEAD = {"test": None}
 ANCHORS = SealedTable(18, "test anchors", RULE, is_filtered=True, dead_rows=lambda _: DEAD["test"])
 

@@ -213,6 +213,25 @@ async def test_a_full_disk_is_unavailable_and_leaves_nothing(make_nodes, monkeyp
     await vault.put("s0/other", DATA)
 
 
+async def test_one_full_disk_does_not_leave_blobs_stored_twice(make_nodes):
+    nodes = make_nodes()
+    nodes.down = set(nodes.names[:5])
+    await nodes.vault().put(NAME, DATA)
+    nodes.down, vault = set(), nodes.vault()
+
+    def full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    nodes.files["n0"]._synced = full
+    for _ in range(4):
+        assert await vault.mend("s0", [NAME]) == 0
+    assert nodes.shape() == [6] * 11
+    nodes.calls.clear()
+    await asyncio.sleep(4 * peers.SHUN_S)
+    await vault.mend("s0", [NAME])
+    assert "store" not in {method for _, method in nodes.calls}
+
+
 @pytest.mark.parametrize("sizes", [(1, 3, 12, 13), (12, 11, 7, 3, 1)])
 async def test_is_encoded_again_for_a_new_size_of_cluster(make_nodes, sizes):
     nodes = make_nodes(sizes[0])

@@ -38,12 +38,17 @@ async def list_names(files: FragmentStore, folder: str) -> list[str]:
 
 
 @remote
+async def check_writable(files: FragmentStore) -> None:
+    await files.check_writable()
+
+
+@remote
 async def loss_mark(files: FragmentStore) -> int:
     return await files.loss_mark()
 
 
 def serve_fragments(server: Server, files: FragmentStore) -> None:
-    server.provide(files, store, fetch, describe, remove, list_names, loss_mark)
+    server.provide(files, store, fetch, describe, remove, list_names, check_writable, loss_mark)
 
 
 def connect_vault(dialer: Dialer, nodes: NodeList, leaving: NodeList = tuple) -> StripedVault:
@@ -70,6 +75,9 @@ class RemoteFragments:
 
     async def names(self, folder: str) -> list[str]:
         return await self.dialer.call(self.address, list_names, folder)
+
+    async def check_writable(self) -> None:
+        await self.dialer.call(self.address, check_writable)
 
     async def loss_mark(self) -> int:
         return await self.dialer.call(self.address, loss_mark)

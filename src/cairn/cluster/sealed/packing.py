@@ -16,7 +16,7 @@ KeyRange = tuple[bytes, bytes]
 @dataclass(frozen=True, slots=True)
 class Recipe:
     codec: Codec
-    position_bytes: int
+    group_bytes: int
     filter_bits: int
     """For each key, or 0 for no filter."""
     is_bottom: bool
@@ -130,8 +130,8 @@ class _Builder:
 
     def _append(self, data: bytes, keys: list[bytes]) -> None:
         index, extents = self._index, [keys]
-        if width := self._recipe.position_bytes:
-            extents = [list(group) for _, group in groupby(keys, lambda k: k[:-width])]
+        if width := self._recipe.group_bytes:
+            extents = [list(group) for _, group in groupby(keys, lambda k: k[:width])]
         for extent in extents:
             index.firsts.append(extent[0])
             index.lasts.append(extent[-1])

@@ -7,8 +7,7 @@ wait, with what it fetched in hand, and its answer comes from one pass with no w
 import heapq
 from bisect import bisect_left
 from collections.abc import Callable, Iterator
-from contextlib import suppress
-from typing import TypeVar
+from typing import TypeVar, TypeVarTuple
 
 from cairn.cluster.sealed.blocks import Block
 from cairn.cluster.sealed.bloom import hash_key, may_contain
@@ -18,6 +17,7 @@ from cairn.cluster.sealed.tree import PartReplaced, Tree
 from cairn.storage.engine import Row
 
 T = TypeVar("T")
+Arguments = TypeVarTuple("Arguments")
 
 _Item = tuple[bytes, int, bytes | None]
 """A key, the precedence of its source and a value. Precedence 0 marks a mere bound on what its
@@ -35,23 +35,25 @@ class Reading:
 
     def get(self, key: bytes) -> bytes | None:
         """For a key that has just been found not to be hot."""
-        return self._settled(lambda: self._get(key))
+        return self._settled(self._get, key)
 
     def scan(self, start: bytes, end: bytes | None, limit: int, reverse: bool) -> list[Row]:
         if not self._tree.manifest.runs:
             page = self._tree.hot_page(start, end, limit, reverse)
             if len(rows := [(k, value) for k, value in page if value is not None]) == len(page):
                 return rows
-        return self._settled(lambda: self._scan(start, end, limit, reverse))
+        return self._settled(self._scan, start, end, limit, reverse)
 
-    def _settled(self, read: Callable[[], T]) -> T:
+    def _settled(self, read: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         store = self._tree.shard.store
         while True:
             writes_before = store.write_count
-            with suppress(PartReplaced):
-                result = read()
+            try:
+                result = read(*arguments)
                 if store.write_count == writes_before:
                     return result
+            except PartReplaced:
+                pass
             self._has_waited = True
 
     def _get(self, key: bytes) -> bytes | None:

@@ -115,7 +115,7 @@ def _recipe(tree: Tree, is_bottom: bool) -> Recipe:
     shape = tree.shape
     bits = BOTTOM_FILTER_BITS if is_bottom else UPPER_FILTER_BITS
     is_dead = shape.dead_rows(tree.shard) if shape.dead_rows else None
-    return Recipe(shape.codec, shape.position_bytes, bits * shape.is_filtered, is_bottom, is_dead)
+    return Recipe(shape.codec, shape.group_bytes, bits * shape.is_filtered, is_bottom, is_dead)
 
 
 def _store(tree: Tree, work: Callable[[], Packed | None], rank: int, gathered: int) -> list[Part]:

@@ -19,7 +19,8 @@ class SealedTable(Table):
     """A `Table` for what grows with history. A read may suspend, and is current when it returns.
 
     `is_filtered`: looking for an absent key should cost no I/O.
-    `position_bytes`: each key is a group, such as a room, and then a growing number this wide.
+    `group_bytes`: keys start with a group this wide, such as a room, and grow within it. The
+    index then knows each group's keys in each block, and a read of recent rows skips old runs.
     `is_expiring`: the oldest rows are dropped first.
     `dead_rows`: gives a test, which must pickle, for rows to leave out whenever rows are rewritten.
     Reads still find such a row until then. If a row is dead, its earlier values must be too.
@@ -32,12 +33,15 @@ class SealedTable(Table):
         retention: Retention,
         codec: Codec = COLUMNS,
         is_filtered: bool = False,
+        group_bytes: int = 0,
         position_bytes: int = 0,
         is_expiring: bool = False,
         dead_rows: Callable[[Shard], RowTest | None] | None = None,
     ) -> None:
         super().__init__(number, name, retention)
-        shape = Shape(self.prefix, codec, is_filtered, position_bytes, is_expiring, dead_rows)
+        shape = Shape(
+            self.prefix, codec, is_filtered, group_bytes or -position_bytes, is_expiring, dead_rows
+        )
         self._open_tree = partial(Tree, shape=shape)
         SEALED_TABLES.append(self)
 

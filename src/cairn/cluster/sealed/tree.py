@@ -30,7 +30,7 @@ class Shape:
     prefix: bytes
     codec: Codec
     is_filtered: bool
-    position_bytes: int
+    group_bytes: int
     is_expiring: bool
     dead_rows: Callable[[Shard], RowTest | None] | None
 

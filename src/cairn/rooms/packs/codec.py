@@ -1,4 +1,4 @@
-"""A lossless codec for rows of a room version, an event ID's length, the ID and canonical JSON.
+"""A lossless codec for events in canonical JSON.
 
 It takes any bytes: what has another shape is merely compressed.
 """
@@ -26,7 +26,7 @@ class EventCodec:
     def encode(self, values: Sequence[bytes]) -> bytes:
         """Nothing is stored that has not been seen to unpack to the same bytes."""
         try:
-            data = _pack(values, Packer.add)
+            data = _pack(values, Packer.add_all)
             if self.decode(data, len(values)) == list(values):
                 return data
         except (CorruptBlock, TypeError, ValueError):
@@ -45,10 +45,9 @@ class EventCodec:
         return values
 
 
-def _pack(values: Sequence[bytes], add: Callable[[Packer, bytes], None]) -> bytes:
+def _pack(values: Sequence[bytes], add: Callable[[Packer, Sequence[bytes]], None]) -> bytes:
     packer = Packer()
-    for value in values:
-        add(packer, value)
+    add(packer, values)
     return packer.finish(_checksum(values))
 
 

@@ -5,8 +5,13 @@ are recomputed, base64 becomes bytes, and an ID that the pack has already met be
 """
 
 import binascii
+from hashlib import sha256
 
 import msgspec
+
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.hashes import reference_bytes
+from cairn.protocol.versions import ROOM_VERSIONS
 
 FORMAT_VERSION = 1
 
@@ -37,6 +42,7 @@ class Pack(msgspec.Struct, array_like=True):
     """Of the values, since unpacking leans on the redaction rules and on a JSON library."""
     flags: bytes
     room_versions: bytes
+    """By whose rules each ID is derived, or 0 if no event in the pack cites it."""
     depths: list[bytes]
     timestamps: list[bytes]
     """Both as zigzag differences."""
@@ -58,6 +64,5 @@ def to_event_id(digest: bytes) -> str:
     return "$" + binascii.b2a_base64(digest)[:43].translate(_URL_SAFE).decode()
 
 
-def join_value(room_version: int, event_id: str, json: bytes) -> bytes:
-    """A row of a table of events."""
-    return b"%c%c%b%b" % (room_version, len(event_id), event_id.encode(), json)
+def event_id_of(pdu: JsonObject, room_version: int) -> str:
+    return to_event_id(sha256(reference_bytes(pdu, ROOM_VERSIONS[str(room_version)])).digest())

@@ -2,21 +2,29 @@
 
 import binascii
 from collections.abc import Sequence
-from hashlib import sha256
 from itertools import pairwise
-from typing import Any
+from typing import Any, NoReturn
 
 import msgspec
 import orjson
 
 from cairn.cluster.sealed.columns import encode_column, encode_numbers, squeeze
 from cairn.protocol.canonical import JsonObject, encode_plain
-from cairn.protocol.hashes import content_hash, reference_bytes
-from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
+from cairn.protocol.hashes import content_hash
+from cairn.protocol.versions import DEFAULT_ROOM_VERSION
 from cairn.rooms.packs import form
-from cairn.rooms.packs.form import Pack, join_value, to_base64, to_event_id
+from cairn.rooms.packs.form import Pack, event_id_of, to_base64, to_event_id
 
 _FROM_URL_SAFE = str.maketrans("-_", "+/")
+_REDACTION_ERAS = (12, 10, 8, 6)
+"""A room version for each way of deriving an ID."""
+
+
+def _refuse_float(text: str) -> NoReturn:
+    raise ValueError("A library may change how it spells floats")
+
+
+_decode_without_floats = msgspec.json.Decoder(float_hook=_refuse_float).decode
 
 
 class Packer:
@@ -32,19 +40,22 @@ class Packer:
         self._met: dict[str, int] = {}
         """IDs and session keys, by their place in the unpacker's list."""
         self._met_count = 0
+        self._cited: dict[str, bytes] = {}
+        self._guesses = list(_REDACTION_ERAS)
         self._last_id = ""
         self._last_auth: dict[str, list[str]] = {}
 
-    def add(self, value: bytes) -> None:
-        if parsed := self._parse(value):
-            self._room_versions.append(value[0])
-            self._add_event(*parsed)
-        else:
-            self.add_whole(value)
+    def add_all(self, values: Sequence[bytes]) -> None:
+        parsed = [self._parse(value) for value in values]
+        for value, pdu in zip(values, parsed, strict=True):
+            if pdu is None:
+                self.add_whole([value])
+            else:
+                self._add_event(pdu)
 
-    def add_whole(self, value: bytes) -> None:
-        self._flags.append(0)
-        self._whole.append(value)
+    def add_whole(self, values: Sequence[bytes]) -> None:
+        self._flags += bytes(len(values))
+        self._whole += values
 
     def finish(self, checksum: int) -> bytes:
         pack = Pack(
@@ -61,37 +72,35 @@ class Packer:
         )
         return msgspec.msgpack.encode(pack)
 
-    def _parse(self, value: bytes) -> tuple[str, JsonObject, RoomVersion] | None:
-        """None unless the value is an event of the usual shape, in canonical form, with its ID."""
+    def _parse(self, value: bytes) -> JsonObject | None:
+        """None unless the value is an event of the usual shape, in canonical form."""
         try:
-            # Older rooms allow floats, whose spelling a library may change.
-            if not (version := ROOM_VERSIONS[str(value[0])]).strict_json:
+            pdu: JsonObject = _decode_without_floats(value)
+            if not _is_usual(pdu) or encode_plain(pdu) != value:
                 return None
-            pdu = orjson.loads(value[2 + value[1] :])
-            if not self._is_usual(pdu):
-                return None
-            event_id = to_event_id(sha256(reference_bytes(pdu, version)).digest())
-            is_exact = join_value(value[0], event_id, encode_plain(pdu)) == value
-        except (LookupError, TypeError, ValueError):
+            cited = {*pdu["prev_events"], *pdu["auth_events"]}.difference(self._cited)
+        except (LookupError, TypeError, ValueError, RecursionError, msgspec.DecodeError):
             return None
-        return (event_id, pdu, version) if is_exact else None
+        digests = {event_id: _id_digest(event_id) for event_id in cited}
+        if not all(digests.values()):
+            return None
+        self._cited |= digests
+        return pdu
 
-    def _is_usual(self, pdu: Any) -> bool:
-        parents, auth = pdu["prev_events"], pdu["auth_events"]
-        return (
-            type(pdu["sender"]) is type(pdu["type"]) is str
-            and type(pdu["content"]) is dict
-            and type(parents) is type(auth) is list
-            and all(type(n) is int and n >= 0 for n in (pdu["depth"], pdu["origin_server_ts"]))
-            and all(
-                (each in self._met and each[0] == "$") or _id_digest(each)
-                for each in parents + auth
-            )
-        )
+    def _identify(self, pdu: JsonObject) -> tuple[int, str]:
+        """An event does not say its room's version, but a citation confirms a guess."""
+        for version in self._guesses:
+            if (event_id := event_id_of(pdu, version)) in self._cited:
+                self._guesses.remove(version)
+                self._guesses.insert(0, version)
+                return version, event_id
+        return 0, ""
 
-    def _add_event(self, event_id: str, pdu: JsonObject, version: RoomVersion) -> None:
+    def _add_event(self, pdu: JsonObject) -> None:
         """The order of these steps is the order in which the unpacker reads."""
-        flags = form.PACKED | self._take_hash(pdu, version)
+        version, event_id = self._identify(pdu)
+        self._room_versions.append(version)
+        flags = form.PACKED | self._take_hash(pdu)
         sender = pdu.pop("sender")
         server = sender.partition(":")[2]
         key_id = self._take_signature(pdu, server)
@@ -111,9 +120,9 @@ class Packer:
         self._last_id = event_id
         self._meet(event_id)
 
-    def _take_hash(self, pdu: JsonObject, version: RoomVersion) -> int:
+    def _take_hash(self, pdu: JsonObject) -> int:
         text = _only_item(pdu.get("hashes"), "sha256")
-        if text == to_base64(content_hash(pdu, version)):
+        if text == to_base64(content_hash(pdu, DEFAULT_ROOM_VERSION)):
             del pdu["hashes"]
             return form.HASH_COMPUTED
         if digest := _from_base64(text, form.HASH_BYTES):
@@ -170,12 +179,23 @@ class Packer:
         """Zero introduces something that has not been met."""
         self._numbers.append(number)
         if not number:
-            self._noise.append(_id_digest(text) or _from_base64(text))
+            self._noise.append(self._cited.get(text) or _from_base64(text))
             self._meet(text)
 
     def _meet(self, text: str) -> None:
         self._met[text] = self._met_count
         self._met_count += 1
+
+
+def _is_usual(pdu: Any) -> bool:
+    depth, timestamp = pdu["depth"], pdu["origin_server_ts"]
+    return (
+        type(pdu["sender"]) is type(pdu["type"]) is str
+        and type(pdu["content"]) is dict
+        and type(pdu["prev_events"]) is type(pdu["auth_events"]) is list
+        and type(depth) is type(timestamp) is int
+        and min(depth, timestamp) >= 0
+    )
 
 
 def _only_item(value: object, key: str) -> object:

@@ -10,10 +10,8 @@ import orjson
 
 from cairn.cluster.sealed.columns import decode_column, decode_numbers, unsqueeze
 from cairn.protocol.canonical import JsonObject, encode_plain
-from cairn.protocol.hashes import reference_bytes
-from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.packs import form
-from cairn.rooms.packs.form import Pack, join_value, to_base64, to_event_id
+from cairn.rooms.packs.form import Pack, event_id_of, to_base64, to_event_id
 
 
 class Unpacker:
@@ -57,12 +55,11 @@ class Unpacker:
             digest = sha256(encode_plain(pdu)).digest()
         if digest is not None:
             pdu["hashes"] = {"sha256": to_base64(digest)}
-        reference = reference_bytes(pdu, ROOM_VERSIONS[str(room_version)])
-        self._last_id = to_event_id(sha256(reference).digest())
+        self._last_id = event_id_of(pdu, room_version) if room_version else ""
         self._met.append(self._last_id)
         if signatures is not ...:
             pdu["signatures"] = signatures
-        return join_value(room_version, self._last_id, encode_plain(pdu))
+        return encode_plain(pdu)
 
     def _restore_links(self, pdu: JsonObject, flags: int) -> None:
         number, met = self._next_number, self._met

@@ -54,6 +54,9 @@ class FragmentStore(Protocol):
 
     async def names(self, folder: str) -> list[str]: ...
 
+    async def check_writable(self) -> None:
+        """Succeed only if a `store` is likely to."""
+
     async def loss_mark(self) -> int:
         """A number that changes whenever the node may have lost a fragment."""
 

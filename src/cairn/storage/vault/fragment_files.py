@@ -28,6 +28,7 @@ Arguments = TypeVarTuple("Arguments")
 
 CACHED_FOLDERS = 1024
 MAX_WAITING_BYTES = 256 << 20
+TRIAL_WRITE_BYTES = 1 << 20
 SCRUB_BYTES_PER_S = 8 << 20
 SCRUB_STEP_BYTES = 1 << 20
 _LEAST_STEP_BYTES = 32 << 10
@@ -48,6 +49,7 @@ class FragmentFiles:
         self._readers = ThreadPoolExecutor(4, "vault-read")
         self._writers = ThreadPoolExecutor(8, "vault-write")
         self._waiting_bytes = 0
+        self._has_failed_to_write = False
         shutil.rmtree(self._scratch, ignore_errors=True)
         self._start_afresh()
 
@@ -59,6 +61,9 @@ class FragmentFiles:
         self._waiting_bytes += len(payload)
         try:
             return await _run(self._writers, self._store, name, fragment, payload)
+        except Unavailable:
+            self._has_failed_to_write = True
+            raise
         finally:
             self._waiting_bytes -= len(payload)
 
@@ -75,6 +80,11 @@ class FragmentFiles:
 
     async def names(self, folder: str) -> list[str]:
         return await _run(self._readers, self._names, checked_part(folder))
+
+    async def check_writable(self) -> None:
+        if self._has_failed_to_write:
+            await _run(self._writers, self._try_writing)
+            self._has_failed_to_write = False
 
     async def loss_mark(self) -> int:
         await _run(self._readers, self._notice_erasure)
@@ -125,15 +135,24 @@ class FragmentFiles:
 
     def _store(self, name: str, fragment: Fragment, payload: bytes) -> Fragment:
         folder, leaf = split_name(name)
+        with self._synced(fragment_format.preamble(name, fragment, payload), payload) as incoming:
+            return self._install(incoming, folder, leaf, fragment)
+
+    def _try_writing(self) -> None:
+        with self._synced(bytes(TRIAL_WRITE_BYTES)):
+            pass
+
+    @contextmanager
+    def _synced(self, *contents: bytes) -> Iterator[Path]:
+        """A durable scratch file, which is removed unless it has been renamed."""
         self._notice_erasure()
         incoming = self._scratch / secrets.token_hex(8)
         try:
             with incoming.open("wb") as file:
-                file.write(fragment_format.preamble(name, fragment, payload))
-                file.write(payload)
+                file.writelines(contents)
                 file.flush()
                 os.fsync(file.fileno())
-            return self._install(incoming, folder, leaf, fragment)
+            yield incoming
         finally:
             incoming.unlink(missing_ok=True)
 

@@ -21,17 +21,26 @@ class Peers:
     """The storage nodes, and which of them are shunned for having lately failed or lagged."""
 
     def __init__(
-        self, nodes: NodeList, leaving: NodeList, store_at: Callable[[str], FragmentStore]
+        self,
+        nodes: NodeList,
+        leaving: NodeList,
+        store_at: Callable[[str], FragmentStore],
+        probe: Callable[[FragmentStore], Awaitable[object]],
     ) -> None:
+        """A shunned node is welcome again once `probe` succeeds."""
         self.nodes = nodes
         self.store_at = store_at
         self.shunned: set[str] = set()
+        self._probe = probe
         self._leaving = leaving
         self._background: set[asyncio.Task[Any]] = set()
 
     def everyone(self) -> list[str]:
         """Nodes that are leaving are read from, but hold nothing that is counted on."""
         return list(dict.fromkeys([*self.nodes(), *self._leaving()]))
+
+    async def probe(self, node: str) -> object:
+        return await self._probe(self.store_at(node))
 
     def shun(self, node: str) -> None:
         if node not in self.shunned:
@@ -92,8 +101,8 @@ class Peers:
             task.cancel()
 
     async def _await_return(self, node: str) -> None:
-        answers: dict[str, int] = {}
+        answers: dict[str, object] = {}
         while not answers and node in self.everyone():
             await asyncio.sleep(SHUN_S)
-            await self.attempt(node, lambda node: self.store_at(node).loss_mark(), answers)
+            await self.attempt(node, self.probe, answers)
         self.shunned.discard(node)

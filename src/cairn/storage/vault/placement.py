@@ -87,7 +87,11 @@ class Placement:
         free = sum(node in holdings for node in self.nodes) - len(self._holders(holdings, top))
         needed = cheapest_needed(top.size, len(usable), self.spare)
         costs = [disk_bytes(top.size, each, self.spare) for each in (needed, top.needed)]
-        if free < shortfall or costs[0] < costs[1]:
+        # A stripe left half written can be removed only by way of a greater one.
+        is_stranded = self.safe_stripe(holdings) not in (None, top) and (
+            len(plan.indexes) < shortfall + silent
+        )
+        if free < shortfall or costs[0] < costs[1] or is_stranded:
             return self._restripe(top, holdings, usable)
         return plan
 

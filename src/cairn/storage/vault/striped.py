@@ -23,8 +23,8 @@ class StripedVault:
         To remove a node, move it from `nodes` to `leaving` until `mend` finds nothing at risk.
         """
         # A node whose disk is full is shunned for writing, and still good to read from.
-        self._writing = Peers(nodes, leaving, store_at)
-        self._reading = Peers(nodes, leaving, store_at)
+        self._writing = Peers(nodes, leaving, store_at, lambda store: store.check_writable())
+        self._reading = Peers(nodes, leaving, store_at, lambda store: store.loss_mark())
         self._reader = Reader(self._reading)
         self._writer = Writer(self._writing)
         self._mender = Mender(self._writing, self._reader, self._writer)

@@ -73,7 +73,7 @@ class Writer:
         if len(usable) <= placement.spare:
             answers = await self._peers.ask(
                 placement.nodes,
-                lambda node: self._peers.store_at(node).loss_mark(),
+                self._peers.probe,
                 lambda answers: len(answers) > placement.spare,
                 STRAGGLER_GRACE_S,
             )
