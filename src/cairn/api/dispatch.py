@@ -36,14 +36,14 @@ async def dispatch(router: Router, request: Request) -> Answer:
         route, arguments = router.find(request.method, request.path)
         return _answer(await route.endpoint(request, **arguments))
     except MatrixError as error:
-        return _refusal(error)
+        return refusal(error)
     except Unavailable as error:
         logger.info("Asked for a retry of %s %s: %s", request.method, request.path, error)
-        return _refusal(retry_later("Part of the server is recovering", UNAVAILABLE_RETRY_MS))
+        return refusal(retry_later("Part of the server is recovering", UNAVAILABLE_RETRY_MS))
     except Exception:
         # The query is left out, as it may hold an access token.
         logger.exception("Failed to answer %s %s", request.method, request.path)
-        return _refusal(MatrixError(500, "M_UNKNOWN", "Internal server error"))
+        return refusal(MatrixError(500, "M_UNKNOWN", "Internal server error"))
 
 
 def _answer(reply: Reply) -> Answer:
@@ -55,7 +55,7 @@ def _answer(reply: Reply) -> Answer:
     return 200, _JSON, _encode(reply)
 
 
-def _refusal(error: MatrixError) -> Answer:
+def refusal(error: MatrixError) -> Answer:
     headers = _JSON
     if isinstance(wait_ms := error.extra.get("retry_after_ms"), int):
         headers = [

@@ -8,7 +8,8 @@ import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +17,7 @@ from granian import _granian
 from granian.http import HTTP1Settings, HTTP2Settings
 from granian.rsgi import RSGIProtocolClosed, RSGIReadError
 
-from cairn.api.dispatch import Headers, dispatch
+from cairn.api.dispatch import Answer, Headers, dispatch
 from cairn.api.http import MAX_JSON_BYTES, Request
 from cairn.api.router import Router
 from cairn.protocol.errors import MatrixError, too_large
@@ -99,7 +100,7 @@ async def _receive(reading: Any) -> Any:
 class HttpServer:
     def __init__(self, front: Front, router: Router) -> None:
         self._front = front
-        self._router = router
+        self.dispatch: Callable[[Request], Awaitable[Answer]] = partial(dispatch, router)
         self._loop = asyncio.get_running_loop()
         self._open: dict[Any, asyncio.Task[None]] = {}
         self._stops: list[Any] = []
@@ -151,7 +152,7 @@ class HttpServer:
             if request.method == "GET" and request.path.endswith(_LONG_POLL):
                 abandon = self._loop.call_soon_threadsafe
                 stop_watching = protocol.watch(lambda: abandon(self._abandon, protocol))
-            status, headers, body = await dispatch(self._router, request)
+            status, headers, body = await self.dispatch(request)
             if isinstance(body, bytes):
                 protocol.write_bytes(status, headers, body)
             else:

@@ -21,6 +21,7 @@ class Health:
     """None if the log did not answer."""
     unrepaired: int = 0
     """Shards whose blobs lack spare fragments. Counted only when every storage node is up."""
+    is_standby: bool = False
 
     def is_ready(self) -> bool:
         """Whether every shard is served, and the nodes that are up have finished joining."""
@@ -50,6 +51,9 @@ class Health:
         ]
         if self.view is None:
             return [*found, "The log does not answer. It needs a majority of the storage nodes."]
+        if self.is_standby and self.view.arrival is None:
+            # Its workers wait, since it has no shards until it is told those of the old cluster.
+            return found + [f"{name} is starting." for name in up if not up[name].is_serving]
         listed = {*self.view.workers, *self.view.fronts()}
         for name, report in up.items():
             if not (report.is_serving and listed >= {*report.shard_workers, *report.fronts}):
@@ -66,10 +70,11 @@ async def examine(access: Access) -> Health:
     await access.refresh()
     roster, reports = access.charter.roster, await gather_reports(access)
     has_voter = any(report and report.is_voting for report in reports.values())
-    health = Health(roster, reports, await _read_view(access) if has_voter else None)
-    if health.view and health.view.is_settled() and health.is_ready() and not health.absent():
+    view = await _read_view(access) if has_voter else None
+    health = Health(roster, reports, view, is_standby=access.charter.is_standby)
+    if view and view.is_settled() and not view.seal and health.is_ready() and not health.absent():
         runs = [report.run_id for report in reports.values() if report]
-        unrepaired = await count_unrepaired(access, health.view, f"{roster.version} {runs}")
+        unrepaired = await count_unrepaired(access, view, f"{roster.version} {runs}")
         return replace(health, unrepaired=unrepaired)
     return health
 

@@ -54,6 +54,8 @@ class Home:
         self.secrets = self.path / "secrets"
         self.key_file = self.secrets / "signing.key"
         self.admin_secret_file = self.secrets / "admin.secret"
+        self.pairing_file = self.secrets / "pairing.secret"
+        self.farewell_file = self.secrets / "moved.json"
         self.nodes = self.path / "nodes"
 
     @classmethod
@@ -89,6 +91,14 @@ class Home:
             old = self.read_charter()
             newest = max(old.roster, roster, key=lambda each: each.version)
             new = msgspec.structs.replace(old, roster=newest, budget_bytes=budget_bytes)
+            if new != old:
+                self.write_charter(new)
+
+    def adopt(self, server_name: str, shard_count: int) -> None:
+        """Make a standby cluster fit the server that is moving in."""
+        with self._lock():
+            old = self.read_charter()
+            new = msgspec.structs.replace(old, server_name=server_name, shard_count=shard_count)
             if new != old:
                 self.write_charter(new)
 

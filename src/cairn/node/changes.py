@@ -40,18 +40,15 @@ async def add_node(access: Access, node: NodeEntry) -> None:
     await _edit(access, lambda nodes: [*nodes, node])
 
 
-async def remove_node(access: Access, name: str, progress: Progress) -> None:
-    """The node leaves the roster only when the others can do without its fragments."""
-    node = find_node(access, name)
-    if node.is_storage:
-        await _require_majority_without(access, node)
-        await _edit_node(access, name, is_leaving=True)
-        await wait_for(access, lambda health: _departure_obstacles(health, name), progress)
-    await _edit(access, lambda nodes: [each for each in nodes if each.name != name])
-    directory = NodeDirectory(access.home, name)
-    while directory.run.is_awake():
-        await asyncio.sleep(POLL_S)
-    shutil.rmtree(directory.path, ignore_errors=True)
+async def remove_nodes(access: Access, names: list[str], progress: Progress) -> None:
+    """Nodes leave the roster only when the others can do without their fragments."""
+    nodes = [find_node(access, name) for name in names]
+    if any(node.is_storage for node in nodes):
+        await _require_majority_without(access, names)
+        await _edit_nodes(access, names, is_leaving=True)
+        await wait_for(access, lambda health: _departure_obstacles(health, names), progress)
+    for name in names:
+        await _drop(access, name)
 
 
 async def replace_node(access: Access, name: str, host: str | None) -> None:
@@ -65,7 +62,7 @@ async def replace_node(access: Access, name: str, host: str | None) -> None:
     # Reading the log shows that a majority lives, so that this disk is not the last of anything.
     await _stored_roster(access)
     shutil.rmtree(directory.path, ignore_errors=True)
-    await _edit_node(access, name, host=host or node.host, generation=node.generation + 1)
+    await _edit_nodes(access, [name], host=host or node.host, generation=node.generation + 1)
 
 
 async def give_up_on(access: Access, names: list[str], progress: Progress) -> None:
@@ -119,13 +116,21 @@ def export_home(home: Home, target: Path) -> None:
         copy(source, target / source.name)
 
 
-def _departure_obstacles(health: Health, name: str) -> list[str]:
-    workers = health.view.workers.values() if health.view else ()
-    if any(worker.node == name for worker in workers):
-        return [f"{name} is handing over its shards."]
-    if down := [node.name for node in health.absent() if node.name != name]:
-        return [f"Waiting for {', '.join(down)}, to hold the fragments of {name}."]
+def _departure_obstacles(health: Health, names: list[str]) -> list[str]:
+    for worker in health.view.workers.values() if health.view else ():
+        if worker.node in names:
+            return [f"{worker.node} is handing over its shards."]
+    if down := [node.name for node in health.absent()]:
+        return [f"Waiting for {', '.join(down)}, as every node that stays must take fragments."]
     return health.obstacles()
+
+
+async def _drop(access: Access, name: str) -> None:
+    await _edit(access, lambda nodes: [node for node in nodes if node.name != name])
+    directory = NodeDirectory(access.home, name)
+    while directory.run.is_awake():
+        await asyncio.sleep(POLL_S)
+    shutil.rmtree(directory.path, ignore_errors=True)
 
 
 async def _require_room_to_grow(access: Access) -> None:
@@ -135,16 +140,16 @@ async def _require_room_to_grow(access: Access) -> None:
         raise SetupError("Too many nodes are down to add one. Start or replace them first.")
 
 
-async def _require_majority_without(access: Access, leaver: NodeEntry) -> None:
+async def _require_majority_without(access: Access, names: list[str]) -> None:
     reports, nodes = await gather_reports(access), access.charter.roster.storage()
-    staying = [node.name for node in nodes if node.name != leaver.name and not node.is_leaving]
+    staying = [node.name for node in nodes if node.name not in names and not node.is_leaving]
     if sum(reports[name] is not None for name in staying) <= len(staying) // 2:
-        raise SetupError(f"Without {leaver.name}, no majority of the storage nodes would be up.")
+        raise SetupError("That would leave no majority of storage nodes running.")
 
 
-async def _edit_node(access: Access, name: str, **changes: object) -> None:
+async def _edit_nodes(access: Access, names: list[str], **changes: object) -> None:
     await _edit(
-        access, lambda nodes: [replace(n, **changes) if n.name == name else n for n in nodes]
+        access, lambda nodes: [replace(n, **changes) if n.name in names else n for n in nodes]
     )
 
 

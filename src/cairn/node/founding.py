@@ -45,7 +45,9 @@ def found(home: Home, founding: Founding, settings: dict[str, Any]) -> Charter:
     home.secrets.mkdir(mode=0o700, exist_ok=True)
     create_authority(home, charter.cluster_id)
     write_whole(home.admin_secret_file, f"{secrets.token_urlsafe(32)}\n".encode())
-    if not founding.is_standby and not home.key_file.exists():
+    if founding.is_standby:
+        write_whole(home.pairing_file, f"{secrets.token_hex(32)}\n".encode())
+    elif not home.key_file.exists():
         write_whole(
             home.key_file, f"{SigningKey.generate(charter.server_name).to_text()}\n".encode()
         )

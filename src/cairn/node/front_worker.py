@@ -3,15 +3,20 @@
 import asyncio
 import contextlib
 import socket
+from functools import partial
 from pathlib import Path
 
+from cairn.api.gate import Gate
 from cairn.api.http import ROUTES
 from cairn.api.router import Router
 from cairn.api.server import HttpServer
 from cairn.cluster.access import Access
 from cairn.cluster.client import Cluster
 from cairn.cluster.settings import Settings
+from cairn.cluster.tasks import Tasks
 from cairn.cluster.viewing import POLL_INTERVAL_S, ViewFollower
+from cairn.move.pairing import await_pairing
+from cairn.move.usher import Stage, Usher
 from cairn.node.assignment import (
     REFRESH_INTERVAL_S,
     Assignment,
@@ -19,6 +24,7 @@ from cairn.node.assignment import (
     announce_serving,
     run_worker,
 )
+from cairn.node.ports import bind_address
 from cairn.services.front import Front
 from cairn.services.site import Site
 from cairn.storage.errors import Unavailable
@@ -29,24 +35,29 @@ DRAIN_PATIENCE_S, STOP_PATIENCE_S = 5.0, 0.5
 
 async def serve(assignment: Assignment) -> None:
     access = assignment.access()
+    usher = Usher(access, partial(bind_address, access.charter))
+    await usher.open()
+    await await_pairing(access, announce_serving)
     charter = access.charter
     cluster = Cluster(assignment.node, charter.shard_count, access.dialer)
     name = f"{assignment.node}/{assignment.name}"
     settings = Settings(assignment.settings)
     front = Front(name, charter.server_name, access.home.key_file, settings, cluster)
     front.service(Site).access = access
-    server = HttpServer(front, Router(ROUTES))
+    router = Router(ROUTES)
+    server = HttpServer(front, router)
+    server.dispatch = Gate(front, router, usher).answer
     follower = ViewFollower(cluster, name, _seeds(assignment, access))
 
     # Until it can answer, a front leaves new connections to the others.
-    while not cluster.view.plan:
+    while not cluster.view.plan and usher.stage is not Stage.RETIRED:
         with contextlib.suppress(Unavailable):
             await follower.refresh()
         await asyncio.sleep(FIRST_VIEW_RETRY_S)
-    stopping = Stopping()
-    front.tasks.repeat(follower.refresh, POLL_INTERVAL_S)
-    front.tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
-    front.start()
+    stopping, tasks = Stopping(), Tasks()
+    tasks.repeat(follower.refresh, POLL_INTERVAL_S)
+    tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
+    usher.attend(front)
     certificate, key = map(Path, assignment.tls_files)
     for descriptor in assignment.plain_listeners:
         server.serve(socket.socket(fileno=descriptor), None)

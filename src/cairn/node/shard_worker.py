@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import logging
+from pathlib import Path
 
 from cairn.cluster.allowances import allowances
 from cairn.cluster.repair import Inspector, whole_shards
@@ -9,6 +11,8 @@ from cairn.cluster.rpc import Server
 from cairn.cluster.settings import Settings
 from cairn.cluster.tasks import Tasks
 from cairn.cluster.worker import Identity, Worker
+from cairn.move.follower import Follower
+from cairn.move.pairing import await_pairing
 from cairn.node.assignment import (
     REFRESH_INTERVAL_S,
     Assignment,
@@ -20,11 +24,13 @@ from cairn.node.directories import NodeDirectory
 from cairn.node.ports import bind_address
 from cairn.node.settings import ProcessSettings
 from cairn.storage.engines import open_engine
+from cairn.storage.engines.directory import is_condemned
 
 
 async def serve(assignment: Assignment) -> None:
-    stopping = Stopping()
     access, settings = assignment.access(), Settings(assignment.settings)
+    await await_pairing(access, announce_serving)
+    stopping = Stopping()
     charter = access.charter
     identity = Identity(
         server_name=charter.server_name,
@@ -34,28 +40,37 @@ async def serve(assignment: Assignment) -> None:
         address=access.entry().worker_address(assignment.index),
         local_address=assignment.shard_sockets[assignment.index],
     )
-    engine = open_engine(
-        charter.engine,
-        NodeDirectory(access.home, assignment.node).engines / str(assignment.index),
-        allowances(charter).engines // len(assignment.shard_sockets),
-    )
+    path = NodeDirectory(access.home, assignment.node).engines / str(assignment.index)
+    allowance_bytes = allowances(charter).engines // len(assignment.shard_sockets)
+    engine = open_engine(charter.engine, path, allowance_bytes)
     worker = Worker(identity, settings, access.log, access.vault, engine, access.dialer)
     server, tasks = Server(), Tasks()
+    follower = Follower(worker, server, access)
     worker.start(server)
     server.provide(Inspector(access, worker.keepers), whole_shards)
     await server.listen(identity.local_address, None)
     tls = access.credentials.context(is_server=True)
     await server.listen(bind_address(charter, identity.address), tls)
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
+    tasks.spawn(_stop_if_condemned(path, stopping))
     announce_serving()
 
     await stopping.is_requested.wait()
     if stopping.is_gentle:
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(worker.drain(), settings.of(ProcessSettings).drain_timeout)
+    follower.stop()
     await worker.stop()
     server.close()
     engine.close()
+
+
+async def _stop_if_condemned(engine: Path, stopping: Stopping) -> None:
+    """The supervisor starts this worker again, with an empty engine that it then restores."""
+    while not is_condemned(engine):
+        await asyncio.sleep(REFRESH_INTERVAL_S)
+    logging.getLogger("cairn.node.shard_worker").warning("The engine is damaged. Rebuilding it.")
+    stopping.is_requested.set()
 
 
 if __name__ == "__main__":

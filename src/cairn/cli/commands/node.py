@@ -92,13 +92,13 @@ def add(
 
 
 @command.command()
-@click.argument("name")
+@click.argument("names", nargs=-1, required=True)
 @options.directory_option
-def remove(name: str, directory: Path) -> None:
-    """Move a node's data to the others, then drop it. The node may be dead."""
+def remove(names: tuple[str, ...], directory: Path) -> None:
+    """Move nodes' data to the others, then drop them. They may be dead."""
     with show_progress() as progress:
-        with_access(directory, lambda access: changes.remove_node(access, name, progress))
-    click.echo(f"Removed {name}. Its disk can be erased.")
+        with_access(directory, lambda access: changes.remove_nodes(access, list(names), progress))
+    click.echo(f"Removed {', '.join(names)}. The cluster no longer needs the data there.")
 
 
 @command.command()

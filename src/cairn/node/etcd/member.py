@@ -70,6 +70,8 @@ class Member:
         self._tasks.repeat(self._warden.tend, UPKEEP_INTERVAL_S)
 
     async def stop(self, *, is_gentle: bool) -> None:
+        while is_gentle and self.is_voting and not self._is_wanted() and await self._has_leader():
+            await asyncio.sleep(RETRY_S)  # The removal of its seat may need this member's vote.
         if is_gentle:
             await self._process.resign()
         self._tasks.cancel()
@@ -121,7 +123,7 @@ class Member:
         """Return when etcd ends, or when it must stop because only its copy can revive the log."""
         leaderless = 0
         while await self._process.outlasts(UPKEEP_INTERVAL_S):
-            leaderless = 0 if (await self.standing()).has_leader else leaderless + 1
+            leaderless = 0 if await self._has_leader() else leaderless + 1
             if leaderless >= LEADERLESS_ROUNDS:
                 with contextlib.suppress(Unavailable):
                     plan, _ = await self._deliberate(await self._survey())
@@ -219,6 +221,12 @@ class Member:
         if self.is_voting:
             await asyncio.to_thread(purge_released_files, self._process.data)
             await shrink_database(self._control, self._process.quota_bytes)
+
+    def _is_wanted(self) -> bool:
+        return self._access.charter.roster.find(self._entry.name) is not None
+
+    async def _has_leader(self) -> bool:
+        return (await self.standing()).has_leader
 
     def _say(self, state: str) -> None:
         now = time.monotonic()

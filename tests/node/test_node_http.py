@@ -1,0 +1,212 @@
+"""The router, the error mapping and the HTTP server, on real sockets with made-up routes."""
+
+import asyncio
+import json
+import socket
+
+import aiohttp
+import pytest
+
+from cairn.api.http import Response
+from cairn.api.router import Router
+from cairn.api.server import HttpServer
+from cairn.protocol.errors import MatrixError, retry_later
+from cairn.storage.errors import Unavailable
+
+V3 = "/_matrix/client/v3"
+
+
+def named(name):
+    async def endpoint(request, **arguments):
+        return {"name": name, **arguments}
+
+    return endpoint
+
+
+TEMPLATES = [
+    f"{V3}/rooms/{{room}}/state",
+    f"{V3}/rooms/{{room}}/state/{{kind}}/{{key}}",
+    f"{V3}/profile/{{user}}/displayname",
+    f"{V3}/profile/{{who}}/{{field}}",
+    f"{V3}/pushrules/global/{{kind}}",
+    f"{V3}/pushrules/{{scope}}/{{kind}}/{{rule}}",
+]
+
+
+@pytest.mark.parametrize(
+    ("path", "index", "arguments"),
+    [
+        (f"{V3}/rooms/%21a%2Fb/state", 0, {"room": "!a/b"}),
+        ("/_matrix/client/r0/rooms/r/state/", 0, {"room": "r"}),
+        (f"{V3}/rooms/r/state/t/", 1, {"room": "r", "kind": "t", "key": ""}),
+        (f"{V3}/profile/a+b/displayname", 2, {"user": "a+b"}),
+        (f"{V3}/profile/%C3%A9/other", 3, {"who": "é", "field": "other"}),
+        (f"{V3}/pushrules/global/k/r", 5, {"scope": "global", "kind": "k", "rule": "r"}),
+    ],
+)
+def test_paths_find_their_routes(path, index, arguments):
+    route, found = Router(("GET", each, named(each)) for each in TEMPLATES).find("GET", path)
+    assert (route.template, found) == (TEMPLATES[index], arguments)
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "status"),
+    [
+        ("GET", "/", 404),
+        ("GET", "", 404),
+        ("GET", f"{V3}/rooms//state", 404),
+        ("GET", f"{V3}/rooms/r/state/a/b/c", 404),
+        ("POST", f"{V3}/rooms/r/state", 405),
+        ("GET", f"{V3}/rooms/%FF/state", 400),
+    ],
+)
+def test_other_paths_are_refused(method, path, status):
+    with pytest.raises(MatrixError) as refusal:
+        Router(("GET", each, named(each)) for each in TEMPLATES).find(method, path)
+    assert refusal.value.status == status
+
+
+def test_two_handlers_for_one_path_are_a_mistake():
+    with pytest.raises(ValueError, match="two handlers"):
+        Router([("GET", "/{a}", named(1)), ("GET", "/{b}", named(2))])
+
+
+@pytest.fixture
+async def serve():
+    servers = []
+
+    def start(method, path, endpoint):
+        listener = socket.create_server(("127.0.0.1", 0))
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}{path}"
+        servers.append(HttpServer(None, Router([(method, path, endpoint)])))
+        servers[-1].serve(listener, None)
+        return url
+
+    start.servers = servers
+    yield start
+    for server in servers:
+        await server.drain(1)
+
+
+async def fetch(method, url, **options):
+    async with aiohttp.request(method, url, **options) as response:
+        return response.status, response.headers, await response.read()
+
+
+@pytest.mark.parametrize(
+    ("error", "status", "code", "retry_after"),
+    [
+        (retry_later("Slow down", 1500), 429, "M_LIMIT_EXCEEDED", "2"),
+        (Unavailable("secret detail"), 429, "M_LIMIT_EXCEEDED", "1"),
+        (KeyError("secret detail"), 500, "M_UNKNOWN", None),
+    ],
+)
+async def test_errors_become_matrix_errors(serve, caplog, error, status, code, retry_after):
+    async def fail(request):
+        raise error
+
+    found, headers, body = await fetch("GET", serve("GET", "/x", fail) + "?access_token=secret")
+    assert (found, json.loads(body)["errcode"]) == (status, code)
+    assert headers.get("retry-after") == retry_after
+    assert headers["access-control-allow-origin"] == "*"
+    assert b"secret" not in body
+    assert "access_token" not in caplog.text
+
+
+async def test_a_preflight_runs_no_handler(serve):
+    status, headers, _ = await fetch("OPTIONS", serve("GET", "/x", None))
+    assert status == 204
+    assert "Authorization" in headers["access-control-allow-headers"]
+
+
+async def test_bodies_past_the_limit_are_refused_without_being_read(serve):
+    async def measure(request):
+        return {"size": len(await request.body(1000)), "again": len(await request.body())}
+
+    async def pieces(count):
+        for _ in range(count):
+            yield bytes(100)
+
+    url = serve("PUT", "/x", measure)
+    for data, size in ((bytes(1000), 1000), (pieces(10), 1000), (None, 0)):
+        assert json.loads((await fetch("PUT", url, data=data))[2]) == {"size": size, "again": size}
+    assert (await fetch("PUT", url, data=pieces(11)))[0] == 413
+    reader, writer = await connect(url, "PUT", "Content-Length: 1000000000000\r\n")
+    assert b"413" in await reader.readline()
+    writer.close()
+
+
+async def connect(url, method, headers=""):
+    address, _, path = url.removeprefix("http://").partition("/")
+    reader, writer = await asyncio.open_connection(*address.split(":"))
+    writer.write(f"{method} /{path} HTTP/1.1\r\nHost: x\r\n{headers}\r\n".encode())
+    return reader, writer
+
+
+@pytest.mark.parametrize(("method", "is_cancelled"), [("GET", True), ("POST", False)])
+async def test_only_a_long_poll_is_cancelled_when_its_client_leaves(serve, method, is_cancelled):
+    started, outcome = asyncio.Event(), asyncio.Future()
+
+    async def park(request):
+        started.set()
+        try:
+            await asyncio.sleep(30 if is_cancelled else 0.5)
+        finally:
+            outcome.set_result(bool(asyncio.current_task().cancelling()))
+        return {}
+
+    _, writer = await connect(serve(method, f"{V3}/sync", park), method)
+    await started.wait()
+    writer.close()
+    assert await outcome == is_cancelled
+
+
+async def test_a_stream_waits_for_its_reader_and_ends_with_it(serve):
+    made, ended = 0, asyncio.Event()
+
+    async def endless():
+        nonlocal made
+        try:
+            while made < 1000:
+                made += 1
+                yield bytes(1 << 20)
+        finally:
+            ended.set()
+
+    async def download(request):
+        return Response(endless())
+
+    _, writer = await connect(serve("GET", "/x", download), "GET")
+    await asyncio.sleep(1)
+    assert 0 < made < 100
+    writer.transport.abort()
+    await ended.wait()
+    assert made < 100
+
+
+async def test_a_stream_that_fails_does_not_pass_for_whole(serve):
+    async def broken():
+        yield b"first"
+        raise Unavailable("gone")
+
+    async def download(request):
+        return Response(broken())
+
+    with pytest.raises(aiohttp.ClientError):
+        await fetch("GET", serve("GET", "/x", download))
+
+
+async def test_draining_finishes_open_requests(serve):
+    started = asyncio.Event()
+
+    async def slow(request):
+        started.set()
+        await asyncio.sleep(0.3)
+        return b"{}"
+
+    reply = asyncio.create_task(fetch("GET", url := serve("GET", "/x", slow)))
+    await started.wait()
+    await serve.servers.pop().drain(10)
+    assert (await reply)[0] == 200
+    with pytest.raises(aiohttp.ClientConnectionError):
+        await fetch("GET", url)
