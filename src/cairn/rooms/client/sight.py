@@ -15,6 +15,9 @@ from cairn.rooms.model import Compacted, Entry, Found, StateVersion, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 
+FILLER = "org.matrix.dummy_event"
+"""What servers send to merge a room's extremities."""
+
 
 def not_in_room() -> MatrixError:
     """The same for a room that does not exist, so that outsiders cannot tell."""
@@ -26,8 +29,10 @@ def visibility_at(room: Room, state: StateVersion | None = None) -> str:
 
 
 def is_withheld(room: Room, entry: Entry) -> bool:
-    """Whether this is a redaction with no right to its target. Clients would obey it."""
+    """True of filler, and of a redaction with no right to its target: clients would obey it."""
     event = entry.event
+    if event.type == FILLER and event.state_key is None:
+        return True
     if not event.redacts or server_of(event.sender) == room.shard.server_name:
         return False
     target = room.lookup(event.redacts)

@@ -22,7 +22,7 @@ class Summary(msgspec.Struct, array_like=True, gc=False):
     avatar: str | None
 
 
-class _Update(msgspec.Struct, array_like=True, gc=False):
+class _Update(msgspec.Struct, array_like=True, gc=False, tag_field="tag"):
     position: int
 
 
