@@ -9,6 +9,7 @@ from cairn.protocol.canonical import encode_plain
 from cairn.protocol.hashes import content_hash, derive_event_id, reference_bytes
 from cairn.protocol.signing import encode_base64
 from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.rooms.packs.form import label
 
 KINDS = ("membership", "message", "megolm")
 WORDS = [word for topic in sorted(topics) for word in topics[topic].split() if word.isalpha()]
@@ -20,6 +21,10 @@ for first, second in pairwise(WORDS):
 def id_of(pdu, version="12"):
     rules = ROOM_VERSIONS[version]
     return derive_event_id(pdu, reference_bytes(pdu, rules), rules)
+
+
+def row_of(pdu, version="12"):
+    return label(int(version), id_of(pdu, version)) + encode_plain(pdu)
 
 
 class Room:
@@ -79,7 +84,7 @@ class Room:
         return pdu
 
     def rows(self, kind, count):
-        return [encode_plain(self.event(kind)) for _ in range(count)]
+        return [row_of(self.event(kind), self.version) for _ in range(count)]
 
     def membership(self, sender, name):
         earlier = [self.members[sender]] if sender in self.members else []

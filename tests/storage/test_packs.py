@@ -13,7 +13,7 @@ from cairn.protocol.canonical import encode_plain
 from cairn.protocol.redaction import redact
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.packs import EVENTS
-from tests.storage.event_samples import KINDS, Room
+from tests.storage.event_samples import KINDS, Room, row_of
 
 ODDITIES = [None, True, 0, -1, 2**53 - 1, 1.5, "", "é\u2028😀", "AAAA", "AAA=", "$x", [], [[]], {}]
 ODDITIES += ["A" * 43, "$" + "A" * 43, ["$" + "A" * 43] * 2, ["A" * 43], {"sha256": "A" * 43}]
@@ -41,8 +41,8 @@ def test_usual_events_are_dense(kind, most, version):
 def test_unsigned_and_redacted_events_are_packed_too():
     room = Room(0, 30)
     events = [room.event("message") for _ in range(256)]
-    assert round_trip([encode_plain(event | {"signatures": {}}) for event in events]) < 50
-    assert round_trip([encode_plain(redact(event, ROOM_VERSIONS["12"])) for event in events]) < 112
+    assert round_trip([row_of(event | {"signatures": {}}) for event in events]) < 50
+    assert round_trip([row_of(redact(event, ROOM_VERSIONS["12"])) for event in events]) < 112
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -50,15 +50,24 @@ def test_any_shape_survives(seed):
     rng, room, values = random.Random(seed), Room(seed, 5), []
     for _ in range(200):
         pdu = room.event(rng.choice(KINDS))
-        usual = encode_plain(pdu)
+        usual = row_of(pdu)
         target = rng.choice([pdu, pdu, pdu["content"], pdu["signatures"], pdu["hashes"]])
         field = rng.choice([*target, "origin", "state_key", "ciphertext", "unsigned"])
         if rng.random() < 0.2:
             target.pop(field, None)
         else:
             target[field] = rng.choice(ODDITIES)
-        odd = encode_plain(pdu)
-        others = [b"", usual, usual + b" ", b"[]", b"[" * 5000, rng.randbytes(9)]
+        has_id = isinstance(pdu.get("type"), str) and isinstance(pdu.get("content"), dict)
+        odd = row_of(pdu) if has_id else usual[:46] + encode_plain(pdu)
+        others = [
+            b"",
+            usual,
+            usual + b" ",
+            b"[]",
+            b"\14\0" + b"[" * 5000,
+            usual[46:],
+            rng.randbytes(9),
+        ]
         values += [odd, *rng.sample(others, rng.randrange(2))]
     round_trip(values)
     round_trip([])
@@ -67,7 +76,7 @@ def test_any_shape_survives(seed):
 def test_a_pack_of_an_earlier_build_still_unpacks():
     """Unpacking checks a checksum, so this fails if redaction or canonical JSON drifts."""
     data = Path(__file__).with_name("pack-format-1.bin").read_bytes()
-    kinds = [json.loads(value)["type"] for value in EVENTS.decode(data, 12)]
+    kinds = [json.loads(value[46:])["type"] for value in EVENTS.decode(data, 12)]
     assert kinds == ["m.room.member", "m.room.message", "m.room.encrypted"] * 4
 
 

@@ -29,6 +29,8 @@ HASH_STORED = 1 << 6
 ENCRYPTED = 1 << 7
 """The content's ciphertext and `SESSION_FIELDS` were base64."""
 
+LABELLED = 1 << 7
+
 SESSION_FIELDS = ("sender_key", "session_id")
 HASH_BYTES = 32
 SIGNATURE_BYTES = 64
@@ -42,7 +44,7 @@ class Pack(msgspec.Struct, array_like=True):
     """Of the values, since unpacking leans on the redaction rules and on a JSON library."""
     flags: bytes
     room_versions: bytes
-    """By whose rules each ID is derived, or 0 if no event in the pack cites it."""
+    """By whose rules each ID is derived, or 0 if nothing needs it; plus `LABELLED`."""
     depths: list[bytes]
     timestamps: list[bytes]
     """Both as zigzag differences."""
@@ -62,6 +64,11 @@ def to_base64(raw: bytes) -> str:
 
 def to_event_id(digest: bytes) -> str:
     return "$" + binascii.b2a_base64(digest)[:43].translate(_URL_SAFE).decode()
+
+
+def label(room_version: int, event_id: str) -> bytes:
+    """What a value may have before its JSON."""
+    return b"%c%c%b" % (room_version, len(event_id), event_id.encode())
 
 
 def event_id_of(pdu: JsonObject, room_version: int) -> str:

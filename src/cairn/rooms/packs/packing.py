@@ -50,8 +50,10 @@ class Packer:
         for value, pdu in zip(values, parsed, strict=True):
             if pdu is None:
                 self.add_whole([value])
+            elif value.startswith(b"{"):
+                self._add_event(pdu, *self._identify(pdu))
             else:
-                self._add_event(pdu)
+                self._add_event(pdu, value[0] | form.LABELLED, value[2 : 2 + value[1]].decode())
 
     def add_whole(self, values: Sequence[bytes]) -> None:
         self._flags += bytes(len(values))
@@ -75,8 +77,11 @@ class Packer:
     def _parse(self, value: bytes) -> JsonObject | None:
         """None unless the value is an event of the usual shape, in canonical form."""
         try:
-            pdu: JsonObject = _decode_without_floats(value)
-            if not _is_usual(pdu) or encode_plain(pdu) != value:
+            start = 0 if value.startswith(b"{") else 2 + value[1]
+            pdu: JsonObject = _decode_without_floats(value[start:])
+            if not _is_usual(pdu) or encode_plain(pdu) != value[start:]:
+                return None
+            if start and value[:start] != form.label(value[0], event_id_of(pdu, value[0])):
                 return None
             cited = {*pdu["prev_events"], *pdu["auth_events"]}.difference(self._cited)
         except (LookupError, TypeError, ValueError, RecursionError, msgspec.DecodeError):
@@ -96,9 +101,8 @@ class Packer:
                 return version, event_id
         return 0, ""
 
-    def _add_event(self, pdu: JsonObject) -> None:
+    def _add_event(self, pdu: JsonObject, version: int, event_id: str) -> None:
         """The order of these steps is the order in which the unpacker reads."""
-        version, event_id = self._identify(pdu)
         self._room_versions.append(version)
         flags = form.PACKED | self._take_hash(pdu)
         sender = pdu.pop("sender")
