@@ -1,9 +1,9 @@
 """The cutover, as pure functions from what was observed to effects.
 
-Each cluster keeps one value in its log: the old one a `Departure`, the new one an `Arrival`. Nothing
-else is remembered, so any number of processes may drive a cutover and any of them may die. An
-observation may be stale, and an effect may be lost, repeated or carried out much later. Safety rests
-on three things, and on no clock:
+Each cluster keeps one value in its log: the old one a `Departure`, the new one an `Arrival`.
+Nothing else is remembered, so any number of processes may drive a cutover and any of them may die.
+An observation may be stale, and an effect may be lost, repeated or carried out much later. Safety
+rests on three things, and on no clock:
 
 - A value changes only by a `Swap`, and never returns to an earlier one.
 - The old cluster commits nothing while it is sealed, and hands over only the heads that it was

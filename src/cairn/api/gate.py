@@ -1,0 +1,200 @@
+"""Lets a request through, holds it, or sends it to the other cluster, as a move requires.
+
+At a handover, open reads are dropped and asked again of the new cluster. Open writes run to their
+end, with their calls relayed under the same IDs, so that each command still happens once.
+"""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator
+from contextvars import ContextVar
+
+from msgspec import Raw
+
+from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, Answer, dispatch, refusal
+from cairn.api.http import MAX_JSON_BYTES, Request
+from cairn.api.router import Router
+from cairn.cluster.client import CALL_PATIENCE_S
+from cairn.cluster.topics import follow
+from cairn.move import target, tunnel
+from cairn.move.tunnel import Body, Envelope
+from cairn.move.usher import Stage, Usher
+from cairn.protocol.errors import MatrixError, retry_later, too_large
+from cairn.services.front import Front
+from cairn.storage.errors import Unavailable
+
+RETRY_S = 0.1
+MAX_FORWARDED_BYTES = 16 << 20
+"""For a body that is not an upload. Uploads are streamed."""
+_READS = ("GET", "HEAD")
+_UPLOADS = "/_matrix/media/"
+_RETRY_LATER, _FAILED = 429, 500
+_HEADERS = ("authorization", "content-type", "content-length", "user-agent", "host", "range")
+
+_writer: ContextVar[object] = ContextVar("writer", default=None)
+"""The task of the write request on whose behalf this code runs."""
+
+
+class _Forwarded(Request):
+    def __init__(self, front: Front, envelope: Envelope, body: Body) -> None:
+        self.front = front
+        self.method = envelope.method
+        self.path = envelope.path
+        self.query_string = envelope.query_string
+        self._envelope = envelope
+        self._body = body
+
+    def header(self, name: str) -> str | None:
+        return self._envelope.headers.get(name)
+
+    def peer_address(self) -> str:
+        return self._envelope.peer_address
+
+    async def body(self, limit: int = MAX_JSON_BYTES) -> bytes:
+        whole = bytearray()
+        async for chunk in self.chunks():
+            whole += chunk
+            if len(whole) > limit:
+                raise too_large(f"The body is larger than {limit} bytes")
+        self._body = bytes(whole)
+        return self._body
+
+    async def chunks(self) -> AsyncIterator[bytes]:
+        if not isinstance(self._body, bytes):
+            async for chunk in self._body:
+                yield chunk
+        elif self._body:
+            yield self._body
+
+
+class Gate:
+    def __init__(self, front: Front, router: Router, usher: Usher) -> None:
+        self._front = front
+        self._router = router
+        self._usher = usher
+        self._reads: set[asyncio.Task[object]] = set()
+        self._dropped: set[asyncio.Task[object]] = set()
+        self._writes: set[object] = set()
+        usher.on_retirement.append(self._let_go)
+        usher.arrivals.serve = self._from_old_cluster
+        usher.departures.serve = self._from_other_cluster
+
+    async def answer(self, request: Request) -> Answer:
+        usher = self._usher
+        if usher.stage is Stage.SERVING and (answer := await self._serve(request)):
+            return answer
+        deadline = time.monotonic() + CALL_PATIENCE_S
+        while time.monotonic() < deadline:
+            if usher.stage is Stage.SERVING:
+                answer = await self._serve(request)
+            elif usher.stage in (Stage.STANDING_BY, Stage.RETIRED):
+                answer = await self._forward(request)
+            else:
+                answer = None
+            if answer:
+                return answer
+            await usher.changed(RETRY_S)
+        return _come_back()
+
+    async def _serve(self, request: Request) -> Answer | None:
+        """None if the server moved meanwhile, and the request should follow it."""
+        task = asyncio.current_task()
+        if task is None:
+            raise RuntimeError("A request needs a task")
+        if request.method in _READS:
+            self._reads.add(task)
+        else:
+            self._writes.add(task)
+            _writer.set(task)
+        try:
+            answer = await dispatch(self._router, request)
+        except asyncio.CancelledError:
+            if task not in self._dropped or task.uncancel():
+                raise
+            return None
+        finally:
+            self._reads.discard(task)
+            self._writes.discard(task)
+            self._dropped.discard(task)
+        if self._usher.stage is not Stage.RETIRED or _is_upload(request):
+            return answer
+        is_cut_short = answer[0] == _FAILED and _is_repeatable(request)
+        return None if answer[0] == _RETRY_LATER or is_cut_short else answer
+
+    async def _forward(self, request: Request) -> Answer | None:
+        """None if it is safe to try again."""
+        usher, is_sent = self._usher, False
+        try:
+            body = await _body_of(request)
+            await usher.announce()
+            if (peer := usher.peer) is None:
+                return None
+            address = await peer.reach()
+            headers = {name: value for name in _HEADERS if (value := request.header(name))}
+            envelope = Envelope(
+                request.method, request.path, request.query_string, headers, request.peer_address()
+            )
+            is_sent = True
+            return await tunnel.send(peer.dialer, address, envelope, body)
+        except MatrixError as error:
+            return refusal(error)
+        except Unavailable:
+            return _come_back() if is_sent and not _is_repeatable(request) else None
+
+    async def _from_other_cluster(self, envelope: Envelope, body: Body) -> Answer:
+        return await self.answer(_Forwarded(self._front, envelope, body))
+
+    async def _from_old_cluster(self, envelope: Envelope, body: Body) -> Answer:
+        """The handover came first, so wait to see it rather than send the request back."""
+        deadline = time.monotonic() + CALL_PATIENCE_S
+        while self._usher.stage in (Stage.STARTING, Stage.STANDING_BY):
+            if time.monotonic() > deadline:
+                return _come_back()
+            await self._usher.changed(RETRY_S)
+        return await self._from_other_cluster(envelope, body)
+
+    def _let_go(self) -> None:
+        self._front.cluster.successor = self._relay
+        self._dropped |= self._reads
+        for task in self._reads:
+            task.cancel()
+        self._usher.tasks.spawn(self._stop_when_idle())
+
+    async def _stop_when_idle(self) -> None:
+        while self._writes:
+            await asyncio.sleep(RETRY_S)
+        self._front.stop()
+
+    async def _relay(self, index: int, name: str, body: Raw) -> Raw:
+        """Background work stays behind, as the new cluster does its own. So do feeds."""
+        deadline = time.monotonic() + CALL_PATIENCE_S
+        while _writer.get() in self._writes and name != follow.name and self._usher.peer:
+            try:
+                await self._usher.announce()
+                return await self._usher.peer.call(target.relay, index, name, body)
+            except Unavailable:
+                if time.monotonic() > deadline:
+                    raise
+            await asyncio.sleep(RETRY_S)
+        await asyncio.sleep(0)
+        raise Unavailable("The server has moved")
+
+
+def _come_back() -> Answer:
+    return refusal(retry_later("The server is moving", UNAVAILABLE_RETRY_MS))
+
+
+def _is_upload(request: Request) -> bool:
+    return request.method not in _READS and request.path.startswith(_UPLOADS)
+
+
+def _is_repeatable(request: Request) -> bool:
+    """Reads, and the writes that carry a transaction ID."""
+    has_transaction = any(part in request.path for part in ("/send/", "/sendToDevice/", "/redact/"))
+    return request.method in _READS or (request.method == "PUT" and has_transaction)
+
+
+async def _body_of(request: Request) -> Body:
+    if request.method in _READS:
+        return b""
+    return request.chunks() if _is_upload(request) else await request.body(MAX_FORWARDED_BYTES)

@@ -1,0 +1,190 @@
+"""`cairn move`."""
+
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar
+
+import click
+import msgspec
+from humanfriendly import InvalidSize, format_size, format_timespan, parse_size
+from rich.console import Console
+from rich.progress import BarColumn, Progress, TextColumn
+
+from cairn.cli import options
+from cairn.cli.connect import with_access
+from cairn.cluster.access import Access
+from cairn.cluster.home import Home, write_whole
+from cairn.move import pairing
+from cairn.move.cutover import Phase, Refused
+from cairn.move.operator import Operator, Status, activate
+from cairn.protocol.errors import MatrixError
+
+T = TypeVar("T")
+
+PLAIN_PROGRESS_INTERVAL_S = 10.0
+_SUMMARIES = {
+    "none": "No move is under way.",
+    "standing by": "This cluster is standing by. Ask the old cluster for the state of a move.",
+    "moved in": "The server has moved into this cluster.",
+    "aborted": "The last move was aborted. This cluster is serving.",
+}
+
+
+def _operate(directory: Path, work: Callable[[Operator], Awaitable[T]]) -> T:
+    async def run(access: Access) -> T:
+        operator = Operator(access)
+        try:
+            return await work(operator)
+        except Refused as refusal:
+            raise click.ClickException(str(refusal)) from refusal
+        except MatrixError as refusal:
+            raise click.ClickException(refusal.message) from refusal
+        finally:
+            operator.close()
+
+    return with_access(directory, run)
+
+
+def _parse_rate(context: click.Context, parameter: click.Parameter, text: str) -> int:
+    try:
+        if (rate := int(parse_size(text.removesuffix("/s")))) > 0:
+            return rate
+    except InvalidSize:
+        pass
+    raise click.BadParameter(f"A rate is a size such as 100MB, which {text!r} is not.")
+
+
+@click.group("move")
+def command() -> None:
+    """Move the server to another cluster while it runs. --dir is the old cluster."""
+
+
+@command.command()
+@click.argument("file", type=click.Path(path_type=Path, dir_okay=False))
+@options.directory_option
+def invite(file: Path, directory: Path) -> None:
+    """On the new cluster: write its addresses and pairing secret to FILE, for start --to."""
+    invitation = pairing.invite(Home.around(directory))
+    try:
+        write_whole(file.resolve(), msgspec.json.format(msgspec.json.encode(invitation)) + b"\n")
+    except OSError as error:
+        raise click.FileError(str(file), error.strerror) from error
+    click.echo(f"Take {file} to the old cluster, and keep it secret.")
+
+
+@command.command()
+@click.option(
+    "--to",
+    required=True,
+    type=click.Path(path_type=Path),
+    metavar="NEW",
+    help="The new cluster's directory, or its invitation.",
+)
+@click.option(
+    "--rate", default="100MB", callback=_parse_rate, help="The most bytes to copy each second."
+)
+@options.directory_option
+@options.json_option
+def start(to: Path, rate: int, directory: Path, as_json: bool) -> None:
+    """Copy everything to a standby cluster. Returns when the copy has caught up."""
+    invitation = pairing.read_invitation(to)
+
+    async def work(operator: Operator) -> Status:
+        await operator.start(invitation, rate)
+        return await _await_copy(operator)
+
+    _report(_operate(directory, work), as_json)
+
+
+@command.command()
+@options.directory_option
+@options.json_option
+def status(directory: Path, as_json: bool) -> None:
+    """Show bytes copied, lag and time left."""
+    _report(_operate(directory, Operator.status), as_json)
+
+
+@command.command()
+@click.option("--rehearse", is_flag=True, help="Do all but the handover, and report the pause.")
+@options.directory_option
+@options.json_option
+def cutover(rehearse: bool, directory: Path, as_json: bool) -> None:
+    """Hand the server over to the new cluster. Requests wait for a moment, and none fails."""
+
+    async def work(operator: Operator) -> Status:
+        await _await_copy(operator)
+        await operator.cut_over(rehearse)
+        return await operator.status()
+
+    _report(_operate(directory, work), as_json)
+
+
+@command.command()
+@options.directory_option
+def abort(directory: Path) -> None:
+    """End a move that has not been handed over. The old cluster carries on."""
+    _operate(directory, Operator.abort)
+    click.echo("No move is under way. This cluster is serving.")
+
+
+@command.command("activate")
+@click.argument("file", type=click.Path(path_type=Path, dir_okay=False))
+@options.directory_option
+def activate_by_hand(file: Path, directory: Path) -> None:
+    """On the new cluster: take the handover from a copy of an old node's secrets/moved.json."""
+    farewell = pairing.read_farewell(file)
+    here = pairing.Farewell(pairing.invite(Home.around(directory)), farewell.handover)
+    _operate(directory, lambda _: activate(here))
+    click.echo("This cluster is serving.")
+
+
+async def _await_copy(operator: Operator) -> Status:
+    console = Console(stderr=True)
+    columns = BarColumn(), TextColumn("{task.description}", markup=False)
+    tell_at = time.monotonic() + PLAIN_PROGRESS_INTERVAL_S
+    with Progress(
+        *columns, console=console, transient=True, disable=not console.is_terminal
+    ) as bar:
+        row = bar.add_task("")
+        async for now in operator.watch():
+            text = " ".join([_describe_copy(now), *now.problems])
+            bar.update(row, completed=now.copied_bytes, total=now.total_bytes, description=text)
+            if not console.is_terminal and time.monotonic() > tell_at:
+                tell_at = time.monotonic() + PLAIN_PROGRESS_INTERVAL_S
+                click.echo(text, err=True)
+    return now
+
+
+def _describe_copy(now: Status) -> str:
+    parts = [
+        f"Copied {format_size(now.copied_bytes)} of {format_size(now.total_bytes)}",
+        f"{now.verified_shards} of {now.shards} shards verified",
+    ]
+    if now.lag_s is not None:
+        parts.append(f"{now.lag_s:.1f} s behind")
+    if now.seconds_left:
+        parts.append(f"about {format_timespan(round(now.seconds_left), max_units=2)} left")
+    return ", ".join(parts) + "."
+
+
+def _report(now: Status, as_json: bool) -> None:
+    if as_json:
+        options.print_json(msgspec.to_builtins(now))
+        return
+    if now.phase in _SUMMARIES:
+        click.echo(_SUMMARIES[now.phase])
+    elif now.phase == Phase.HANDED_OVER.value:
+        serving = "is serving" if now.is_active else "is not serving yet"
+        click.echo(f"Handed over after {now.pause_s or 0:.2f} s sealed. The new cluster {serving}.")
+        click.echo("This cluster forwards requests to it. Point DNS at the new one.")
+    else:
+        click.echo(_describe_copy(now))
+        if now.pause_s:
+            click.echo(f"The last rehearsal stayed sealed for {now.pause_s:.2f} s.")
+        if now.phase != Phase.COPYING.value:
+            click.echo(f"A cutover is under way: {now.phase}.")
+        elif now.is_caught_up:
+            click.echo("The copy has caught up. Finish with: cairn move cutover")
+    for problem in now.problems:
+        click.echo(problem)

@@ -1,0 +1,101 @@
+"""Copying blobs under their own names. The vault codes each afresh for its own nodes."""
+
+import asyncio
+import time
+from collections.abc import Callable, Iterable
+
+from cairn.cluster.blobs import folder_of
+from cairn.move.channel import Peer
+from cairn.move.source import PIECE_BYTES, read_piece
+from cairn.storage.errors import Unavailable
+from cairn.storage.vault import Vault
+
+COPIES_PER_LANE = 4
+THROTTLE_POLL_S = 0.05
+
+
+class Pipe:
+    """One worker's share of the bandwidth between the clusters."""
+
+    def __init__(self, peer: Peer, vault: Vault, bytes_per_s: Callable[[], float | None]) -> None:
+        """`bytes_per_s` gives None while there is to be no limit."""
+        self.peer = peer
+        self.vault = vault
+        self.carried_bytes = 0
+        self.needed_lane = asyncio.Semaphore(COPIES_PER_LANE)
+        """For blobs that a proof waits for, so that they never queue behind a snapshot."""
+        self.bulk_lane = asyncio.Semaphore(COPIES_PER_LANE)
+        self._bytes_per_s = bytes_per_s
+        self._paid_until = 0.0
+
+    async def carry(self, name: str) -> int:
+        pieces: list[bytes] = []
+        while not pieces or len(pieces[-1]) == PIECE_BYTES:
+            pieces.append(await self.peer.call(read_piece, name, len(pieces) * PIECE_BYTES))
+            await self._pay(len(pieces[-1]))
+        data = b"".join(pieces)
+        await self.vault.put(name, data)
+        if await self.vault.read(name) != data:
+            raise RuntimeError(f"Blob {name} reads back differently")
+        return len(data)
+
+    async def _pay(self, size: int) -> None:
+        if rate := self._bytes_per_s():
+            due = self._paid_until = max(self._paid_until, time.monotonic()) + size / rate
+            while self._bytes_per_s() and (left_s := due - time.monotonic()) > 0:
+                await asyncio.sleep(min(left_s, THROTTLE_POLL_S))
+        self.carried_bytes += size
+
+
+class Shelf:
+    """The blobs of one shard that are safely in the new cluster's vault."""
+
+    def __init__(self, index: int, pipe: Pipe) -> None:
+        self.sizes: dict[str, int] = {}
+        """Zero for a blob that an earlier process copied."""
+        self.folder = folder_of(index)
+        self._pipe = pipe
+        self._copying: dict[str, asyncio.Lock] = {}
+
+    async def take_stock(self) -> None:
+        """A crash can leave part of a blob, so a name in the vault is not enough."""
+        vault = self._pipe.vault
+        doubtful = [sorted(await vault.names(self.folder))]
+        while doubtful:
+            names = doubtful.pop()
+            at_risk = await vault.mend(self.folder, names) if names else 0
+            if at_risk == 0:
+                self.sizes |= dict.fromkeys(names, 0)
+            elif at_risk < len(names):
+                doubtful += [names[: len(names) // 2], names[len(names) // 2 :]]
+
+    async def fetch(self, names: Iterable[str], lane: asyncio.Semaphore) -> None:
+        """Copy what can be copied, and then raise `Unavailable` if any is still lacking."""
+        queue = [name for name in names if name not in self.sizes]
+        failures: list[Unavailable] = []
+
+        async def work() -> None:
+            while queue and len(failures) < COPIES_PER_LANE:
+                name = queue.pop()
+                try:
+                    async with lane:
+                        await self._copy(name)
+                except Unavailable as error:
+                    failures.append(error)
+
+        await asyncio.gather(*[work() for _ in range(min(len(queue), COPIES_PER_LANE))])
+        if failures:
+            raise failures[0]
+
+    async def discard(self, names: set[str]) -> None:
+        for name in names:
+            self.sizes.pop(name, None)
+        await self._pipe.vault.delete(sorted(names))
+
+    async def _copy(self, name: str) -> None:
+        try:
+            async with self._copying.setdefault(name, asyncio.Lock()):
+                if name not in self.sizes:
+                    self.sizes[name] = await self._pipe.carry(name)
+        finally:
+            self._copying.pop(name, None)

@@ -1,0 +1,67 @@
+"""Carries out the old cluster's side of the cutover. Every front runs one, and none is needed."""
+
+import asyncio
+import contextlib
+import time
+
+from cairn.cluster.access import Access
+from cairn.cluster.tasks import Tasks
+from cairn.move import custody, cutover, target
+from cairn.move.channel import Peer
+from cairn.move.cutover import Phase, Reply
+from cairn.move.state import HURRIED_POLL_S, Watch, carry_out, read_sighting
+from cairn.services.front import Front
+
+ALERTING_S = 1.5
+"""Time for every process of both clusters to hear of the attempt, and start watching closely."""
+HELP_AFTER_S = {Phase.READYING: 4.0, Phase.SEALED: 1.5}
+"""One front drives. If a phase lasts this long, it may be dead, and all the others join in."""
+HELPER_REST_S = 0.25
+ANSWER_PATIENCE_S = 4.0
+
+
+class Driver:
+    def __init__(self, front: Front, access: Access, watch: Watch, peer: Peer) -> None:
+        self._front = front
+        self._access = access
+        self._watch = watch
+        self._peer = peer
+        self.tasks = Tasks()
+        self.tasks.repeat(self._advance, HURRIED_POLL_S)
+        # On its own, so that no wait for the other cluster can prolong a seal.
+        self.tasks.repeat(self._give_up_if_overdue, HELPER_REST_S)
+
+    def _waited_s(self) -> float:
+        return time.monotonic() - self._watch.since
+
+    async def _give_up_if_overdue(self) -> None:
+        if departure := self._watch.standing.departure:
+            for swap in cutover.on_waiting(departure, self._waited_s()):
+                await carry_out(self._access.log, swap)
+
+    async def _advance(self) -> None:
+        front, log, phase = self._front, self._access.log, self._watch.standing.phase
+        if phase is None or phase not in HELP_AFTER_S:
+            return
+        if front.cluster.view.fronts()[:1] != [front.name]:
+            if self._waited_s() < HELP_AFTER_S[phase]:
+                return
+            await asyncio.sleep(HELPER_REST_S)
+        sighting = await read_sighting(log, front.cluster.shard_count)
+        try:
+            keys = custody.keys_for(self._access.home, front.server_name, sighting.departure.target)
+        except FileNotFoundError:
+            return  # Another front has seen the handover.
+        replies: list[Reply] = []
+        for request in cutover.next_request(sighting, keys):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(ANSWER_PATIENCE_S):
+                    replies += await self._peer.call(target.ask, request)
+        if phase is Phase.READYING and self._waited_s() < ALERTING_S:
+            await asyncio.sleep(min(HELPER_REST_S, ALERTING_S - self._waited_s()))
+            return
+        for reply in replies:
+            sighting = await read_sighting(log, front.cluster.shard_count)
+            for swap in cutover.on_reply(sighting, reply, keys, self._waited_s()):
+                await carry_out(log, swap)
+                await self._watch.refresh()

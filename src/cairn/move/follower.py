@@ -1,0 +1,113 @@
+"""A shard worker's part in a move: it acts on a seal at once, and mirrors its future shards."""
+
+import asyncio
+import time
+from collections import deque
+
+import msgspec
+
+from cairn.cluster.access import Access
+from cairn.cluster.rpc import Server, remote
+from cairn.cluster.tasks import Tasks
+from cairn.cluster.worker import Worker
+from cairn.move import inspection
+from cairn.move.blob_copy import Pipe
+from cairn.move.channel import Peer
+from cairn.move.mirror import Mirror, Progress
+from cairn.move.pairing import Terms, derive, stored_terms
+from cairn.move.state import ARRIVING, HURRIED_POLL_S, Watch
+from cairn.storage.errors import Unavailable
+
+TERMS_INTERVAL_S = 1.0
+RATE_SAMPLES = 10
+PROOF_PATIENCE_S = 2.0
+
+
+class WorkerProgress(msgspec.Struct, frozen=True):
+    shards: dict[int, Progress]
+    bytes_per_s: float
+
+
+class Follower:
+    def __init__(self, worker: Worker, server: Server, access: Access) -> None:
+        self.mirrors: dict[int, Mirror] = {}
+        self._worker = worker
+        self._access = access
+        self._terms: Terms | None = None
+        self._pipe: Pipe | None = None
+        self._samples: deque[tuple[float, int]] = deque(maxlen=RATE_SAMPLES)
+        self._watch = Watch(lambda: worker.log, lambda: worker.cluster.view, worker.beat)
+        self._tasks = Tasks()
+        offered = (inspection.digest_pages, inspection.take_inventory, inspection.measure_shard)
+        server.provide(inspection.Inspector(worker), *offered)
+        server.provide(self, report_progress, prove_shard)
+        worker.on_view.append(self._match_plan)
+        self._tasks.repeat(self._watch.step, HURRIED_POLL_S)
+        if access.charter.is_standby:
+            self._tasks.repeat(self._read_terms, TERMS_INTERVAL_S)
+
+    def stop(self) -> None:
+        self._tasks.cancel()
+        self._disconnect()
+
+    def bytes_per_s(self) -> float:
+        if len(self._samples) < 2:
+            return 0.0
+        (began, first), (ended, last) = self._samples[0], self._samples[-1]
+        return (last - first) / (ended - began)
+
+    async def _read_terms(self) -> None:
+        """The operator may change the rate, or the old cluster's addresses, at any time."""
+        view = self._worker.cluster.view
+        if view.plan and view.seal != ARRIVING:
+            return
+        if (terms := await stored_terms(self._worker.log)) is None:
+            return
+        self._terms = terms
+        if self._pipe is None:
+            peer = Peer(terms.addresses, derive(self._access.home, b"channel"))
+            self._pipe = Pipe(peer, self._worker.vault, self._allowed_rate)
+        self._pipe.peer.addresses = terms.addresses
+        self._samples.append((time.monotonic(), self._pipe.carried_bytes))
+
+    def _allowed_rate(self) -> float | None:
+        if self._terms is None or self._watch.is_hurried:
+            return None
+        return self._terms.bytes_per_s / max(1, len(self._worker.cluster.view.workers))
+
+    def _match_plan(self) -> None:
+        """Runs before the worker acts on a view, so a mirror never touches a shard in service."""
+        worker, view = self._worker, self._worker.cluster.view
+        if view.seal != ARRIVING or self._pipe is None:
+            self._disconnect()
+            return
+        mine = {i for i, seat in enumerate(view.plan) if seat.owner == worker.identity.name}
+        for index in self.mirrors.keys() - mine:
+            self.mirrors.pop(index).stop()
+        for index in mine - self.mirrors.keys():
+            replica = worker.keepers[index].replica
+            self.mirrors[index] = Mirror(replica, worker.log, self._pipe, worker.has_lease)
+
+    def _disconnect(self) -> None:
+        while self.mirrors:
+            self.mirrors.popitem()[1].stop()
+        if self._pipe is not None:
+            self._pipe.peer.close()
+            self._pipe = None
+
+
+@remote
+async def report_progress(follower: Follower) -> WorkerProgress:
+    shards = {index: mirror.progress() for index, mirror in follower.mirrors.items()}
+    return WorkerProgress(shards, follower.bytes_per_s())
+
+
+@remote
+async def prove_shard(follower: Follower, index: int, sequence: int) -> tuple[int, int]:
+    if index not in follower.mirrors:
+        raise Unavailable(f"Shard {index} is not copied here")
+    proving = follower.mirrors[index].prove(sequence)
+    await asyncio.wait([proving], timeout=PROOF_PATIENCE_S)
+    if not proving.done() or proving.cancelled():
+        raise Unavailable(f"Shard {index} is still being copied")
+    return proving.result()

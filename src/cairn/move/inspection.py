@@ -1,0 +1,92 @@
+"""What the old cluster's shard workers tell about the shards that they own."""
+
+import asyncio
+import time
+
+import msgspec
+from xxhash import xxh3_128_digest
+
+from cairn.cluster.archiver import Archiver
+from cairn.cluster.blobs import CATALOGUE, Staging
+from cairn.cluster.committer import Holding
+from cairn.cluster.replica import ROWS_PER_SLICE, Replica
+from cairn.cluster.rpc import remote
+from cairn.cluster.worker import Worker
+from cairn.move.pairing import Size
+from cairn.storage.engine import prefix_end
+from cairn.storage.errors import Unavailable
+
+DIGESTING_S = 0.25
+REST_PER_WORK = 4
+"""Digests take at most a fifth of an old worker's time."""
+
+
+class Page(msgspec.Struct, array_like=True, frozen=True):
+    """A digest of consecutive rows, of whatever tables, as they stood after one record."""
+
+    sequence: int
+    digest: bytes
+
+
+class Inventory(msgspec.Struct, frozen=True):
+    """The blobs that are alive, apart from those that the catalogue lists after `sequence`."""
+
+    sequence: int
+    staged: list[str]
+    archived: list[str]
+
+
+def digest_page(replica: Replica, start: bytes) -> tuple[bytes, bytes | None]:
+    """The digest of the page at `start`, and where the next one starts if there may be one."""
+    rows = replica.page(start)
+    following = rows[-1][0] + b"\0" if len(rows) == ROWS_PER_SLICE else None
+    return xxh3_128_digest(msgspec.msgpack.encode(rows)), following
+
+
+async def read_catalogue(replica: Replica) -> dict[str, int]:
+    return {
+        key[1:].decode(): int.from_bytes(size)
+        async for page in replica.pages(CATALOGUE.prefix, prefix_end(CATALOGUE.prefix))
+        for key, size in page
+    }
+
+
+class Inspector:
+    def __init__(self, worker: Worker) -> None:
+        self.digesting = asyncio.Lock()
+        self._worker = worker
+
+    def owned(self, index: int) -> tuple[Holding, Archiver]:
+        keeper = self._worker.keepers[index]
+        if keeper.holding is None or keeper.archiver is None or not self._worker.has_lease():
+            raise Unavailable(f"Shard {index} is not served here")
+        return keeper.holding, keeper.archiver
+
+
+@remote
+async def digest_pages(inspector: Inspector, index: int, start: bytes) -> list[Page]:
+    """Writes go on between pages, so each names the record that it is exact for."""
+    pages: list[Page] = []
+    following: bytes | None = start
+    deadline = time.monotonic() + DIGESTING_S
+    while following is not None and (not pages or time.monotonic() < deadline):
+        async with inspector.digesting:
+            holding, began = inspector.owned(index)[0], time.monotonic()
+            digest, following = digest_page(holding.replica, following)
+            pages.append(Page(holding.sequence, digest))
+            await asyncio.sleep((time.monotonic() - began) * REST_PER_WORK)
+    return pages
+
+
+@remote
+async def take_inventory(inspector: Inspector, index: int) -> Inventory:
+    holding, archiver = inspector.owned(index)
+    staged = holding.shard.local(Staging).names
+    return Inventory(holding.sequence, sorted(staged), sorted(archiver.manifest.blobs()))
+
+
+@remote
+async def measure_shard(inspector: Inspector, index: int) -> Size:
+    holding, archiver = inspector.owned(index)
+    manifest, catalogue = archiver.manifest, await read_catalogue(holding.replica)
+    return Size(manifest.snapshot_bytes + manifest.segment_bytes(), sum(catalogue.values()))

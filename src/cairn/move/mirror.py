@@ -1,0 +1,213 @@
+"""Keeps one shard of the new cluster a verified, durable copy of the old cluster's."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from cairn.cluster.blobs import CATALOGUE
+from cairn.cluster.directory import SEAL_KEY, Manifest
+from cairn.cluster.overlay import Writes
+from cairn.cluster.replica import Replica
+from cairn.cluster.tasks import Tasks
+from cairn.move import source
+from cairn.move.blob_copy import Pipe, Shelf
+from cairn.move.inspection import read_catalogue
+from cairn.move.log_copy import LogCopy
+from cairn.move.state import ARRIVING
+from cairn.move.verifier import Mismatch, Verifier
+from cairn.storage.errors import Unavailable
+from cairn.storage.log import Log, read_key
+
+logger = logging.getLogger(__name__)
+
+FOLLOW_INTERVAL_S = 0.25
+BLOB_INTERVAL_S = 0.05
+PREFETCH_INTERVAL_S = 1.0
+PIN_INTERVAL_S = 5.0
+SWEEP_INTERVAL_S = 10.0
+
+
+class Progress(msgspec.Struct, frozen=True):
+    held_bytes: int = 0
+    lag_s: float | None = None
+    """How old the copy is, blobs included. None until it has caught up once."""
+    is_verified: bool = False
+    mismatches: int = 0
+
+
+class Mirror:
+    def __init__(self, replica: Replica, log: Log, pipe: Pipe, has_lease: Callable[[], bool]):
+        self._index = replica.index
+        self._replica = replica
+        self._log = log
+        self._pipe = pipe
+        self._has_lease = has_lease
+        self._copy = LogCopy(replica.index, log)
+        self._shelf = Shelf(replica.index, pipe)
+        self._verifier = Verifier(replica)
+        self._offered = Manifest()
+        self._catalogue: dict[str, int] = {}
+        self._owed: set[str] = set()
+        """Listed blobs that may not have been copied."""
+        self._catalogued_erasures = -1
+        self._applied_at: float | None = None
+        self._whole_at: float | None = None
+        self._mismatches = 0
+        self._sweep_due = 0.0
+        self._stepping = asyncio.Lock()
+        self._is_loaded = False
+        self._tasks = Tasks()
+        self._tasks.spawn(self._start())
+
+    def stop(self) -> None:
+        self._tasks.cancel()
+        self._replica.on_replay = None
+
+    def progress(self) -> Progress:
+        sizes, manifest = self._shelf.sizes, self._copy.manifest
+        held = sum(size for name, size in self._catalogue.items() if name in sizes)
+        if self._is_behind_log():
+            held += sum(sizes.get(name, 0) for name in self._offered.blobs())
+        else:
+            held += manifest.snapshot_bytes + manifest.segment_bytes()
+        lag_s = None if self._whole_at is None else time.monotonic() - self._whole_at
+        return Progress(held, lag_s, self._verifier.start is None, self._mismatches)
+
+    def prove(self, sequence: int) -> asyncio.Task[tuple[int, int]]:
+        """Make the shard durable here through this record, and return its running digest.
+
+        The work follows what was written since the last step, and not the size of the shard.
+        """
+        return self._tasks.spawn(self._prove(sequence))
+
+    async def _prove(self, sequence: int) -> tuple[int, int]:
+        replica, copy = self._replica, self._copy
+        if not self._is_loaded:
+            raise Unavailable("The copy is being resumed")
+        if not copy.head.sequence == replica.sequence == sequence:
+            await self._follow()
+        await self._copy_owed()
+        is_whole = (
+            (copy.head.sequence, copy.head.digest) == (replica.sequence, replica.digest)
+            and self._catalogued_erasures == replica.erasures
+            and self._owed <= self._shelf.sizes.keys()
+        )
+        if not is_whole or self._verifier.start is not None:
+            raise Unavailable(f"The copy of shard {self._index} is not whole and verified")
+        return copy.head.sequence, copy.head.digest
+
+    async def _start(self) -> None:
+        while not self._is_loaded:
+            try:
+                await self._copy.load()
+                await self._shelf.take_stock()
+                self._is_loaded = True
+            except Unavailable:
+                await asyncio.sleep(FOLLOW_INTERVAL_S)
+        self._replica.on_replay = self._note_blobs
+        self._tasks.repeat(self._follow, FOLLOW_INTERVAL_S)
+        self._tasks.repeat(self._copy_owed, BLOB_INTERVAL_S)
+        self._tasks.repeat(self._tend_archive, FOLLOW_INTERVAL_S)
+        self._tasks.repeat(self._prefetch, PREFETCH_INTERVAL_S)
+        self._tasks.repeat(self._pin_if_behind, PIN_INTERVAL_S)
+        self._tasks.repeat(self._mend, SWEEP_INTERVAL_S)
+
+    def _is_behind_log(self) -> bool:
+        return self._copy.head.sequence < self._offered.trimmed
+
+    async def _follow(self) -> None:
+        async with self._stepping:
+            start, pages = self._verifier.start, []
+            if start is not None and self._applied_at is not None and not self._is_behind_log():
+                pages = await self._pipe.peer.call(source.read_digests, self._index, start)
+            asked_at = time.monotonic()
+            if not await self._copy_records():
+                return
+            if start is not None:
+                try:
+                    await self._verifier.compare(start, pages)
+                except Mismatch as error:
+                    logger.error("Shard %d is being rebuilt: %s", self._index, error)
+                    self._mismatches += 1
+                    self._replica.erase()
+            await self._replica.catch_up()
+            await self._list_blobs()
+            self._applied_at = asked_at
+
+    async def _copy_records(self) -> bool:
+        """Whether this log now has all that the old one had when this began."""
+        goal = None
+        while goal is None or self._copy.head.sequence < goal:
+            after = self._copy.head.sequence
+            excerpt = await self._pipe.peer.call(source.read_log, self._index, after)
+            self._offered, goal = excerpt.manifest, goal or excerpt.head.sequence
+            if self._is_behind_log() or self._log.is_crowded():
+                return False
+            await self._copy.append(after, excerpt)
+        return True
+
+    async def _list_blobs(self) -> None:
+        """Rows that came from a snapshot passed through no record, so they are read here."""
+        erasures = self._replica.erasures
+        if self._catalogued_erasures != erasures:
+            self._catalogue = await read_catalogue(self._replica)
+            self._owed, self._catalogued_erasures = set(self._catalogue), erasures
+
+    def _note_blobs(self, writes: Writes) -> None:
+        for key, size in writes.items():
+            if key.startswith(CATALOGUE.prefix):
+                name = key[1:].decode()
+                if size is None:
+                    self._catalogue.pop(name, None)
+                    self._owed.discard(name)
+                else:
+                    self._catalogue[name] = int.from_bytes(size)
+                    self._owed.add(name)
+
+    async def _copy_owed(self) -> None:
+        applied_at, names = self._applied_at, set(self._owed)
+        await self._shelf.fetch(names, self._pipe.needed_lane)
+        self._owed -= names
+        self._whole_at = applied_at
+
+    async def _prefetch(self) -> None:
+        """Copy blobs as they are written, so that a large merge is here before it is published."""
+        inventory = await self._pipe.peer.call(source.read_inventory, self._index)
+        await self._shelf.fetch(inventory.staged, self._pipe.bulk_lane)
+
+    async def _pin_if_behind(self) -> None:
+        if self._applied_at is None or self._is_behind_log():
+            await self._pipe.peer.call(source.pin, self._index)
+
+    async def _tend_archive(self) -> None:
+        """Sweeping shares this task, so that it never takes a blob that is about to be adopted."""
+        if self._copy.is_older_than(manifest := self._offered):
+            await self._shelf.fetch(manifest.blobs(), self._pipe.bulk_lane)
+            await self._copy.adopt(manifest)
+        if time.monotonic() > self._sweep_due and not self._is_behind_log():
+            self._sweep_due = time.monotonic() + SWEEP_INTERVAL_S
+            await self._sweep()
+
+    async def _sweep(self) -> None:
+        """Delete only what the old cluster has dropped for good, and nothing here still names."""
+        stored = await self._pipe.vault.names(self._shelf.folder)
+        inventory = await self._pipe.peer.call(source.read_inventory, self._index)
+        await self._follow()
+        async with self._stepping:
+            await self._copy.load()
+            is_current = (
+                await read_key(self._log, SEAL_KEY) == ARRIVING
+                and (self._replica.sequence or 0) >= inventory.sequence
+                and self._catalogued_erasures == self._replica.erasures
+            )
+            live = self._catalogue.keys() | self._copy.manifest.blobs()
+            awaited = {*inventory.staged, *inventory.archived, *self._offered.blobs()}
+        if is_current and self._has_lease():
+            await self._shelf.discard(stored - live - awaited)
+
+    async def _mend(self) -> None:
+        if self._shelf.sizes:
+            await self._pipe.vault.mend(self._shelf.folder, sorted(self._shelf.sizes))

@@ -1,0 +1,223 @@
+"""What the operator's commands do. They only ask and watch: the clusters do the work."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator, Callable, Sequence
+from typing import Any
+
+import msgspec
+
+from cairn.cluster import directory
+from cairn.cluster.access import Access
+from cairn.cluster.client import Cluster
+from cairn.cluster.directory import Tenure
+from cairn.move import cutover, pairing, source, target
+from cairn.move.channel import Peer
+from cairn.move.cutover import Departure, Phase, Refused, Swap
+from cairn.move.pairing import Farewell, Invitation, Size
+from cairn.move.state import TENURES, carry_out, read_standing
+from cairn.move.target import CopyProgress
+from cairn.storage.engine import Row
+from cairn.storage.errors import Unavailable
+
+POLL_S = 0.25
+PATIENCE_S = 30.0
+"""How long a command waits for a cluster that does not answer."""
+PAIRING_PATIENCE_S = 5.0
+
+
+class Status(msgspec.Struct, frozen=True):
+    phase: str
+    copied_bytes: int = 0
+    total_bytes: int = 0
+    bytes_per_s: int = 0
+    seconds_left: float | None = None
+    lag_s: float | None = None
+    verified_shards: int = 0
+    shards: int = 0
+    is_caught_up: bool = False
+    is_active: bool = False
+    """The new cluster is serving."""
+    pause_s: float | None = None
+    """How long the last cutover or rehearsal stayed sealed."""
+    problems: list[str] = []
+
+
+async def _persist(step: Callable[[], Any], patience_s: float = PATIENCE_S) -> Any:
+    deadline = time.monotonic() + patience_s
+    while True:
+        try:
+            return await step()
+        except Unavailable:
+            if time.monotonic() > deadline:
+                raise
+        await asyncio.sleep(POLL_S)
+
+
+class Operator:
+    """Acts on the old cluster."""
+
+    def __init__(self, access: Access) -> None:
+        self._access = access
+        self._log = access.log
+        self._peers: dict[str, Peer] = {}
+
+    def close(self) -> None:
+        for peer in self._peers.values():
+            peer.close()
+
+    async def start(self, invitation: Invitation, bytes_per_s: int) -> None:
+        standing = await _persist(lambda: read_standing(self._log))
+        if self._access.charter.is_standby and (standing.is_arriving or not standing.arrival):
+            raise Refused("This cluster is a standby. Give the old cluster as --dir.")
+        cutover.start(standing.departure, invitation.cluster_id)
+        terms, size = await self._terms(bytes_per_s), await _persist(self._measure)
+        try:
+            peer = self._peer(invitation)
+            await _persist(lambda: peer.call(target.offer, terms, size), PAIRING_PATIENCE_S)
+        except Unavailable as error:
+            raise Refused(
+                "The new cluster is not running, cannot be reached, or has another pairing "
+                f"secret ({error})."
+            ) from error
+        row = (pairing.INVITATION_KEY, directory.encode(invitation))
+        await self._request(lambda now: cutover.start(now, invitation.cluster_id), [row])
+
+    async def abort(self) -> None:
+        await self._request(cutover.abort)
+
+    async def cut_over(self, is_rehearsal: bool) -> None:
+        """Return once the attempt has succeeded. After a real one, the new cluster is serving."""
+        asked = await self._request(lambda now: cutover.begin(now, is_rehearsal))
+        while True:
+            now = await self._departure()
+            if asked is None or now is None or now.phase is Phase.ABORTED:
+                raise Refused("The move was aborted. The old cluster is still serving.")
+            if now.handover:
+                invitation = await _persist(lambda: pairing.stored_invitation(self._log))
+                await activate(Farewell(invitation, now.handover))
+                return
+            if now.attempt == asked.attempt and now.failure:
+                raise Refused(f"{now.failure} The old cluster is still serving.")
+            if now.phase is Phase.COPYING or now.attempt != asked.attempt:
+                if is_rehearsal and now.attempt == asked.attempt:
+                    return
+                raise Refused("Another attempt has taken this one's place. See cairn move status.")
+            await asyncio.sleep(POLL_S / 5)
+
+    async def watch(self) -> AsyncIterator[Status]:
+        """Statuses until the copy has caught up."""
+        while True:
+            yield (status := await self.status())
+            if status.is_caught_up or status.phase == Phase.HANDED_OVER.value:
+                return
+            if status.phase in (Phase.ABORTED.value, "none"):
+                raise Refused("No move is under way. Begin one with: cairn move start --to NEW")
+            await asyncio.sleep(POLL_S)
+
+    async def status(self) -> Status:
+        standing = await _persist(lambda: read_standing(self._log))
+        if (departure := standing.departure) is None:
+            if standing.arrival and not standing.is_arriving:
+                return Status("moved in", is_active=True)
+            return Status("standing by" if self._access.charter.is_standby else "none")
+        if departure.phase is Phase.ABORTED:
+            return Status(departure.phase.value)
+        problems = [departure.failure] if departure.failure else []
+        progress, size = CopyProgress(), Size(0, 0)
+        try:
+            peer = self._peer(await pairing.stored_invitation(self._log))
+            progress = await peer.call(target.copy_progress)
+        except Unavailable as error:
+            problems.append(f"No word from the new cluster: {error}.")
+        if not departure.is_sealed:
+            with contextlib.suppress(Unavailable):
+                size = await self._measure()
+        return _status(departure, progress, size, self._access.charter.shard_count, problems)
+
+    async def _departure(self) -> Departure | None:
+        departure: Departure | None = (await _persist(lambda: read_standing(self._log))).departure
+        return departure
+
+    async def _request(
+        self, decide: Callable[[Departure | None], list[Swap[Departure]]], also: Sequence[Row] = ()
+    ) -> Departure | None:
+        """Try until the request has taken effect, and return the state that it led to."""
+        while swaps := decide(departure := await self._departure()):
+            with contextlib.suppress(Unavailable):
+                if await carry_out(self._log, swaps[0], also):
+                    return swaps[0].new
+            await asyncio.sleep(POLL_S)
+        return departure
+
+    async def _terms(self, bytes_per_s: int) -> pairing.Terms:
+        charter = self._access.charter
+        (tenures,) = await _persist(lambda: self._log.read([TENURES]))
+        epoch = max((directory.decode(v, type=Tenure).epoch for _, v in tenures), default=0)
+        return pairing.Terms(
+            format=directory.FORMAT_VERSION,
+            cluster_id=charter.cluster_id,
+            server_name=charter.server_name,
+            shard_count=charter.shard_count,
+            first_epoch=(epoch // pairing.EPOCHS_PER_CLUSTER + 1) * pairing.EPOCHS_PER_CLUSTER,
+            addresses=pairing.addresses_of(charter, pairing.DEPARTURE_PORT),
+            bytes_per_s=bytes_per_s,
+        )
+
+    async def _measure(self) -> Size:
+        cluster = Cluster("", self._access.charter.shard_count, self._access.dialer)
+        cluster.adopt(directory.parse_view((await self._log.read([directory.VIEW_SPAN]))[0]))
+        return await source.measure(cluster)
+
+    def _peer(self, invitation: Invitation) -> Peer:
+        if invitation.cluster_id not in self._peers:
+            self._peers[invitation.cluster_id] = Peer(invitation.addresses, invitation.secret)
+        return self._peers[invitation.cluster_id]
+
+
+async def activate(farewell: Farewell) -> None:
+    """Carry the handover to the new cluster, and wait until it serves."""
+    peer = Peer(farewell.invitation.addresses, farewell.invitation.secret)
+
+    async def deliver() -> None:
+        await peer.call(target.ask, farewell.handover)
+        if not (await peer.call(target.copy_progress)).is_active:
+            raise Unavailable("Its shards are not all open")
+
+    try:
+        await _persist(deliver)
+    except Unavailable as error:
+        raise Refused(
+            f"The server has been handed over, but the new cluster is not serving ({error}). "
+            "The old nodes keep telling it. See docs/moving.md if they cannot reach it."
+        ) from error
+    finally:
+        peer.close()
+
+
+def _status(
+    departure: Departure, progress: CopyProgress, size: Size, shards: int, problems: list[str]
+) -> Status:
+    total = max(size.archived_bytes + size.blob_bytes, progress.held_bytes)
+    seconds_left = None
+    if progress.is_caught_up:
+        seconds_left = 0.0
+    elif progress.bytes_per_s:
+        seconds_left = round((total - progress.held_bytes) / progress.bytes_per_s, 1)
+    if progress.mismatches:
+        problems.append(f"Shards rebuilt after failing verification: {progress.mismatches}.")
+    return Status(
+        phase=departure.phase.value,
+        copied_bytes=total if progress.is_caught_up else progress.held_bytes,
+        total_bytes=total,
+        bytes_per_s=round(progress.bytes_per_s),
+        seconds_left=seconds_left,
+        lag_s=None if progress.lag_s is None else round(progress.lag_s, 2),
+        verified_shards=progress.verified_shards,
+        shards=shards,
+        is_caught_up=progress.is_caught_up,
+        is_active=progress.is_active,
+        pause_s=round(departure.sealed_s, 3) or None,
+        problems=problems,
+    )

@@ -1,0 +1,168 @@
+"""What two clusters agree on before anything is copied."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from hashlib import blake2b
+from pathlib import Path
+
+import msgspec
+from humanfriendly import format_size
+
+from cairn.cluster import directory
+from cairn.cluster.access import Access
+from cairn.cluster.allowances import MIN_EMBEDDED_BUDGET_BYTES, MIN_ETCD_NODE_BUDGET_BYTES
+from cairn.cluster.directory import Tenure
+from cairn.cluster.home import Charter, Home, SetupError
+from cairn.move.cutover import Arrival, Handover, Refused, Swap
+from cairn.move.state import carry_out, read_standing
+from cairn.storage.errors import Unavailable
+from cairn.storage.log import Change, Log, read_key
+from cairn.storage.vault.placement import spares
+
+FORMAT_VERSION = 1
+DEPARTURE_PORT, ARRIVAL_PORT = 5, 6
+"""Offsets from a node's internal port."""
+INVITATION_KEY, TERMS_KEY = b"v/invitation", b"v/terms"
+EPOCHS_PER_CLUSTER = 10**9
+ENGINE_BYTES_PER_ARCHIVED_BYTE = 2
+PAIRING_POLL_S = 0.2
+
+
+class Invitation(msgspec.Struct, frozen=True):
+    """All that it takes to move into a standby cluster."""
+
+    format: int
+    cluster_id: str
+    secret: bytes
+    addresses: list[str]
+
+
+class Farewell(msgspec.Struct, frozen=True):
+    """What a retired node keeps on its own disk, so that it can forward without its log."""
+
+    invitation: Invitation
+    handover: Handover
+
+
+class Size(msgspec.Struct, frozen=True):
+    archived_bytes: int
+    """Snapshots and segments, from which an engine is built."""
+    blob_bytes: int
+
+
+class Terms(msgspec.Struct, frozen=True):
+    format: int
+    cluster_id: str
+    server_name: str
+    shard_count: int
+    first_epoch: int
+    """Past any epoch of the old cluster, so that no blob's name is used twice."""
+    addresses: list[str]
+    bytes_per_s: int
+
+
+def addresses_of(charter: Charter, port: int) -> list[str]:
+    return [node.address(port) for node in charter.roster.nodes]
+
+
+def derive(home: Home, purpose: bytes) -> bytes:
+    return blake2b(home.pairing_file.read_bytes(), digest_size=32, person=purpose).digest()
+
+
+def invite(home: Home) -> Invitation:
+    charter = home.read_charter()
+    if not charter.is_standby:
+        raise SetupError(
+            f"{home.path} is not empty: it holds a server of its own. "
+            "Create the new cluster with --standby."
+        )
+    if not home.pairing_file.exists():
+        raise SetupError(f"{home.path} has no pairing secret. Create a new standby cluster.")
+    addresses = addresses_of(charter, ARRIVAL_PORT)
+    return Invitation(FORMAT_VERSION, charter.cluster_id, derive(home, b"channel"), addresses)
+
+
+def read_invitation(path: Path) -> Invitation:
+    """From a standby cluster's directory, or from the file that `cairn move invite` made."""
+    if not path.is_file():
+        return invite(Home.around(path))
+    try:
+        invitation = msgspec.json.decode(path.read_bytes(), type=Invitation)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise SetupError(f"{path} is not an invitation ({error}).") from error
+    if invitation.format != FORMAT_VERSION:
+        raise SetupError(f"{path} is from another release. Run the same one on both clusters.")
+    if not invitation.addresses or not all(
+        address.rpartition(":")[2].isdigit() for address in invitation.addresses
+    ):
+        raise SetupError(f"{path} must list the new cluster's addresses, as HOST:PORT.")
+    return invitation
+
+
+def read_farewell(path: Path) -> Farewell:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Farewell)
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise SetupError(f"{path} is not a record of a handover ({error}).") from error
+
+
+async def stored_invitation(log: Log) -> Invitation:
+    if not (value := await read_key(log, INVITATION_KEY)):
+        raise Unavailable("No move has begun")
+    return directory.decode(value, type=Invitation)
+
+
+async def stored_terms(log: Log) -> Terms | None:
+    value = await read_key(log, TERMS_KEY)
+    return directory.decode(value, type=Terms) if value else None
+
+
+def needed_bytes(size: Size, charter: Charter) -> int:
+    """About how much disk a cluster of this shape takes to hold the data."""
+    nodes = len(charter.roster.staying())
+    vault = (size.archived_bytes + size.blob_bytes) * nodes // (nodes - spares(nodes))
+    engines = size.archived_bytes * ENGINE_BYTES_PER_ARCHIVED_BYTE * min(nodes, 2)
+    least = MIN_ETCD_NODE_BUDGET_BYTES if charter.has_etcd else MIN_EMBEDDED_BUDGET_BYTES
+    return vault + engines + nodes * least // 2
+
+
+async def accept(access: Access, terms: Terms, size: Size) -> None:
+    """Bind this standby cluster to one old cluster for good. That one may offer again."""
+    log, charter = access.log, access.charter
+    if terms.format != directory.FORMAT_VERSION:
+        raise Refused("The clusters run releases with different formats. Upgrade the older one.")
+    standing, earlier = await read_standing(log), await stored_terms(log)
+    if earlier and not (standing.is_arriving and earlier.cluster_id == terms.cluster_id):
+        raise Refused(f"The new cluster is not empty: it holds data of {earlier.server_name}.")
+    budget_bytes = int(await read_key(log, directory.BUDGET_KEY) or charter.budget_bytes)
+    if (needed := needed_bytes(size, charter)) > budget_bytes:
+        raise Refused(
+            f"The new cluster's budget of {format_size(budget_bytes)} is too small: "
+            f"the data needs about {format_size(needed)} there."
+        )
+    if earlier:
+        terms = msgspec.structs.replace(terms, first_epoch=earlier.first_epoch)
+        await log.commit([Change(put=[(TERMS_KEY, directory.encode(terms))])])
+        return
+    free = directory.encode(Tenure(terms.first_epoch))
+    rows = [(directory.tenure_key(index), free) for index in range(terms.shard_count)]
+    rows.append((TERMS_KEY, directory.encode(terms)))
+    if not await carry_out(log, Swap(None, Arrival(charter.cluster_id)), rows):
+        await accept(access, terms, size)
+
+
+async def await_pairing(access: Access, on_waiting: Callable[[], None]) -> None:
+    """A standby cluster has no name and no shards until it is told those of the old one."""
+    home = access.home
+    if not access.charter.is_standby or home.key_file.exists() or home.farewell_file.exists():
+        return
+    on_waiting()
+    while True:
+        with contextlib.suppress(Unavailable, BlockingIOError):
+            await access.refresh()
+            if terms := await stored_terms(access.log):
+                home.adopt(terms.server_name, terms.shard_count)
+                await access.refresh()
+                return
+        await asyncio.sleep(PAIRING_POLL_S)

@@ -1,0 +1,107 @@
+"""What the old cluster lets the new one read. It knows shards, records and blobs, and no table."""
+
+import asyncio
+from dataclasses import dataclass
+
+import msgspec
+
+from cairn.cluster import directory
+from cairn.cluster.access import Access
+from cairn.cluster.client import Cluster
+from cairn.cluster.directory import Manifest
+from cairn.cluster.replica import RECORDS_PER_READ
+from cairn.cluster.rpc import remote
+from cairn.cluster.shard import now_ms
+from cairn.move import inspection
+from cairn.move.inspection import Inventory, Page
+from cairn.move.pairing import Size
+from cairn.move.state import parse_head
+from cairn.storage.errors import Unavailable
+from cairn.storage.log import MAX_COMMIT_BYTES, Change, single
+from cairn.storage.vault import BlobMissing
+
+PIN_LIFETIME_MS = 30_000
+PIECE_BYTES = 4 << 20
+EXCERPT_BYTES = MAX_COMMIT_BYTES // 2
+
+
+@dataclass(frozen=True, slots=True)
+class Source:
+    access: Access
+    cluster: Cluster
+
+
+class Excerpt(msgspec.Struct, frozen=True):
+    """One shard's part of the log at one instant."""
+
+    head: directory.Head
+    manifest: Manifest
+    records: list[bytes]
+    """Consecutive, from the one asked for. Empty if that one has left the log."""
+
+
+def owner_address(cluster: Cluster, index: int) -> str:
+    plan = cluster.view.plan
+    if not plan or not (address := cluster.address_of(plan[index].owner)):
+        raise Unavailable(f"Shard {index} has no owner")
+    return address
+
+
+@remote
+async def read_log(source: Source, index: int, after: int) -> Excerpt:
+    head, stored, rows = await source.access.log.read(
+        [
+            single(directory.head_key(index)),
+            single(directory.manifest_key(index)),
+            directory.records_after(index, after, RECORDS_PER_READ),
+        ]
+    )
+    manifest = directory.parse_manifest(stored)
+    records: list[bytes] = []
+    size = 0
+    for _, record in rows if after >= manifest.trimmed else []:
+        size += len(record)
+        if records and size > EXCERPT_BYTES:
+            break
+        records.append(record)
+    return Excerpt(parse_head(head[0][1] if head else None), manifest, records)
+
+
+@remote
+async def read_piece(source: Source, name: str, offset: int) -> bytes:
+    try:
+        return await source.access.vault.read(name, offset, PIECE_BYTES)
+    except BlobMissing as error:
+        raise Unavailable(f"Blob {name} is gone, or not yet written") from error
+
+
+@remote
+async def pin(source: Source, index: int) -> None:
+    """Keep the shard's present snapshot, and so every later segment, for a while."""
+    row = (directory.pin_key(index), b"%d" % (now_ms() + PIN_LIFETIME_MS))
+    await source.access.log.commit([Change(put=[row])])
+
+
+@remote
+async def read_digests(source: Source, index: int, start: bytes) -> list[Page]:
+    address = owner_address(source.cluster, index)
+    return await source.cluster.dialer.call(address, inspection.digest_pages, index, start)
+
+
+@remote
+async def read_inventory(source: Source, index: int) -> Inventory:
+    address = owner_address(source.cluster, index)
+    return await source.cluster.dialer.call(address, inspection.take_inventory, index)
+
+
+async def measure(cluster: Cluster) -> Size:
+    sizes = await asyncio.gather(
+        *[
+            cluster.dialer.call(owner_address(cluster, index), inspection.measure_shard, index)
+            for index in range(cluster.shard_count)
+        ]
+    )
+    return Size(sum(s.archived_bytes for s in sizes), sum(s.blob_bytes for s in sizes))
+
+
+OFFERED = (read_log, read_piece, pin, read_digests, read_inventory)

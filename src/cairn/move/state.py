@@ -1,0 +1,138 @@
+"""The state of a move as a cluster's log keeps it, and how a process keeps up with it."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from cairn.cluster import directory
+from cairn.cluster.directory import ARRIVAL_KEY, DEPARTURE_KEY, SEAL_KEY, Head, Tenure, View
+from cairn.move.cutover import Arrival, Departure, Phase, Sighting, State, Swap
+from cairn.storage.engine import Row, prefix_end
+from cairn.storage.log import Change, Log, Span, single
+
+ARRIVING, LEAVING = b"arriving", b"leaving"
+"""The values of the seal. They differ, so that a copy's late write cannot land in a later move."""
+
+CALM_POLL_S, HURRIED_POLL_S = 0.1, 0.025
+HURRY_S = 20.0
+"""How long the new cluster stays alert after it is told of a cutover."""
+
+_HEADS = Span(b"h/", prefix_end(b"h/"))
+TENURES = Span(b"o/", prefix_end(b"o/"))
+
+
+@dataclass(frozen=True, slots=True)
+class Standing:
+    """A cluster that was moved into, and is moved out of, has both."""
+
+    departure: Departure | None = None
+    arrival: Arrival | None = None
+
+    @classmethod
+    def parse(cls, departure: bytes | None, arrival: bytes | None) -> "Standing":
+        return cls(
+            directory.decode(departure, type=Departure) if departure else None,
+            directory.decode(arrival, type=Arrival) if arrival else None,
+        )
+
+    @property
+    def is_arriving(self) -> bool:
+        return self.arrival is not None and self.arrival.is_sealed
+
+    @property
+    def phase(self) -> Phase | None:
+        return self.departure.phase if self.departure else None
+
+
+async def read_values(log: Log, *keys: bytes) -> list[bytes | None]:
+    return [rows[0][1] if rows else None for rows in await log.read([single(k) for k in keys])]
+
+
+async def read_standing(log: Log) -> Standing:
+    return Standing.parse(*await read_values(log, DEPARTURE_KEY, ARRIVAL_KEY))
+
+
+def parse_head(value: bytes | None) -> Head:
+    return directory.decode(value, type=Head) if value else Head()
+
+
+async def read_sighting(log: Log, shard_count: int) -> Sighting:
+    spans = [single(DEPARTURE_KEY), _HEADS, TENURES, directory.INCARNATION_SPAN]
+    departure, stored, tenures, members = await log.read(spans)
+    by_key = dict(stored)
+    heads = [parse_head(by_key.get(directory.head_key(index))) for index in range(shard_count)]
+    owners = {directory.decode(value, type=Tenure).incarnation for _, value in tenures}
+    return Sighting(
+        directory.decode(departure[0][1], type=Departure),
+        tuple((head.sequence, head.digest) for head in heads),
+        # A worker is removed only once its lease, and so those of its fronts, has run out.
+        is_quiet=owners.isdisjoint(value.decode() for _, value in members),
+    )
+
+
+async def carry_out(log: Log, swap: Swap[State], also: Sequence[Row] = ()) -> bool:
+    """After `Unavailable` the swap may still land, which the cutover allows for."""
+    is_departure = isinstance(swap.new, Departure)
+    key, seal = (DEPARTURE_KEY, LEAVING) if is_departure else (ARRIVAL_KEY, ARRIVING)
+    was_sealed = swap.old is not None and swap.old.is_sealed
+    expect = [
+        (key, None if swap.old is None else msgspec.msgpack.encode(swap.old)),
+        (SEAL_KEY, seal if was_sealed else None),
+    ]
+    put: list[Row] = [(key, msgspec.msgpack.encode(swap.new)), *also]
+    if swap.new.is_sealed:
+        change = Change(expect, [*put, (SEAL_KEY, seal)])
+    else:
+        change = Change(expect, put, [(SEAL_KEY, SEAL_KEY + b"\0")])
+    return (await log.commit([change]))[0]
+
+
+class Watch:
+    """Costs nothing while the cluster's view shows no change, and polls the log in a cutover."""
+
+    def __init__(
+        self,
+        log: Callable[[], Log],
+        view: Callable[[], View],
+        on_change: Callable[[], Awaitable[None]],
+    ) -> None:
+        self.standing = Standing()
+        self.since = time.monotonic()
+        """When this process first saw the present standing."""
+        self._log = log
+        self._view = view
+        self._on_change = on_change
+        self._values: list[bytes | None] = [None, None]
+        self._is_handled = False
+        self._reading = asyncio.Lock()
+
+    @property
+    def is_hurried(self) -> bool:
+        arrival = self.standing.arrival
+        if arrival is not None and arrival.is_sealed:
+            return bool(arrival.locked_key) and time.monotonic() < self.since + HURRY_S
+        return self.standing.phase in (Phase.READYING, Phase.SEALED)
+
+    async def step(self) -> None:
+        view = self._view()
+        if self.is_hurried or [view.departure, view.arrival] != self._values:
+            await self.refresh()
+        elif not self._is_handled:
+            await self._handle()
+        await asyncio.sleep(0 if self.is_hurried else CALM_POLL_S)
+
+    async def refresh(self) -> None:
+        async with self._reading:
+            values = await read_values(self._log(), DEPARTURE_KEY, ARRIVAL_KEY)
+            if values != self._values:
+                self._values, self.standing = values, Standing.parse(*values)
+                self.since, self._is_handled = time.monotonic(), False
+            if not self._is_handled:
+                await self._handle()
+
+    async def _handle(self) -> None:
+        await self._on_change()
+        self._is_handled = True

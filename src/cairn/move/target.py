@@ -1,0 +1,141 @@
+"""What the new cluster answers to the old one and to the operator."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import msgspec
+from msgspec import Raw
+
+from cairn.cluster.access import Access
+from cairn.cluster.client import Cluster
+from cairn.cluster.rpc import remote
+from cairn.cluster.shard import now_ms
+from cairn.move import custody, cutover, pairing
+from cairn.move.cutover import Handover, Heads, Prepare, Prove, Refused, Reply, Request, Swap
+from cairn.move.follower import prove_shard, report_progress
+from cairn.move.mirror import Progress
+from cairn.move.source import owner_address
+from cairn.move.state import carry_out, read_standing
+from cairn.protocol.errors import MatrixError
+from cairn.storage.errors import Unavailable
+from cairn.storage.log import read_key
+
+CLOSE_S = 3.0
+"""A copy that lags by more than this is not asked for a proof."""
+RELAY_WINDOW_MS = 3600 * 1000
+"""After this the old cluster can do no more here than any client. Its calls last a minute."""
+_ACTIVATED_KEY = b"v/activated"
+
+
+class CopyProgress(msgspec.Struct, frozen=True):
+    is_active: bool = False
+    held_bytes: int = 0
+    bytes_per_s: float = 0.0
+    lag_s: float | None = None
+    verified_shards: int = 0
+    mismatches: int = 0
+    is_caught_up: bool = False
+
+
+class Target:
+    def __init__(self, access: Access) -> None:
+        self.access = access
+        self.cluster: Cluster | None = None
+        """None until the cluster is paired and has shards."""
+        self.activated_ms: int | None = None
+
+    def workers(self) -> Cluster:
+        if self.cluster is None:
+            raise Unavailable("The new cluster is starting its workers")
+        return self.cluster
+
+
+@contextmanager
+def _explaining() -> Iterator[None]:
+    try:
+        yield
+    except Refused as refusal:
+        raise MatrixError(409, "M_UNKNOWN", str(refusal)) from refusal
+
+
+@remote
+async def offer(target: Target, terms: pairing.Terms, size: pairing.Size) -> None:
+    with _explaining():
+        await pairing.accept(target.access, terms, size)
+
+
+@remote
+async def copy_progress(target: Target) -> CopyProgress:
+    cluster = target.workers()
+    view = cluster.view
+    if view.seal is None:
+        return CopyProgress(is_active=view.is_settled())
+    calls = [cluster.dialer.call(cluster.address_of(w), report_progress) for w in view.workers]
+    answers = await asyncio.gather(*calls, return_exceptions=True)
+    reports = [answer for answer in answers if not isinstance(answer, BaseException)]
+    found = {index: each for report in reports for index, each in report.shards.items()}
+    shards = [found.get(index, Progress()) for index in range(cluster.shard_count)]
+    lags = [shard.lag_s for shard in shards if shard.lag_s is not None]
+    lag_s = max(lags) if len(lags) == len(shards) else None
+    verified = sum(shard.is_verified for shard in shards)
+    return CopyProgress(
+        held_bytes=sum(shard.held_bytes for shard in shards),
+        bytes_per_s=sum(report.bytes_per_s for report in reports),
+        lag_s=lag_s,
+        verified_shards=verified,
+        mismatches=sum(shard.mismatches for shard in shards),
+        is_caught_up=lag_s is not None and lag_s < CLOSE_S and verified == len(shards),
+    )
+
+
+@remote
+async def ask(target: Target, request: Request) -> list[Reply]:
+    """Carry out the new cluster's side of the cutover. A handover is durable on return."""
+    home, log = target.access.home, target.access.log
+    if isinstance(request, Prepare):
+        locked_key = custody.lock_for_log(home, request.locked_key)
+        request = msgspec.structs.replace(request, locked_key=locked_key)
+    if (arrival := (await read_standing(log)).arrival) is None:
+        raise Unavailable("The new cluster is not paired")
+    if isinstance(request, Handover) and arrival.is_sealed:
+        with _explaining():
+            custody.unlock(home, arrival, request)
+    replies: list[Reply] = []
+    for effect in cutover.on_request(arrival, request, await _held(target, request)):
+        if not isinstance(effect, Swap):
+            replies.append(effect)
+            continue
+        stamp = [] if effect.new.is_sealed else [(_ACTIVATED_KEY, b"%d" % now_ms())]
+        if not await carry_out(log, effect, stamp) and (await read_standing(log)).is_arriving:
+            raise Unavailable("Another request came first")
+    return replies
+
+
+async def _held(target: Target, request: Request) -> Heads | None:
+    if isinstance(request, Prepare):
+        progress: CopyProgress = await copy_progress.function(target)
+        return () if progress.is_caught_up else None
+    if not isinstance(request, Prove):
+        return None
+    cluster = target.workers()
+    proofs = [
+        cluster.dialer.call(owner_address(cluster, index), prove_shard, index, sequence)
+        for index, (sequence, _) in enumerate(request.heads)
+    ]
+    return tuple(await asyncio.gather(*proofs))
+
+
+@remote
+async def relay(target: Target, index: int, name: str, body: Raw) -> Raw:
+    """Finish a call that an old front began before the handover."""
+    if target.activated_ms is None:
+        if not (stamp := await read_key(target.access.log, _ACTIVATED_KEY)):
+            raise Unavailable("The new cluster is not active")
+        target.activated_ms = int(stamp)
+    if now_ms() > target.activated_ms + RELAY_WINDOW_MS:
+        raise Unavailable("The move ended too long ago")
+    return await target.workers().send(index, name, body)
+
+
+OFFERED = (offer, copy_progress, ask, relay)

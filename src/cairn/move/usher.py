@@ -1,0 +1,157 @@
+"""A front's part in a move: which cluster answers now, and the gateways to the other one."""
+
+import asyncio
+import contextlib
+import enum
+import logging
+from collections.abc import Callable
+
+from cairn.cluster.access import Access
+from cairn.cluster.tasks import Tasks
+from cairn.move import custody, pairing, source, target, tunnel
+from cairn.move.channel import Gateway, Peer
+from cairn.move.cutover import Departure, Phase
+from cairn.move.driver import Driver
+from cairn.move.pairing import ARRIVAL_PORT, DEPARTURE_PORT, Farewell
+from cairn.move.state import HURRIED_POLL_S, Watch
+from cairn.services.front import Front
+from cairn.storage.errors import Unavailable
+
+logger = logging.getLogger(__name__)
+
+ANNOUNCE_RETRY_S = 0.1
+
+
+class Stage(enum.Enum):
+    STARTING = enum.auto()
+    STANDING_BY = enum.auto()
+    SERVING = enum.auto()
+    SEALED = enum.auto()
+    RETIRED = enum.auto()
+
+
+class Usher:
+    def __init__(self, access: Access, bind_address: Callable[[str], str]) -> None:
+        self.stage = Stage.STARTING
+        self.peer: Peer | None = None
+        """The cluster that this one is moving to, or else the one that is moving here."""
+        self.arrivals, self.departures = tunnel.Exit(), tunnel.Exit()
+        """Where requests come out that the old cluster, and the new one, send here."""
+        self.on_retirement: list[Callable[[], None]] = []
+        self.tasks = Tasks()
+        self._access = access
+        self._bind_address = bind_address
+        self._target = target.Target(access)
+        self._changed = asyncio.Event()
+        self._gateway: Gateway | None = None
+        self._driver: Driver | None = None
+        self._heir = ""
+        self._farewell: Farewell | None = None
+        self._is_announced = False
+        self._has_started = False
+
+    async def open(self) -> None:
+        """Do what needs no log and no workers. A standby cluster can be paired after this."""
+        home = self._access.home
+        if home.farewell_file.exists():
+            self._retire(pairing.read_farewell(home.farewell_file))
+        elif self._access.charter.is_standby:
+            gateway = Gateway()
+            gateway.provide(self._target, *target.OFFERED)
+            gateway.provide(self.arrivals, *tunnel.OFFERED)
+            await gateway.open(self._address(ARRIVAL_PORT), pairing.derive(home, b"channel"))
+
+    def attend(self, front: Front) -> None:
+        """Start the front's services if, and when, this cluster is the one that signs."""
+        self._front = front
+        self._target.cluster = front.cluster
+        self._watch = Watch(lambda: self._access.log, lambda: front.cluster.view, self._adapt)
+        if self.stage is not Stage.RETIRED:
+            self.tasks.repeat(self._watch.step, HURRIED_POLL_S)
+
+    async def changed(self, timeout_s: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await self._changed.wait()
+
+    async def announce(self) -> None:
+        """Return once the new cluster is known to have the handover."""
+        if self._farewell and self.peer and not self._is_announced:
+            await self.peer.call(target.ask, self._farewell.handover)
+            self._is_announced = True
+
+    async def _adapt(self) -> None:
+        standing, access = self._watch.standing, self._access
+        if self.stage is Stage.RETIRED:
+            return
+        if access.charter.is_standby and standing.arrival is None:
+            raise Unavailable("The view is older than the pairing")
+        if standing.is_arriving:
+            if terms := await pairing.stored_terms(access.log):
+                secret = pairing.derive(access.home, b"channel")
+                self.peer = self.peer or Peer(terms.addresses, secret)
+            self._enter(Stage.STANDING_BY)
+        elif standing.departure and standing.departure.handover:
+            invitation = await pairing.stored_invitation(access.log)
+            self._retire(Farewell(invitation, standing.departure.handover))
+        else:
+            if standing.arrival and not self._has_started:
+                custody.install(access.home, standing.arrival)
+            if not self._has_started:
+                self._has_started = True
+                self._front.start()
+            self._enter(Stage.SEALED if standing.phase is Phase.SEALED else Stage.SERVING)
+            await self._match_departure(standing.departure)
+
+    async def _match_departure(self, departure: Departure | None) -> None:
+        """The gateway is open only while a move lasts, and only to that move's secret."""
+        heir = departure.target if departure and departure.phase is not Phase.ABORTED else ""
+        if heir == self._heir:
+            return
+        self._stop_driving()
+        if self._gateway and self.peer:
+            self._gateway.close()
+            self.peer.close()
+        self._heir, self._gateway = "", None
+        if heir:
+            invitation = await pairing.stored_invitation(self._access.log)
+            gateway = Gateway()
+            gateway.provide(source.Source(self._access, self._front.cluster), *source.OFFERED)
+            gateway.provide(self.departures, *tunnel.OFFERED)
+            await gateway.open(self._address(DEPARTURE_PORT), invitation.secret)
+            self._heir, self._gateway = invitation.cluster_id, gateway
+            self.peer = Peer(invitation.addresses, invitation.secret)
+            self._driver = Driver(self._front, self._access, self._watch, self.peer)
+
+    def _retire(self, farewell: Farewell) -> None:
+        invitation = farewell.invitation
+        if self.peer is None or self._heir != invitation.cluster_id:
+            self.peer = Peer(invitation.addresses, invitation.secret)
+        self._farewell = farewell
+        self.tasks.spawn(self._see_off(farewell))
+        self._enter(Stage.RETIRED)
+        for callback in self.on_retirement:
+            callback()
+
+    async def _see_off(self, farewell: Farewell) -> None:
+        self._stop_driving()
+        self.tasks.spawn(asyncio.to_thread(custody.retire, self._access.home, farewell))
+        while not self._is_announced:
+            with contextlib.suppress(Unavailable):
+                await self.announce()
+            await asyncio.sleep(ANNOUNCE_RETRY_S)
+        logger.info("The server has moved. This front forwards every request.")
+
+    def _stop_driving(self) -> None:
+        if self._driver is not None:
+            self._driver.tasks.cancel()
+            self._driver = None
+
+    def _enter(self, stage: Stage) -> None:
+        if stage is not self.stage:
+            self.stage = stage
+            self._changed.set()
+            self._changed = asyncio.Event()
+
+    def _address(self, port: int) -> str:
+        return self._bind_address(self._access.entry().address(port))
