@@ -84,7 +84,7 @@ def check_auth_events(room: "Room", arrival: Arrival) -> list[str]:
             missing.append(event_id)
         elif record.flags & KIND == AUTH:
             numbers.append(record.number)
-            cited[event_id] = events.event(record.number, event_id)
+            cited[event_id] = events.event(record.number)
         else:
             # Decided by the record, so that the verdict is the same once the body is compacted.
             unfit = f"Auth event {event_id} was rejected, or can authorise nothing"

@@ -31,6 +31,7 @@ from cairn.rooms.record import (
 from cairn.rooms.schema import NUMBER_BYTES, PREFIX_BYTES
 
 FINGERPRINT_BYTES = 10
+MAX_ID_BYTES = 255
 LIVE = b"\xff"
 """Ends the cursor of an event that joined the end of the timeline. Gap fillers sort before it."""
 
@@ -85,6 +86,11 @@ def kind_of(event: Event, verdict: Verdict) -> int:
     return AUTH if event.type in _AUTH_TYPES else OTHER
 
 
+def _split(body: bytes) -> tuple[str, bytes]:
+    end = 2 + body[1]
+    return body[2:end].decode(), body[end:]
+
+
 class EventStore:
     def __init__(self, shard: Shard, prefix: bytes, head: Head) -> None:
         self.version = ROOM_VERSIONS[head.version]
@@ -93,6 +99,7 @@ class EventStore:
         self._prefix = prefix
         self._head = head
         self._owner = new_owner()
+        self._version_number = int(head.version)
 
     def key(self, number: int) -> bytes:
         return self._prefix + number.to_bytes(8)
@@ -119,7 +126,7 @@ class EventStore:
         return record.number
 
     def by_id(self, event_id: str) -> Event:
-        return self.event(self.require(event_id), event_id)
+        return self.event(self.require(event_id))
 
     def unknown_among(self, event_ids: Iterable[str]) -> list[str]:
         unknown = []
@@ -147,30 +154,33 @@ class EventStore:
             raise MissingEventError(f"{self._head.room_id} lacks record {number}")
         return record
 
-    def stored_json(self, record: Record) -> bytes | None:
-        """The body as it is on disk. None if it is compacted."""
+    def stored_body(self, record: Record) -> bytes | None:
+        """The row as it is on disk. None if it is compacted."""
         kind, key = record.flags & KIND, self.key(record.number)
         if kind == MARK:
             return None
-        json = None
+        body = None
         if kind != MESSAGE or record.number > self._head.cut:
-            json = _BODIES[kind].get(self._shard, key)
-        return json or schema.PINNED.get(self._shard, key)
+            body = _BODIES[kind].get(self._shard, key)
+        return body or schema.PINNED.get(self._shard, key)
+
+    def read(self, number: int) -> tuple[str, bytes]:
+        """The ID and JSON of an event that must be there, from disk."""
+        body = schema.AUTH_EVENTS.get(self._shard, self.key(number))
+        if body is None and (body := self.stored_body(self.kept_record(number))) is None:
+            raise MissingEventError(f"{self._head.room_id} lacks the body of event {number}")
+        return _split(body)
 
     def json(self, number: int) -> bytes:
-        if (event := _events.get(self._owner + number)) is not None:
-            return event.json
-        if (json := self.stored_json(self.kept_record(number))) is None:
-            raise MissingEventError(f"{self._head.room_id} lacks the body of event {number}")
-        return json
+        event = _events.get(self._owner + number)
+        return self.read(number)[1] if event is None else event.json
 
     def event_id(self, number: int) -> str:
-        if (event := _events.get(self._owner + number)) is not None:
-            return event.event_id
-        return compute_event_id(self.json(number), self.version)
+        event = _events.get(self._owner + number)
+        return self.read(number)[0] if event is None else event.event_id
 
-    def event(self, number: int, event_id: str | None = None) -> Event:
-        return _events.get(self._owner + number) or self._load(number, self.json(number), event_id)
+    def event(self, number: int) -> Event:
+        return _events.get(self._owner + number) or self._load(number, *self.read(number))
 
     def entry(self, number: int) -> Entry | None:
         record = self.record(number)
@@ -179,9 +189,9 @@ class EventStore:
         is_held = number > self._head.cut or record.flags & KEPT
         event = _events.get(self._owner + number) if is_held else None
         if event is None:
-            if (json := self.stored_json(record)) is None:
+            if (body := self.stored_body(record)) is None:
                 return None
-            event = self._load(number, json, None)
+            event = self._load(number, *_split(body))
         cursor, position, redacted_by = self.cursor(record), record.position, 0
         if cursor and record.flags & DISPLACED:
             slot = self.record(int.from_bytes(cursor[:NUMBER_BYTES]))
@@ -221,14 +231,13 @@ class EventStore:
         number, is_kept = record.number, flags & KEPT
         place = self._prefix + number.to_bytes(NUMBER_BYTES)
         schema.ANCHORS.put(shard, fingerprint, place + (b"\1" if is_kept else b"\0"))
-        _BODIES[flags & KIND].put(shard, self._prefix + number.to_bytes(8), event.json)
+        _BODIES[flags & KIND].put(shard, self._prefix + number.to_bytes(8), self._body(event))
         _events.put(self._owner + number, event)
         _numbers.put((self._owner, event.event_id), number)
         if is_kept:
             head.state_bytes += len(event.json)
         else:
             head.message_bytes += len(event.json)
-            head.messages += 1
         return record
 
     def new_record(self, flags: int) -> Record:
@@ -245,9 +254,9 @@ class EventStore:
         """Overwrite a body that we hold, so that the old bytes leave the disk."""
         key = self.key(record.number)
         if record.number > self._head.cut or record.flags & KEPT:
-            _BODIES[record.flags & KIND].overwrite(self._shard, key, event.json)
+            _BODIES[record.flags & KIND].overwrite(self._shard, key, self._body(event))
         else:
-            schema.PINNED.put(self._shard, key, event.json)
+            schema.PINNED.put(self._shard, key, self._body(event))
         _events.put(self._owner + record.number, event)
 
     def discard_message(self, record: Record) -> None:
@@ -258,7 +267,14 @@ class EventStore:
         record.flags = MARK
         self.save(record)
 
-    def _load(self, number: int, json: bytes, event_id: str | None) -> Event:
+    def _body(self, event: Event) -> bytes:
+        """As `packs` expects. An ID past 255 bytes is left out: only a rejected event has one."""
+        event_id = event.event_id.encode()
+        if len(event_id) > MAX_ID_BYTES:
+            event_id = b""
+        return b"%c%c%b%b" % (self._version_number, len(event_id), event_id, event.json)
+
+    def _load(self, number: int, event_id: str, json: bytes) -> Event:
         event = load_event(json, event_id or compute_event_id(json, self.version), self.version)
         _events.put(self._owner + number, event)
         return event

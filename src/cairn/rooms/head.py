@@ -57,9 +57,8 @@ class Head(Struct, array_like=True):
     """Bodies up to here have been deleted. It trails `cut`."""
     horizon: int = 0
     """Anchors up to here have expired, except those of events that are kept."""
-    messages: int = 0
     message_bytes: int = 0
-    """JSON that a cut could drop, before any packing."""
+    """JSON that a cut could drop, before any packing. After the first cut, an estimate."""
     state_bytes: int = 0
 
 

@@ -18,8 +18,9 @@ from cairn.protocol.events import Event, StateLookup
 from cairn.protocol.names import MEMBER, StateKey
 from cairn.protocol.power import PowerLevels
 from cairn.protocol.versions import ROOM_VERSIONS
-from cairn.rooms import checkpoints, importing, ingest, local_events, pins
+from cairn.rooms import checkpoints, importing, ingest, local_events
 from cairn.rooms.auth_graph import AuthGraph
+from cairn.rooms.compaction import pins
 from cairn.rooms.event_store import EventStore
 from cairn.rooms.head import Head
 from cairn.rooms.history import StateHistory
@@ -55,6 +56,8 @@ class Room:
         self.prefix = prefix
         """Four bytes that stand for the room in this shard's keys."""
         self.head = head
+        self.forked_s = 0
+        """How long the extremities have been seen to disagree about the state."""
         self.events = EventStore(shard, prefix, head)
         self.graph = AuthGraph(shard, prefix)
         self.history = StateHistory(shard, prefix, head, self.graph)
@@ -205,7 +208,7 @@ class Room:
         return self.events.event(number)
 
     def event_id(self, number: int) -> str:
-        """Like `event(number).event_id`, leaving the cache alone. Fastest by rising number."""
+        """Like `event(number).event_id`, with no parsing. Fastest by rising number."""
         return self.events.event_id(number)
 
     def event_json(self, number: int) -> bytes:

@@ -26,29 +26,31 @@ ANCHOR_KEY = Table(22, "anchor key", Retention(Keep.FLOOR, "One row a shard."))
 
 ANCHORS = SealedTable(23, "anchors", _HORIZON, is_filtered=True, dead_rows=dead_anchors)
 """A fingerprint of an event ID, to a room prefix, an event number and whether it may expire."""
-RECORDS = SealedTable(24, "event records", _HORIZON, dead_rows=dead_records, position_bytes=8)
-MESSAGES = SealedTable(25, "messages", _CUT, EVENTS, is_expiring=True, position_bytes=8)
-AUTH_EVENTS = SealedTable(26, "auth events", _STATE, EVENTS, position_bytes=8)
-OTHER_STATE = SealedTable(27, "other state events", _STATE, EVENTS, position_bytes=8)
+RECORDS = SealedTable(
+    24, "event records", _HORIZON, dead_rows=dead_records, group_bytes=PREFIX_BYTES
+)
+MESSAGES = SealedTable(25, "messages", _CUT, EVENTS, is_expiring=True, group_bytes=PREFIX_BYTES)
+AUTH_EVENTS = SealedTable(26, "auth events", _STATE, EVENTS, group_bytes=PREFIX_BYTES)
+OTHER_STATE = SealedTable(27, "other state events", _STATE, EVENTS, group_bytes=PREFIX_BYTES)
 PINNED = Table(28, "pinned messages", Retention(Keep.COMPACTED, "Until a cut finds no need."))
 
-TIMELINE = SealedTable(29, "timeline", _CUT)
+TIMELINE = SealedTable(29, "timeline", _CUT, group_bytes=PREFIX_BYTES, is_expiring=True)
 """By cursor. The value is the event's number, or empty if the cursor starts with that."""
-PLACES = SealedTable(30, "places in gaps", _STATE, position_bytes=8)
+PLACES = SealedTable(30, "places in gaps", _STATE, group_bytes=PREFIX_BYTES)
 """The cursor of each event that is not at the place its own number gives."""
 GAPS = Table(31, "gaps", _CUT)
 WANTED = Table(32, "missing parents", Retention(Keep.FLOOR, "Until the parent arrives."))
 COVERED = Table(33, "extremities behind refused events", _HORIZON)
-PAST_TIPS = SealedTable(34, "past extremities", _CUT, is_expiring=True, position_bytes=8)
+PAST_TIPS = SealedTable(34, "past extremities", _CUT, is_expiring=True, group_bytes=PREFIX_BYTES)
 FAR_CHILDREN = Table(35, "children far from their parents", _CUT)
 
-NODES = SealedTable(36, "auth graph", _STATE, position_bytes=8)
+NODES = SealedTable(36, "auth graph", _STATE, group_bytes=PREFIX_BYTES)
 CITATIONS = Table(37, "auth chain counts", _STATE)
 CITED_ACROSS = Table(38, "keys cited under other keys", _MEMBER)
 CURRENT = Table(39, "current state", _MEMBER)
 SUPERSEDED = SealedTable(40, "superseded state", _STATE)
-CHANGES = SealedTable(41, "state changes", _STATE)
-LINES = SealedTable(42, "state branches", _STATE, position_bytes=8)
+CHANGES = SealedTable(41, "state changes", _STATE, group_bytes=PREFIX_BYTES)
+LINES = SealedTable(42, "state branches", _STATE, group_bytes=PREFIX_BYTES)
 STAGED = Table(43, "state being imported", Retention(Keep.QUEUE, "Until the join ends."))
 
 MEMBERS = Table(44, "members", _MEMBER)

@@ -189,12 +189,12 @@ class GapFiller:
         pending = [] if self._timeline.is_behind_cut(cursor) else list(event.prev_events)
         while pending:
             self._shard.pause()
-            record = self._events.find(event_id := pending.pop())
+            record = self._events.find(pending.pop())
             if record is None or record.number in late:
                 continue
             if (place := self._events.cursor(record) or START) > cursor:
                 late[record.number] = place
-                pending += self._events.event(record.number, event_id).prev_events
+                pending += self._events.event(record.number).prev_events
         for number in sorted(late, key=late.__getitem__):
             self._timeline.move(number, self._before(cursor))
             self._shard.pause()

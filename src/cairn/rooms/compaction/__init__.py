@@ -1,0 +1,1 @@
+"""Cutting history off behind signed checkpoints, and checking what is left."""

@@ -1,0 +1,152 @@
+"""Making a cut.
+
+1. Choose the cut, and digest the state there from the stored bytes. Nothing has changed yet.
+2. Copy the bodies that must stay. A stray copy is harmless, and the next cut removes it.
+3. Commit the checkpoint. From here on the room answers as if the bodies were gone.
+4. Delete. The head says how far this has got, so whoever owns the shard next finishes it.
+"""
+
+from cairn.cluster.shard import now_ms
+from cairn.cluster.tables import Keep, Retention, Table
+from cairn.rooms import checkpoints, schema
+from cairn.rooms.compaction import pins
+from cairn.rooms.compaction.digest import digest_of
+from cairn.rooms.head import save_head
+from cairn.rooms.model import END, START, Checkpoint, Cursor, StateVersion
+from cairn.rooms.observers import on_cut
+from cairn.rooms.record import KEPT, KIND, MARK, PLACED, UNSETTLED
+from cairn.rooms.room import Room
+from cairn.rooms.schema import NUMBER_BYTES, unpack_numbers
+from cairn.rooms.timeline import MAX_PAGE
+
+UNSWEPT = Table(51, "unfinished cuts", Retention(Keep.QUEUE, "Until the cut's rows are deleted."))
+
+
+def choose_cut(room: Room, keep_newest: int | None, before_ms: int | None) -> int:
+    """The latest cut that meets both limits. The present cut if there is no later one."""
+    with room.writing():
+        cut = room.head.last
+        if cut and not _can_end_at(room, cut):
+            cut -= 1
+    if keep_newest:
+        cut = min(cut, _slot_of_newest(room, keep_newest) - 1)
+    if before_ms is not None and before_ms < now_ms():
+        cut = min(cut, room.events.last_at_time(before_ms // 1000 - 1))
+    if cut > room.head.cut and room.events.kept_record(cut).flags & UNSETTLED:
+        cut -= 1
+    # Nothing before the first slot has a state to speak of.
+    is_useful = room.head.cut or room.order.rows(START, _past(cut), 1, backwards=False)
+    return max(cut, room.head.cut) if is_useful else 0
+
+
+def freed_bytes(room: Room, cut: int) -> int:
+    """An estimate, in bytes of JSON before packing."""
+    head = room.head
+    return head.message_bytes * (cut - head.cut) // max(1, head.last - head.cut)
+
+
+def make_cut(room: Room, cut: int) -> Checkpoint:
+    """The caller holds the room's compaction lock, and has chosen a cut past the present one."""
+    previous, state = room.checkpoint, room.events.kept_record(cut).current
+    extremities = _extremities_at(room, cut, previous)
+    digest, size = _digest(room, state, previous)
+    with room.writing():
+        checkpoint = Checkpoint(
+            room_id=room.room_id,
+            number=room.head.checkpoints + 1,
+            cut=cut,
+            state=state,
+            extremities=tuple(sorted(map(room.event_id, extremities))),
+            state_digest=digest,
+            state_events=size,
+            created_ts=now_ms(),
+            previous=None if previous is None else checkpoints.hash_of(previous),
+        )
+        pinned = _pin(room, pins.needed(room, cut, extremities))
+        _commit(room, checkpoint)
+        for number in set(pins.held(room)) - pinned:
+            schema.PINNED.delete(room.shard, room.events.key(number))
+    sweep(room)
+    return checkpoint
+
+
+def sweep(room: Room) -> None:
+    head, shard, prefix, key = room.head, room.shard, room.prefix, room.events.key
+    cut = head.cut
+    if head.swept == cut:
+        return
+    shard.pause()
+    schema.MESSAGES.drop(shard, key(0), key(cut + 1))
+    schema.PAST_TIPS.drop(shard, key(0), key(cut + 1))
+    schema.TIMELINE.drop(shard, prefix, prefix + _past(cut))
+    while gaps := room.order.gaps(START, _past(cut)):
+        for gap in gaps:
+            schema.GAPS.delete(shard, prefix + gap.cursor)
+        shard.pause()
+    for parent, _ in schema.FAR_CHILDREN.under(shard, prefix):
+        if parent > key(cut):
+            break
+        if int.from_bytes(schema.FAR_CHILDREN.get(shard, parent) or b"") <= cut:
+            schema.FAR_CHILDREN.delete(shard, parent)
+        shard.pause()
+    head.swept = cut
+    UNSWEPT.delete(shard, prefix)
+    save_head(shard, prefix, head)
+
+
+def _past(cut: int) -> Cursor:
+    return (cut + 1).to_bytes(NUMBER_BYTES)
+
+
+def _can_end_at(room: Room, last: int) -> bool:
+    """The newest record is rewritten if it is an outlier's, and that event then arrives in full."""
+    record = room.events.record(last)
+    return record is None or bool(record.flags & PLACED) or record.flags & KIND == MARK
+
+
+def _slot_of_newest(room: Room, count: int) -> int:
+    high = END
+    while count:
+        rows = room.order.rows(room.cut, high, min(count, MAX_PAGE), backwards=True)
+        if not rows:
+            return 0
+        high, count = rows[-1][0], count - sum(1 for _, number in rows if number)
+        room.shard.pause()
+    return int.from_bytes(high[:NUMBER_BYTES])
+
+
+def _extremities_at(room: Room, cut: int, previous: Checkpoint | None) -> list[int]:
+    start, end = room.events.key(room.head.cut + 1), room.events.key(cut + 1)
+    noted = schema.PAST_TIPS.scan(room.shard, start, end, 1, reverse=True)
+    rows = room.order.rows(_past(room.head.cut), _past(cut), 1, backwards=True)
+    slot = int.from_bytes(rows[0][0][:NUMBER_BYTES]) if rows else 0
+    if noted and int.from_bytes(noted[0][0][-8:]) >= slot:
+        return unpack_numbers(noted[0][1])
+    if slot or previous is None:
+        return [slot]
+    return list(map(room.events.require, previous.extremities))
+
+
+def _digest(room: Room, state: StateVersion, previous: Checkpoint | None) -> tuple[str, int]:
+    if previous is not None and previous.state == state:
+        return previous.state_digest, previous.state_events
+    return digest_of(room, state)
+
+
+def _pin(room: Room, numbers: set[int]) -> set[int]:
+    pinned = set()
+    for record in filter(None, map(room.events.record, sorted(numbers))):
+        if not record.flags & KEPT and (body := room.events.stored_body(record)) is not None:
+            schema.PINNED.put(room.shard, room.events.key(record.number), body)
+            pinned.add(record.number)
+        room.shard.pause()
+    return pinned
+
+
+def _commit(room: Room, checkpoint: Checkpoint) -> None:
+    UNSWEPT.put(room.shard, room.prefix, b"\1")
+    room.head.message_bytes -= freed_bytes(room, checkpoint.cut)
+    checkpoints.append(room, checkpoint)
+    save_head(room.shard, room.prefix, room.head)
+    for observer in on_cut.observers:
+        observer(room, checkpoint)

@@ -1,0 +1,57 @@
+"""The digest of a state: SHA-256 over the sorted SHA-256 hashes of its event IDs.
+
+It needs nothing but the IDs, so any server's `/state_ids` can be compared with it.
+"""
+
+from array import array
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from hashlib import sha256
+
+from cairn.protocol.events import compute_event_id
+from cairn.protocol.signing import encode_base64
+from cairn.rooms.model import StateVersion
+from cairn.rooms.room import Room
+
+_HASH_BYTES = 32
+_STRETCH_BITS = 12
+
+
+class StateDigest:
+    """Takes IDs in any order, in 32 bytes each, and never sorts more than a 256th at once."""
+
+    def __init__(self) -> None:
+        self.count = 0
+        self._buckets: defaultdict[int, bytearray] = defaultdict(bytearray)
+
+    def add(self, event_id: str) -> None:
+        hashed = sha256(event_id.encode()).digest()
+        self._buckets[hashed[0]] += hashed
+        self.count += 1
+
+    def finish(self, pause: Callable[[], None] = lambda: None) -> str:
+        total = sha256()
+        for _, bucket in sorted(self._buckets.items()):
+            starts = range(0, len(bucket), _HASH_BYTES)
+            total.update(b"".join(sorted(bucket[at : at + _HASH_BYTES] for at in starts)))
+            pause()
+        return encode_base64(total.digest())
+
+
+def digest_of(room: Room, state: StateVersion) -> tuple[str, int]:
+    """A state's digest and size. Each ID is hashed again from the stored body, past all caches."""
+    digest = StateDigest()
+    for number in _in_storage_order(room, state):
+        digest.add(compute_event_id(room.events.read(number)[1], room.version))
+        room.shard.pause()
+    return digest.finish(room.shard.pause), digest.count
+
+
+def _in_storage_order(room: Room, state: StateVersion) -> Iterator[int]:
+    """So that each packed block is unpacked once."""
+    stretches: defaultdict[int, array[int]] = defaultdict(lambda: array("Q"))
+    for _, number in room.state_items(state):
+        stretches[number >> _STRETCH_BITS].append(number)
+        room.shard.pause()
+    for stretch in sorted(stretches):
+        yield from sorted(stretches.pop(stretch))

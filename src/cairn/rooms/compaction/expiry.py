@@ -1,0 +1,40 @@
+"""Moving a room's anchor horizon. State events keep their anchors for ever."""
+
+from cairn.cluster.shard import now_ms
+from cairn.rooms import schema
+from cairn.rooms.compaction import pins
+from cairn.rooms.head import save_head
+from cairn.rooms.horizon import HORIZONS
+from cairn.rooms.redactions import decode_claims
+from cairn.rooms.room import Room
+
+
+def choose_horizon(room: Room, before_ms: int) -> int:
+    """Never past the cut, nor as far as a body that we hold."""
+    limits = [room.head.swept, *(number - 1 for number in pins.held(room)[:1])]
+    if before_ms < now_ms():
+        limits.append(room.events.last_at_time(before_ms // 1000 - 1))
+    return max(room.head.horizon, min(limits))
+
+
+def expire(room: Room, horizon: int) -> None:
+    """The anchors are gone at once. Their space comes back when their runs are rewritten."""
+    shard, prefix = room.shard, room.prefix
+    with room.writing():
+        HORIZONS.put(shard, prefix, horizon.to_bytes(schema.NUMBER_BYTES))
+        room.head.horizon = horizon
+        save_head(shard, prefix, room.head)
+    for table in (schema.COVERED, schema.REDACTED_BY, schema.PLACES):
+        for key, _ in table.under(shard, prefix):
+            if (number := int.from_bytes(key[-8:])) > horizon:
+                break
+            if room.events.record(number) is None:
+                table.delete(shard, key)
+            shard.pause()
+    for key, _ in schema.WAITING_REDACTIONS.under(shard, prefix):
+        claims = schema.WAITING_REDACTIONS.get(shard, key)
+        if claims is not None and decode_claims(claims)[-1].number <= horizon:
+            schema.WAITING_REDACTIONS.delete(shard, key)
+            room.head.waiting_redactions -= 1
+            save_head(shard, prefix, room.head)
+        shard.pause()

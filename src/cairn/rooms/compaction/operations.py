@@ -1,0 +1,169 @@
+"""What the budget governor, `cairn compact` and `cairn verify` ask of rooms.
+
+All are harmless to repeat. One whose first argument is an integer runs on that shard.
+"""
+
+from contextlib import AbstractContextManager
+from itertools import islice
+
+from msgspec import Struct
+
+from cairn.cluster.operations import job, operation
+from cairn.cluster.shard import Shard
+from cairn.protocol.errors import invalid_param, not_found
+from cairn.protocol.names import StateKey
+from cairn.rooms import checkpoints, schema
+from cairn.rooms.compaction import cutting, expiry, verifying
+from cairn.rooms.model import Checkpoint
+from cairn.rooms.registry import OpenRooms, open_room, require_room, room_ids
+from cairn.rooms.room import Room
+
+MAX_ROWS = 1000
+MAX_PROBLEMS = 20
+
+
+class Compaction(Struct):
+    room_id: str
+    events: int
+    """How many the cut moved past, or would. State events among them are kept."""
+    message_bytes: int
+    """An estimate of the JSON dropped, before packing."""
+    checkpoint: Checkpoint | None
+    """The new one. None for a dry run, and if there was nothing to cut."""
+
+
+class RoomUsage(Struct):
+    room_id: str
+    events: int
+    cut: int
+    horizon: int
+    """Like `cut`, a count of events from the start."""
+    message_bytes: int
+    state_bytes: int
+    """Both are JSON before packing. `cairn.cluster.sealed.usage` has real bytes, by table."""
+    oldest_ms: int | None
+    """When the first event past the cut arrived. None if there is none."""
+    newest_ms: int
+    oldest_anchor_ms: int | None
+    """Of those behind the cut."""
+    checkpoint_ms: int | None
+
+
+class Verification(Struct):
+    room_id: str
+    checkpoints: int
+    events: int
+    problems: list[str]
+
+
+@operation
+def compact_room(
+    shard: Shard,
+    room_id: str,
+    keep_newest: int | None = None,
+    before_ms: int | None = None,
+    dry_run: bool = False,
+) -> Compaction:
+    """Cut off what arrived before a time, to the second, but for the newest events.
+
+    With neither limit it cuts everything. `history.min_age` is for the caller to apply.
+    """
+    if keep_newest is not None and keep_newest < 0:
+        raise invalid_param("The number of events to keep cannot be negative")
+    room = require_room(shard, room_id)
+    with _compacting(room):
+        cutting.sweep(room)
+        cut = cutting.choose_cut(room, keep_newest, before_ms)
+        report = Compaction(room_id, cut - room.head.cut, cutting.freed_bytes(room, cut), None)
+        if report.events and not dry_run:
+            report.checkpoint = cutting.make_cut(room, cut)
+    return report
+
+
+@operation
+def expire_anchors(shard: Shard, room_id: str, before_ms: int, dry_run: bool = False) -> int:
+    """Drop the anchors of compacted messages. Gives how many events the horizon passed."""
+    room = require_room(shard, room_id)
+    with _compacting(room):
+        passed = (horizon := expiry.choose_horizon(room, before_ms)) - room.head.horizon
+        if passed and not dry_run:
+            expiry.expire(room, horizon)
+    return passed
+
+
+@operation
+def reclaim_anchors(shard: Shard, index: int) -> None:
+    """Give back the space of expired anchors now. It rewrites all of the shard's anchors."""
+    schema.ANCHORS.sweep(shard)
+    schema.RECORDS.sweep(shard)
+
+
+@operation
+def room_usage(shard: Shard, index: int, after: str = "", limit: int = MAX_ROWS) -> list[RoomUsage]:
+    """A page of the shard's rooms, by ID. Empty only at the end."""
+    rooms = filter(None, (open_room(shard, room_id) for room_id in room_ids(shard, after)))
+    return [_usage(room) for room in islice(rooms, min(limit, MAX_ROWS))]
+
+
+@operation
+def verify_room(shard: Shard, room_id: str, every_digest: bool = False) -> Verification:
+    """Unless `every_digest`, only the latest checkpoint's is recomputed."""
+    room = require_room(shard, room_id)
+    with _compacting(room):
+        problems = list(islice(verifying.problems(room, every_digest), MAX_PROBLEMS))
+        return Verification(room_id, room.head.checkpoints, room.last_number, problems)
+
+
+@operation
+def list_checkpoints(shard: Shard, room_id: str, after: int = 0) -> list[Checkpoint]:
+    chain = checkpoints.chain(require_room(shard, room_id))
+    return list(islice(chain, max(0, after), max(0, after) + MAX_ROWS))
+
+
+@operation
+def checkpoint_state(
+    shard: Shard, room_id: str, number: int, after: StateKey | None = None, limit: int = MAX_ROWS
+) -> list[tuple[StateKey, str]]:
+    """A page of the keys and event IDs that a checkpoint's digest covers. Empty only at the end."""
+    room = require_room(shard, room_id)
+    if not 1 <= number <= room.head.checkpoints:
+        raise not_found("The room has no such checkpoint")
+    checkpoint = next(islice(checkpoints.chain(room), number - 1, None))
+    page = []
+    for key, event in islice(room.state_items(checkpoint.state, after=after), min(limit, MAX_ROWS)):
+        page.append((key, room.event_id(event)))
+        shard.pause()
+    return page
+
+
+@job(30.0)
+def finish_cuts(shard: Shard) -> None:
+    for prefix, _ in cutting.UNSWEPT.under(shard):
+        room = shard.local(OpenRooms).by_prefix(prefix)
+        with _compacting(room):
+            cutting.sweep(room)
+
+
+def _compacting(room: Room) -> AbstractContextManager[None]:
+    return room.shard.lock(("compacting", room.prefix))
+
+
+def _usage(room: Room) -> RoomUsage:
+    def arrival_ms(number: int, last: int) -> int | None:
+        record = room.events.record(number) if number <= last else None
+        return None if record is None else record.received_s * 1000
+
+    room.shard.pause()
+    head, checkpoint = room.head, room.checkpoint
+    return RoomUsage(
+        room_id=room.room_id,
+        events=head.last,
+        cut=head.cut,
+        horizon=head.horizon,
+        message_bytes=head.message_bytes,
+        state_bytes=head.state_bytes,
+        oldest_ms=arrival_ms(head.cut + 1, head.last),
+        newest_ms=head.received_s * 1000,
+        oldest_anchor_ms=arrival_ms(head.horizon + 1, head.cut),
+        checkpoint_ms=None if checkpoint is None else checkpoint.created_ts,
+    )

@@ -1,0 +1,72 @@
+"""The message bodies that stay behind a cut.
+
+A stock server accepts an event across a gap only if it can fetch that event's parents, and their
+parents in turn. So a cut keeps two generations behind anything we may still push, and one
+generation, the boundary layer, behind everything that stays in the timeline.
+"""
+
+from collections.abc import Iterable
+from typing import TYPE_CHECKING
+
+from cairn.cluster.shard import now_ms
+from cairn.rooms.admission import NEAR
+from cairn.rooms.observers import wanted_bodies
+from cairn.rooms.schema import FAR_CHILDREN, PINNED, PINS
+
+if TYPE_CHECKING:
+    from cairn.rooms.room import Room
+
+
+def add(room: "Room", event_ids: Iterable[str], for_s: int) -> None:
+    until = (now_ms() // 1000 + for_s).to_bytes(8)
+    for record in filter(None, map(room.events.find, event_ids)):
+        key = room.events.key(record.number)
+        PINS.put(room.shard, key, max(until, PINS.get(room.shard, key) or b""))
+
+
+def needed(room: "Room", cut: int, extremities: list[int]) -> set[int]:
+    """The events at or before a cut whose bodies must stay. Forgets the reasons that have ended."""
+    head = room.head
+    pushed = {tip.number for tip in (*head.tips, head.own_tip) if tip is not None}
+    pushed.update(extremities, _lasting(room))
+    for observer in wanted_bodies.observers:
+        pushed.update(observer(room))
+    parents = _parents(room, pushed)
+    listed = parents | set(range(cut + 1, min(cut + NEAR, head.last) + 1))
+    kept = pushed | parents | _parents(room, listed) | _with_far_children(room, cut)
+    return {number for number in kept if number <= cut}
+
+
+def held(room: "Room") -> list[int]:
+    return [int.from_bytes(key[-8:]) for key, _ in PINNED.under(room.shard, room.prefix)]
+
+
+def _lasting(room: "Room") -> list[int]:
+    numbers = []
+    for key, until in PINS.under(room.shard, room.prefix):
+        if int.from_bytes(until) * 1000 > now_ms():
+            numbers.append(int.from_bytes(key[-8:]))
+        else:
+            PINS.delete(room.shard, key)
+        room.shard.pause()
+    return numbers
+
+
+def _parents(room: "Room", numbers: set[int]) -> set[int]:
+    parents: set[int] = set()
+    for entry in filter(None, map(room.entry, sorted(numbers))):
+        records = map(room.events.find, entry.event.prev_events)
+        parents.update(record.number for record in records if record is not None)
+        room.shard.pause()
+    return parents
+
+
+def _with_far_children(room: "Room", cut: int) -> set[int]:
+    parents: set[int] = set()
+    for key, child in FAR_CHILDREN.under(room.shard, room.prefix):
+        if (parent := int.from_bytes(key[-8:])) > cut:
+            break
+        if int.from_bytes(child) > cut:
+            parents.add(parent)
+        room.shard.pause()
+    return parents

@@ -1,0 +1,83 @@
+"""Checking a room's stored bytes against each other. Each check yields what is wrong, in words."""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+
+from cairn.protocol.events import Event, compute_event_id, load_event
+from cairn.protocol.names import MEMBER
+from cairn.rooms import checkpoints
+from cairn.rooms.compaction.digest import digest_of
+from cairn.rooms.event_store import MissingEventError
+from cairn.rooms.model import END
+from cairn.rooms.room import Room
+from cairn.rooms.timeline import MAX_PAGE
+
+
+def problems(room: Room, every_digest: bool) -> Iterator[str]:
+    checks: list[Callable[[Room], Iterator[str]]] = [
+        lambda room: _checkpoints(room, every_digest),
+        _auth_graph,
+        _members,
+        _timeline,
+    ]
+    for check in checks:
+        try:
+            yield from check(room)
+        except MissingEventError as error:
+            yield str(error)
+
+
+def _checkpoints(room: Room, every_digest: bool) -> Iterator[str]:
+    expected, count = None, 0
+    for count, checkpoint in enumerate(checkpoints.chain(room), 1):
+        if (checkpoint.number, checkpoint.previous) != (count, expected):
+            yield f"Checkpoint {checkpoint.number} does not follow the one before"
+        expected = checkpoints.hash_of(checkpoint)
+        claimed = checkpoint.state_digest, checkpoint.state_events
+        is_due = every_digest or checkpoint.number == room.head.checkpoints
+        if is_due and digest_of(room, checkpoint.state) != claimed:
+            yield f"The stored state does not give the digest in checkpoint {checkpoint.number}"
+    if count != room.head.checkpoints:
+        yield f"The room has {count} of its {room.head.checkpoints} checkpoints"
+
+
+def _auth_graph(room: Room) -> Iterator[str]:
+    """Every state event is stored whole, and so is everything that it cites."""
+    for number, node in room.graph.nodes(0):
+        room.shard.pause()
+        event = _stored_event(room, number)
+        if room.events.require(event.event_id) != number or event.key != node.key:
+            yield f"State event {number} is not what its anchor and the auth graph say"
+        elif tuple(map(room.events.require, event.auth_events)) != node.auth:
+            yield f"The auth graph has the wrong links for {event.event_id}"
+
+
+def _members(room: Room) -> Iterator[str]:
+    with room.writing():
+        state, claimed = room.current, +Counter(room.head.member_counts)
+        servers = Counter(room.joined_servers)
+    counts: Counter[str | None] = Counter()
+    joined: Counter[str] = Counter()
+    for (_, user_id), number in room.state_items(state, type=MEMBER):
+        room.shard.pause()
+        counts[membership := room.graph.node(number).membership] += 1
+        joined[user_id.partition(":")[2]] += membership == "join"
+    if dict(counts) != dict(claimed) or joined != servers:
+        yield "The counts of members or servers do not match the current state"
+
+
+def _timeline(room: Room) -> Iterator[str]:
+    start = room.cut
+    while rows := room.order.rows(start, END, MAX_PAGE, backwards=False):
+        for cursor, number in rows:
+            if number and not room.order.is_behind_cut(cursor):
+                event = _stored_event(room, number)
+                if room.events.require(event.event_id) != number:
+                    yield f"The anchor of {event.event_id} leads to another event"
+            room.shard.pause()
+        start = rows[-1][0] + b"\0"
+
+
+def _stored_event(room: Room, number: int) -> Event:
+    json = room.events.read(number)[1]
+    return load_event(json, compute_event_id(json, room.version), room.version)

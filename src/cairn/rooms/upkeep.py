@@ -1,0 +1,61 @@
+"""Background work on open rooms: merging extremities, and letting go of what is no longer used."""
+
+from contextlib import suppress
+from itertools import islice
+
+from cairn.cluster.operations import job
+from cairn.cluster.shard import Shard
+from cairn.protocol.building import MAX_CITED_PARENTS
+from cairn.protocol.errors import MatrixError
+from cairn.rooms.importing import clear_stage
+from cairn.rooms.registry import OpenRooms
+from cairn.rooms.room import Room
+from cairn.rooms.schema import PREFIX_BYTES, STAGED
+
+MERGE_EVENT = "org.matrix.dummy_event"
+"""What Synapse sends for the same purpose, so clients already ignore it."""
+MAX_FORKED_S = 60
+MAX_SENDERS_TRIED = 20
+
+
+@job(1.0)
+def merge_extremities(shard: Shard) -> None:
+    """Otherwise a room where none of our users speak would keep every extremity it ever had."""
+    for room in [room for room in shard.local(OpenRooms).recent.values() if room.head.tips[1:]]:
+        disagree = len({tip.state for tip in room.head.tips}) > 1
+        room.forked_s = room.forked_s + 1 if disagree else 0
+        if len(room.head.tips) > MAX_CITED_PARENTS or room.forked_s > MAX_FORKED_S:
+            room.forked_s = 0
+            merge(room)
+
+
+def merge(room: Room) -> None:
+    """Cite the extremities in empty events, if one of our members may send those."""
+    with room.writing():
+        members = islice(room.members("join", room.shard.server_name), MAX_SENDERS_TRIED)
+        for user_id, _ in list(members):
+            with suppress(MatrixError):
+                for _ in range(0, len(room.head.tips) - 1, MAX_CITED_PARENTS - 1):
+                    room.send(user_id, MERGE_EVENT, {})
+                    room.shard.pause()
+                return
+
+
+@job(60.0)
+def release_resolvers(shard: Shard) -> None:
+    for room in shard.local(OpenRooms).recent.values():
+        if not room.resolvers.was_used:
+            room.resolvers.forget()
+        room.resolvers.was_used = False
+
+
+@job(10.0)
+def clear_finished_imports(shard: Shard) -> None:
+    """It also finishes an import that an earlier owner had begun to make current."""
+    start = b""
+    while rows := STAGED.scan(shard, start, None, 1):
+        room = shard.local(OpenRooms).by_prefix(prefix := rows[0][0][:PREFIX_BYTES])
+        with room.writing():
+            if room.head.importing is None:
+                clear_stage(room)
+        start = (int.from_bytes(prefix) + 1).to_bytes(PREFIX_BYTES)
