@@ -1,0 +1,153 @@
+"""What a room costs its owner, in one process with the real log, engine and vault.
+
+    python -m tests.rooms.room_benchmark messages
+    python -m tests.rooms.room_benchmark members --events 2000000
+    python -m tests.rooms.room_benchmark late --events 50000 --changes 100000
+
+Events are made beforehand and carry no signatures, since fronts parse and verify them. Times are
+the CPU time of the event loop's thread, so they include commits and leave out packing.
+"""
+
+import argparse
+import asyncio
+import json
+import random
+import tempfile
+import time
+from itertools import islice
+
+import psutil
+
+from cairn.cluster.sealed import settle, usage
+from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.model import Verdict
+from cairn.rooms.registry import require_room
+from tests.rigs.local import LocalCluster
+from tests.rooms.room_rig import ADA, Branch, full_resolution, new_room, receive, say, state_ids
+
+CHUNK, TRANSACTION, IN_FLIGHT = 10_000, 50, 10
+
+
+def user(number):
+    return f"@user{number}:server{number % 2000}.test"
+
+
+def churn(branch, chance, first_user, users, bans=0.02):
+    """Joins, leaves, renames and a few bans, without end."""
+    joined, banned = set(), set()
+    while True:
+        who = user(first_user + chance.randrange(users))
+        if who in banned:
+            banned.remove(who)
+            yield branch.member(who, "leave", ADA)
+        elif who not in joined:
+            joined.add(who)
+            yield branch.member(who, displayname=who[1:12])
+        elif (roll := chance.random()) < bans:
+            joined.remove(who)
+            banned.add(who)
+            yield branch.member(who, "ban", ADA)
+        elif roll < 0.7:
+            joined.remove(who)
+            yield branch.member(who, "leave")
+        else:
+            yield branch.member(who, displayname=f"name {roll:.4f}")
+
+
+class Bench:
+    def __init__(self, local):
+        self.local, self.chance = local, random.Random(1)
+
+    async def start(self):
+        self.room_id = await self.local.on_shard(0, lambda shard: new_room(shard).room_id)
+        return await self.on_room(Branch)
+
+    async def on_room(self, work):
+        return await self.local.on_shard(0, lambda shard: work(require_room(shard, self.room_id)))
+
+    async def feed(self, events, count):
+        cpu_s = wall_s = accepted = 0
+        for done in range(0, count, CHUNK):
+            chunk = list(islice(events, min(CHUNK, count - done)))
+            batches = [chunk[at : at + TRANSACTION] for at in range(0, len(chunk), TRANSACTION)]
+            cpu_s, wall_s = cpu_s - time.thread_time(), wall_s - time.monotonic()
+            for at in range(0, len(batches), IN_FLIGHT):
+                calls = map(self._receive, batches[at : at + IN_FLIGHT])
+                for outcomes in await asyncio.gather(*calls):
+                    accepted += sum(each.verdict is Verdict.ACCEPTED for each in outcomes)
+            cpu_s, wall_s = cpu_s + time.thread_time(), wall_s + time.monotonic()
+        return {
+            "events": count,
+            "accepted": accepted,
+            "cpu_us_per_event": round(cpu_s / count * 1e6, 1),
+            "seconds": round(wall_s, 1),
+            "rss_mb": psutil.Process().memory_info().rss >> 20,
+        }
+
+    def _receive(self, batch):
+        return self.on_room(lambda room: receive(room, *batch))
+
+
+def report(stage, figures):
+    print(json.dumps({"stage": stage, **figures}), flush=True)
+
+
+async def messages(bench, options):
+    branch = await bench.start()
+    report("remote", await bench.feed(iter(branch.say, None), options.events))
+    start = time.thread_time()
+    for _ in range(100):
+        await bench.on_room(lambda room: [say(room).number for _ in range(100)])
+    report("local", {"cpu_us_per_event": round((time.thread_time() - start) * 100, 1)})
+
+
+async def members(bench, options):
+    branch = await bench.start()
+    events = churn(branch, bench.chance, 0, options.events // 10)
+    for tenth in range(1, 11):
+        report(f"{tenth}/10", await bench.feed(events, options.events // 10))
+    await bench.local.on_shard(0, settle)
+    tables = await bench.local.on_shard(0, usage)
+    sizes = {name: round(each.sealed_bytes / options.events, 1) for name, each in tables.items()}
+    report("sealed bytes per event", {name: size for name, size in sizes.items() if size})
+
+
+async def late(bench, options):
+    """One in ten of the late events is a change of membership, and five change the power levels."""
+    main, chance = await bench.start(), bench.chance
+    history = churn(main, chance, 0, options.changes)
+    await bench.feed(history, options.changes)
+    await bench.feed(iter(main.say, None), 1)
+    branch = await bench.on_room(Branch)
+    await bench.feed(iter(main.say, None), 100)
+    report("since the fork", await bench.feed(history, options.changes))
+    await bench.local.on_shard(0, lambda shard: compact_room(shard, bench.room_id))
+
+    def queued():
+        changes = churn(branch, chance, options.changes, 2000)
+        for number in range(1, options.events + 1):
+            if number % (options.events // 5) == 0:
+                yield branch.event(ADA, "m.room.power_levels", {"users": {user(1): number}}, "")
+            else:
+                yield next(changes) if chance.random() < 0.1 else branch.say()
+
+    report("late", await bench.feed(queued(), options.events))
+    start = time.thread_time()
+    is_exact = await bench.on_room(lambda room: state_ids(room) == full_resolution(room))
+    report("one full resolution", {"agrees": is_exact, "cpu_s": round(time.thread_time() - start)})
+
+
+async def main():
+    scenarios = {"messages": messages, "members": members, "late": late}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=scenarios)
+    parser.add_argument("--events", type=int, default=50_000)
+    parser.add_argument("--changes", type=int, default=100_000)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        async with LocalCluster(directory, shards=1, budget=50 << 30) as local:
+            await scenarios[options.scenario](Bench(local), options)
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

@@ -1,0 +1,161 @@
+"""A server that compacts at random, one that never does, and Synapse's code must always agree."""
+
+import random
+from functools import partial
+
+import pytest
+
+from cairn.cluster.sealed import settle
+from cairn.rooms import arrival, current
+from cairn.rooms.compaction.digest import StateDigest
+from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.model import Compacted, Missing, Verdict
+from cairn.rooms.resolution.replay import Replay
+from tests.oracle.graphs import VERSIONS
+from tests.rigs.local import LocalCluster
+from tests.rooms.room_rig import (
+    can_cross_gap,
+    cross_gap,
+    distinct_graphs,
+    events_of,
+    facts,
+    room_of,
+    state_ids,
+)
+
+PLAIN, COMPACTING = 0, 1
+
+
+class Expected:
+    """Verdicts and extremities by Synapse's rules, over the oracle's states."""
+
+    def __init__(self, graph, events):
+        self.oracle, self.events = graph.oracle, events
+        self.verdicts, self.tips, self.covers = {}, set(), {}
+
+    def has_parents_of(self, event):
+        return self.verdicts.keys() >= set(event.prev_events)
+
+    def add(self, event):
+        name = event.event_id
+        if name in self.verdicts:
+            return
+        verdict = self._verdict(event)
+        known = [parent for parent in event.prev_events if parent in self.verdicts]
+        covered = set(known).union(*(self.covers.get(parent, ()) for parent in known))
+        if verdict is Verdict.ACCEPTED:
+            self.tips -= covered
+            accepted = (each for each, its in self.verdicts.items() if its is Verdict.ACCEPTED)
+            if not self.tips or all(name not in self.events[each].prev_events for each in accepted):
+                self.tips.add(name)
+        else:
+            self.covers[name] = covered & self.tips
+        self.verdicts[name] = verdict
+
+    def _verdict(self, event):
+        oracle, name = self.oracle, event.event_id
+        if name in oracle.rejected:
+            return Verdict.REJECTED
+        states = [oracle.state_after[tip] for tip in sorted(self.tips)]
+        if not self.has_parents_of(event):
+            states.append(oracle.state_before[name])
+        is_allowed = not event.prev_events or oracle.allowed_by(name, oracle.resolve_states(states))
+        return Verdict.ACCEPTED if is_allowed else Verdict.SOFT_FAILED
+
+
+def deliveries(chance, events):
+    """Mostly in order, with some early, some twice and some very late."""
+    queue = list(events.values())
+    yield queue.pop(0)
+    while queue:
+        yield (event := queue.pop(0 if chance.random() < 0.8 else chance.randrange(len(queue))))
+        if chance.random() < 0.1:
+            queue.insert(chance.randint(0, len(queue)), event)
+    yield from events.values()
+
+
+def deliver(graph, expected, event, crosses, shard):
+    room, name = room_of(shard, graph), event.event_id
+    with room.writing():
+        outcome = room.receive(event)
+        if isinstance(outcome, Missing) and crosses:
+            outcome = cross_gap(room, graph, expected.events, event)
+    if isinstance(outcome, Missing):
+        assert name not in expected.verdicts
+        assert not expected.has_parents_of(event) or outcome.auth_events
+        return outcome
+    expected.add(event)
+    assert outcome.verdict is expected.verdicts[name]
+    assert set(room.extremities) == expected.tips
+    assert state_ids(room) == graph.oracle.resolve(expected.tips)
+    return outcome
+
+
+def compact(graph, keep_newest, shard):
+    checkpoint = compact_room(shard, graph.room_id, keep_newest).checkpoint
+    if checkpoint is not None:
+        digest = StateDigest()
+        for event_id in graph.oracle.resolve(checkpoint.extremities).values():
+            digest.add(event_id)
+        assert digest.finish() == checkpoint.state_digest
+
+
+def audit(graph, expected, shard):
+    """Gives how many events are compacted."""
+    room, oracle = room_of(shard, graph), graph.oracle
+    for name, verdict in expected.verdicts.items():
+        assert facts(room, name) == (verdict, oracle.state_before[name], oracle.state_after[name])
+    assert verify_room(shard, graph.room_id, every_digest=True).problems == []
+    return sum(isinstance(room.lookup(name), Compacted) for name in expected.verdicts)
+
+
+async def run_twins(local, graph):
+    chance, events = random.Random(graph.room_id), events_of(graph)
+    expected = Expected(graph, events)
+    for event in deliveries(chance, events):
+        crosses = chance.random() < 0.4 and can_cross_gap(graph, event)
+        work = partial(deliver, graph, expected, event, crosses)
+        assert await local.on_shard(PLAIN, work) == await local.on_shard(COMPACTING, work)
+        if chance.random() < 0.1:
+            await local.on_shard(COMPACTING, partial(compact, graph, chance.choice([0, 0, 3, 10])))
+        if chance.random() < 0.004:
+            await local.on_shard(COMPACTING, settle)
+            await local.reopen(COMPACTING)
+    assert expected.verdicts.keys() == events.keys()
+    assert await local.on_shard(PLAIN, partial(audit, graph, expected)) == 0
+    return await local.on_shard(COMPACTING, partial(audit, graph, expected))
+
+
+async def run_seeds(tmp_path, version, seeds):
+    async with LocalCluster(tmp_path) as local:
+        compacted = [await run_twins(local, graph) for graph in distinct_graphs(version, seeds, 60)]
+    assert sum(compacted) > len(compacted)
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+async def test_twins_agree_with_each_other_and_the_oracle(tmp_path, version):
+    await run_seeds(tmp_path, version, range(5))
+
+
+@pytest.mark.parametrize("version", ["10", "12"])
+async def test_twins_agree_when_every_change_of_state_is_sliced(tmp_path, monkeypatch, version):
+    monkeypatch.setattr(current, "MAX_STEP_CHANGES", 1)
+    await run_seeds(tmp_path, version, range(5, 10))
+
+
+async def test_using_the_checkpoints_state_for_a_late_event_is_caught(tmp_path, monkeypatch):
+    exact = arrival._state_after
+
+    def planted(room, record):
+        is_compacted = room.entry(record.number) is None
+        return room.checkpoint.state if is_compacted else exact(room, record)
+
+    monkeypatch.setattr(arrival, "_state_after", planted)
+    with pytest.raises(AssertionError):
+        await run_seeds(tmp_path, "12", range(5))
+
+
+async def test_reusing_a_verdict_whose_inputs_changed_is_caught(tmp_path, monkeypatch):
+    monkeypatch.setattr(Replay, "doubt_readers", lambda *_: None)
+    with pytest.raises(AssertionError):
+        await run_seeds(tmp_path, "12", range(5))
