@@ -113,6 +113,34 @@ async def test_errors_become_matrix_errors(serve, caplog, error, status, code, r
     assert "access_token" not in caplog.text
 
 
+async def test_a_path_arrives_as_it_was_sent_and_is_decoded_once(serve):
+    async def echo(request, key):
+        return [request.path, request.query_string, key, request.peer_address()]
+
+    url = serve("GET", "/{key}", echo).replace("{key}", "a%2Fb%2521%3a?x=%21")
+    reader, writer = await connect(url, "GET", "X-Forwarded-For: 192.0.2.1, 192.0.2.2\r\n")
+    reply = (await reader.readuntil(b'"]')).partition(b"\r\n\r\n")[2]
+    writer.close()
+    assert json.loads(reply) == ["/a%2Fb%2521%3a", "x=%21", "a/b%21:", "192.0.2.2"]
+
+
+async def test_a_body_that_is_cut_short_is_never_taken_for_whole(serve):
+    outcome = asyncio.Future()
+
+    async def upload(request):
+        try:
+            outcome.set_result(await request.body())
+        except MatrixError as error:
+            outcome.set_result(error.status)
+        return {}
+
+    _, writer = await connect(serve("PUT", "/x", upload), "PUT", "Content-Length: 10\r\n")
+    writer.write(b"half")
+    await asyncio.sleep(0.2)
+    writer.close()
+    assert await outcome == 400
+
+
 async def test_a_preflight_runs_no_handler(serve):
     status, headers, _ = await fetch("OPTIONS", serve("GET", "/x", None))
     assert status == 204

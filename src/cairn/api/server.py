@@ -1,7 +1,8 @@
 """HTTP on this process's own event loop. Granian's threads do the sockets, TLS and parsing.
 
-Granian's embedded server opens its own socket, but fronts must share one, so that a front that is
+Granian's embedded server opens its own socket, but nodes must share theirs, so that one that is
 paused takes no connections. Hence this drives the worker class that lies beneath that server.
+The interface is ASGI, as RSGI gives only a decoded path, and federation signs the path as sent.
 """
 
 import asyncio
@@ -15,9 +16,8 @@ from typing import Any
 
 from granian import _granian
 from granian.http import HTTP1Settings, HTTP2Settings
-from granian.rsgi import RSGIProtocolClosed, RSGIReadError
 
-from cairn.api.dispatch import Answer, Headers, dispatch
+from cairn.api.dispatch import Answer, dispatch
 from cairn.api.http import MAX_JSON_BYTES, Request
 from cairn.api.router import Router
 from cairn.protocol.errors import MatrixError, too_large
@@ -28,7 +28,8 @@ logger = logging.getLogger(__name__)
 MAX_OPEN_REQUESTS = 200_000
 MAX_HEADER_BYTES = 128 << 10
 BODY_TIMEOUT_S = 120.0
-"""For the whole of a small body, or for each piece of a large one."""
+"""For each piece of a body, in either direction."""
+_START, _BODY = "http.response.start", "http.response.body"
 _LONG_POLL = "/sync"
 _LOOPBACK = ("127.", "::1")
 _native: Any = _granian
@@ -38,24 +39,26 @@ _native: Any = _granian
 class _Request(Request):
     def __init__(self, front: Front, protocol: Any, scope: Any) -> None:
         self.front = front
-        self.method = scope.method
-        self.path = scope.path
-        self.query_string = scope.query_string
+        self.method = scope["method"]
+        self.path = scope["raw_path"].decode("latin-1")
+        self.query_string = scope["query_string"].decode("latin-1")
         self._protocol = protocol
         self._scope = scope
-        self._headers = scope.headers
+        self._headers: dict[bytes, bytes] = dict(reversed(scope["headers"]))
         self._body: bytes | None = None
 
     def header(self, name: str) -> str | None:
-        value: str | None = self._headers.get(name)
-        return value
+        value = self._headers.get(name.encode())
+        return None if value is None else value.decode("latin-1")
 
     def peer_address(self) -> str:
-        host: str = self._scope.client.rpartition(":")[0].strip("[]").removeprefix("::ffff:")
+        host: str = self._scope["client"][0].removeprefix("::ffff:")
         # The plain port is for a reverse proxy on this machine, which appends whom it saw.
-        forwarded = self.header("x-forwarded-for")
-        if forwarded and self._scope.scheme == "http" and host.startswith(_LOOPBACK):
-            return forwarded.rpartition(",")[2].strip()
+        if self._scope["scheme"] == "http" and host.startswith(_LOOPBACK):
+            for name, value in reversed(self._scope["headers"]):
+                if name == b"x-forwarded-for":
+                    host = value.decode("latin-1").rpartition(",")[2].strip()
+                    break
         return host
 
     async def body(self, limit: int = MAX_JSON_BYTES) -> bytes:
@@ -65,36 +68,33 @@ class _Request(Request):
         return self._body
 
     async def chunks(self) -> AsyncIterator[bytes]:
-        reader, is_last = self._protocol.reader(), False
-        while not is_last:
-            chunk, is_last = await _receive(reader._read_asyncio())
+        has_more = True
+        while has_more:
+            chunk, has_more = await self._receive()
             if chunk:
                 yield chunk
 
     async def _read(self, limit: int) -> bytes:
-        length = self.header("content-length")
-        if length is not None and length.isdigit() and "transfer-encoding" not in self._headers:
-            _check_size(int(length), limit)
-            whole: bytes = await _receive(self._protocol._read_asyncio())
-            return whole
-        body = bytearray()
-        async for chunk in self.chunks():
-            body += chunk
-            _check_size(len(body), limit)
-        return bytes(body)
+        _check_size(int(self._headers.get(b"content-length", 0)), limit)
+        chunks, size, has_more = [], 0, True
+        while has_more:
+            chunk, has_more = await self._receive()
+            chunks.append(chunk)
+            _check_size(size := size + len(chunk), limit)
+        return b"".join(chunks)
+
+    async def _receive(self) -> tuple[bytes, bool]:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(BODY_TIMEOUT_S):
+                message = await self._protocol.receive()
+            if message["type"] == "http.request":
+                return message["body"], message["more_body"]
+        raise MatrixError(400, "M_UNKNOWN", "The body did not arrive whole")
 
 
 def _check_size(size: int, limit: int) -> None:
     if size > limit:
         raise too_large(f"The body is larger than {limit} bytes")
-
-
-async def _receive(reading: Any) -> Any:
-    try:
-        async with asyncio.timeout(BODY_TIMEOUT_S):
-            return await reading
-    except (RSGIReadError, RSGIProtocolClosed, TimeoutError):
-        raise MatrixError(400, "M_UNKNOWN", "The body did not arrive whole") from None
 
 
 class HttpServer:
@@ -108,7 +108,7 @@ class HttpServer:
     def serve(self, listener: socket.socket, tls: tuple[Path, Path] | None) -> None:
         """Take over a listening socket. `tls` names a certificate chain and its key."""
         listener.setblocking(False)
-        worker = _native.RSGIWorker(
+        worker = _native.ASGIWorker(
             len(self._stops),
             (None, _native.SocketHolder(listener.detach(), False, socket.SOMAXCONN)),
             None,
@@ -145,43 +145,41 @@ class HttpServer:
         self._open[protocol] = self._loop.create_task(self._answer(protocol, scope))
 
     async def _answer(self, protocol: Any, scope: Any) -> None:
-        stop_watching = None
+        request, watcher = _Request(self._front, protocol, scope), None
         try:
-            request = _Request(self._front, protocol, scope)
             # Any other handler runs to its end, so that no write is left half done.
             if request.method == "GET" and request.path.endswith(_LONG_POLL):
-                abandon = self._loop.call_soon_threadsafe
-                stop_watching = protocol.watch(lambda: abandon(self._abandon, protocol))
+                watcher = self._loop.create_task(self._cancel_on_disconnect(protocol))
             status, headers, body = await self.dispatch(request)
+            fields = [(name.encode(), value.encode()) for name, value in headers]
+            await protocol.send({"type": _START, "status": status, "headers": fields})
             if isinstance(body, bytes):
-                protocol.write_bytes(status, headers, body)
+                await protocol.send({"type": _BODY, "body": body})
             else:
-                await _stream(protocol, status, headers, body)
-        except RSGIProtocolClosed:
-            pass
-        except Exception:
-            logger.exception("Failed to send the reply to %s %s", scope.method, scope.path)
+                watcher = watcher or self._loop.create_task(self._cancel_on_disconnect(protocol))
+                await _stream(protocol, body)
+        except Exception as error:
+            logger.info("Could not finish the reply to %s: %r", request.path, error)
         finally:
             del self._open[protocol]
-            if stop_watching is not None:
-                stop_watching()
-            protocol.close()
+            if watcher is not None:
+                watcher.cancel()
+            protocol._close()
 
-    def _abandon(self, protocol: Any) -> None:
+    async def _cancel_on_disconnect(self, protocol: Any) -> None:
+        while (await protocol.receive())["type"] != "http.disconnect":
+            pass
         if task := self._open.get(protocol):
             task.cancel()
 
 
-async def _stream(protocol: Any, status: int, headers: Headers, body: AsyncIterator[bytes]) -> None:
+async def _stream(protocol: Any, body: AsyncIterator[bytes]) -> None:
     """Each write waits for room. A failure cuts the reply off, so that it cannot pass for whole."""
-    writer = protocol.writer(status, headers)
     try:
         async for chunk in body:
             async with asyncio.timeout(BODY_TIMEOUT_S):
-                await writer._write_asyncio_bytes(chunk)
-    except BaseException:
-        writer.abort()
-        raise
+                await protocol.send({"type": _BODY, "body": chunk, "more_body": True})
+        await protocol.send({"type": _BODY, "body": b""})
     finally:
         if close := getattr(body, "aclose", None):
             await close()

@@ -1,7 +1,7 @@
 """`cairn up`: every node on this machine, behind one pair of ports.
 
-The launcher lends its two listening sockets to each node, also to one that is started by hand. All
-fronts accept from the same queue, so a node that is dead or paused is simply passed over.
+The launcher lends its listening sockets to each node, also to one that is started by hand. Every
+node accepts from every socket's queue, so a node that is dead or paused is simply passed over.
 """
 
 import asyncio
@@ -23,7 +23,8 @@ from cairn.cluster.settings import Settings
 from cairn.cluster.tasks import Tasks
 from cairn.node.children import Child, Program, python_module
 from cairn.node.directories import NodeDirectory, RunDirectory
-from cairn.node.settings import UpSettings
+from cairn.node.ports import Lane
+from cairn.node.settings import MAX_WORKERS, UpSettings
 
 logger = logging.getLogger(__name__)
 
@@ -44,7 +45,7 @@ class Terms(msgspec.Struct, frozen=True):
 @dataclass(frozen=True, slots=True)
 class Loan:
     terms: Terms
-    listeners: tuple[socket.socket, socket.socket]
+    lanes: list[Lane]
     line: socket.socket
     """Becomes readable when the launcher ends."""
 
@@ -57,23 +58,22 @@ def borrow(home: Home) -> Loan | None:
     line = socket.socket(socket.AF_UNIX)
     try:
         line.connect(run.socket_path(_SOCKET))
-        _, (plain, tls), _, _ = socket.recv_fds(line, 1, 2)
+        _, descriptors, _, _ = socket.recv_fds(line, 1, 2 * MAX_WORKERS)
         with line.makefile("rb") as stream:
             terms = msgspec.json.decode(stream.readline(), type=Terms)
     except (OSError, ValueError, msgspec.DecodeError) as error:
         raise SetupError(f"The cairn up of {home.path} is starting or stopping.") from error
-    return Loan(terms, (socket.socket(fileno=plain), socket.socket(fileno=tls)), line)
+    sockets = [socket.socket(fileno=descriptor) for descriptor in descriptors]
+    return Loan(terms, list(map(Lane, sockets[::2], sockets[1::2])), line)
 
 
 class Launcher:
     """The caller has claimed the home's run directory."""
 
-    def __init__(
-        self, home: Home, settings: Settings, listeners: tuple[socket.socket, socket.socket]
-    ) -> None:
+    def __init__(self, home: Home, settings: Settings, lanes: list[Lane]) -> None:
         self._home = home
         self._settings = settings
-        self._listeners = listeners
+        self._lanes = lanes
         self._nodes: dict[str, Child] = {}
         self._started: set[tuple[str, str, int]] = set()
         self._due: dict[str, float] = {}
@@ -104,7 +104,7 @@ class Launcher:
         loop = asyncio.get_running_loop()
         terms = Terms(dict(self._settings.tables), os.getcwd())
         with line, contextlib.suppress(OSError):
-            socket.send_fds(line, [b"\0"], [listener.fileno() for listener in self._listeners])
+            socket.send_fds(line, [b"\0"], [each.fileno() for lane in self._lanes for each in lane])
             await loop.sock_sendall(line, msgspec.json.encode(terms) + b"\n")
             await loop.sock_recv(line, 1)
 

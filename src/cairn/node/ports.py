@@ -4,6 +4,7 @@ import ipaddress
 import secrets
 import socket
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from cairn.cluster.home import Charter, SetupError
 from cairn.cluster.roster import NodeEntry
@@ -14,13 +15,41 @@ _PORTS_PER_NODE = 100
 _OWN_PORT, _OWN_FEDERATION_PORT = 3, 4
 
 
-def listen(host: str, port: int) -> socket.socket:
+class Lane(NamedTuple):
+    """A listening socket for each of the two public ports."""
+
+    plain: socket.socket
+    tls: socket.socket
+
+
+def open_lanes(plain: tuple[str, int], tls: tuple[str, int], count: int) -> list[Lane]:
+    """The kernel deals new connections evenly to the lanes, which fronts racing for one do not."""
+    check_ports(plain, tls)
+    return [Lane(_listen(*plain), _listen(*tls)) for _ in range(count)]
+
+
+def check_ports(plain: tuple[str, int], tls: tuple[str, int]) -> None:
+    """Lanes would join those of another server on the same port without any error."""
+    with _listen(*plain, is_shared=False), _listen(*tls, is_shared=False):
+        pass
+
+
+def share_of(lanes: Sequence[Lane], index: int, front_count: int) -> Sequence[Lane]:
+    """One front's lanes. Every node's fronts cover them all, so any one node can serve the port."""
+    return lanes[index % len(lanes) :: front_count]
+
+
+def _listen(host: str, port: int, *, is_shared: bool = True) -> socket.socket:
     """An empty host means every address, of both families if the machine has both."""
     is_dual = not host and socket.has_dualstack_ipv6()
     family = socket.AF_INET6 if is_dual or ":" in host else socket.AF_INET
     try:
         return socket.create_server(
-            (host, port), family=family, backlog=BACKLOG, dualstack_ipv6=is_dual
+            (host, port),
+            family=family,
+            backlog=BACKLOG,
+            reuse_port=is_shared,
+            dualstack_ipv6=is_dual,
         )
     except OSError as error:
         raise SetupError(

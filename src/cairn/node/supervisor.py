@@ -22,10 +22,11 @@ from cairn.node.directories import NodeDirectory
 from cairn.node.disk import DiskMeter
 from cairn.node.launcher import STOP_AT_ONCE, Loan
 from cairn.node.log_parts import log_part
-from cairn.node.ports import bind_address, is_loopback, listen
+from cairn.node.ports import Lane, bind_address, is_loopback, open_lanes
 from cairn.node.process_logs import NodeLog, start_logging
 from cairn.node.settings import HttpSettings, ProcessSettings
-from cairn.node.workers import Listeners, Workers
+from cairn.node.sizing import worker_counts
+from cairn.node.workers import Workers
 from cairn.storage.log import Change, single
 from cairn.storage.vault.fragment_files import FragmentFiles
 
@@ -46,8 +47,10 @@ class Supervisor:
         self._run_id = secrets.token_hex(4)
         log = NodeLog(name, directory.process_logs, allowances(self._access.charter).process_logs)
         start_logging("supervisor", settings.of(ProcessSettings).log_level, log.write)
-        listeners = [self._listen(settings.of(HttpSettings)), *([loan.listeners] if loan else [])]
-        self._workers = Workers(self._access, directory, settings, listeners, log.take_line)
+        counts = worker_counts(self._access.charter, self._entry, settings.of(ProcessSettings))
+        own_lanes = self._open_lanes(settings.of(HttpSettings), counts.fronts)
+        ports = [own_lanes, loan.lanes] if loan else [own_lanes]
+        self._workers = Workers(self._access, directory, settings, counts, ports, log.take_line)
         self._log_part = log_part(self._access, directory, log.take_line)
         self._meter = DiskMeter(directory.path)
         self._server = Server()
@@ -94,11 +97,11 @@ class Supervisor:
             is_serving=workers.is_serving and not self._stop.done(),
         )
 
-    def _listen(self, http: HttpSettings) -> Listeners:
-        plain_host, tls_host = http.plain_host, http.tls_host
-        if self._access.charter.is_local or is_loopback(self._entry.host):
-            plain_host = tls_host = self._entry.host
-        return listen(plain_host, self._entry.port), listen(tls_host, self._entry.federation_port)
+    def _open_lanes(self, http: HttpSettings, count: int) -> list[Lane]:
+        node, plain_host, tls_host = self._entry, http.plain_host, http.tls_host
+        if is_loopback(node.host):
+            plain_host = tls_host = node.host
+        return open_lanes((plain_host, node.port), (tls_host, node.federation_port), count)
 
     async def _open_ports(self) -> None:
         access = self._access

@@ -1,9 +1,9 @@
 """A node's shard workers and fronts, as its supervisor sees them."""
 
 import asyncio
+import itertools
 import shutil
 import signal
-import socket
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
@@ -18,16 +18,14 @@ from cairn.cluster.tasks import Tasks
 from cairn.node.assignment import DRAIN_SIGNAL, STOP_SIGNAL, Assignment
 from cairn.node.children import Child, Program, python_module
 from cairn.node.directories import NodeDirectory
+from cairn.node.ports import Lane, share_of
 from cairn.node.settings import ProcessSettings, TlsSettings
-from cairn.node.sizing import worker_counts
+from cairn.node.sizing import WorkerCounts
 from cairn.protocol.identifiers import split_server_name
 
 EXIT_PATIENCE_S = 6.0
 _NATIVE_CRASHES = (signal.SIGSEGV, signal.SIGBUS, signal.SIGABRT)
 _ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "2", "GRPC_VERBOSITY": "NONE"}
-
-Listeners = tuple[socket.socket, socket.socket]
-"""A plain port and a port for TLS."""
 
 
 class Workers:
@@ -36,15 +34,15 @@ class Workers:
         access: Access,
         directory: NodeDirectory,
         settings: Settings,
-        listeners: Sequence[Listeners],
+        counts: WorkerCounts,
+        ports: Sequence[Sequence[Lane]],
         on_line: Callable[[str, bytes], None],
     ) -> None:
         self._settings = settings.of(ProcessSettings)
         self._directory = directory
         self._on_line = on_line
-        self._listeners = listeners
+        self._ports = ports
         self._tasks = Tasks()
-        counts = worker_counts(access.charter, access.entry(), self._settings)
         _drop_unused_engines(directory, counts.shard_workers)
         sockets = [directory.run.socket_path(f"shards{n}") for n in range(counts.shard_workers)]
         self._common: dict[str, Any] = {
@@ -54,13 +52,9 @@ class Workers:
             "supervisor_socket": access.address_of(access.entry()),
             "shard_sockets": [f"unix:{path}" for path in sockets],
         }
-        ports = {
-            "plain_listeners": [plain.fileno() for plain, _ in listeners],
-            "tls_listeners": [tls.fileno() for _, tls in listeners],
-            "tls_files": _tls_files(access, directory, settings.of(TlsSettings)),
-        }
+        self._tls_files = _tls_files(access, directory, settings.of(TlsSettings))
         self.shard_workers = [self._child("shard", n) for n in range(counts.shard_workers)]
-        self.fronts = [self._child("front", n, **ports) for n in range(counts.fronts)]
+        self.fronts = [self._front(n, counts.fronts) for n in range(counts.fronts)]
 
     @property
     def is_serving(self) -> bool:
@@ -74,9 +68,9 @@ class Workers:
 
     async def stop(self, *, is_gentle: bool) -> None:
         """Fronts go first, since their open requests may need this node's shards."""
-        for pair in self._listeners:
-            for listener in pair:
-                listener.close()
+        for lane in itertools.chain(*self._ports):
+            lane.plain.close()
+            lane.tls.close()
         request = DRAIN_SIGNAL if is_gentle else STOP_SIGNAL
         await asyncio.gather(*[child.stop(EXIT_PATIENCE_S, request) for child in self.fronts])
         await self._stop_shard_workers(is_gentle=is_gentle)
@@ -94,6 +88,16 @@ class Workers:
         if -code in _NATIVE_CRASHES:
             # Damaged files can crash an engine before it notices them, and it is only a cache.
             shutil.rmtree(self._directory.engines / str(index), ignore_errors=True)
+
+    def _front(self, index: int, count: int) -> Child:
+        lanes = [lane for port in self._ports for lane in share_of(port, index, count)]
+        return self._child(
+            "front",
+            index,
+            plain_listeners=[lane.plain.fileno() for lane in lanes],
+            tls_listeners=[lane.tls.fileno() for lane in lanes],
+            tls_files=self._tls_files,
+        )
 
     def _child(self, kind: str, index: int, **ports: Any) -> Child:
         assignment = Assignment(name=f"{kind}{index}", index=index, **self._common, **ports)

@@ -23,9 +23,10 @@ from cairn.node.directories import RunDirectory
 from cairn.node.etcd.binary import find_etcd
 from cairn.node.founding import MAX_STORAGE_NODES, Founding, found, parse_budget
 from cairn.node.launcher import Launcher
-from cairn.node.ports import listen, local_node
-from cairn.node.settings import HttpSettings
+from cairn.node.ports import check_ports, local_node, open_lanes
+from cairn.node.settings import HttpSettings, ProcessSettings
 from cairn.node.settings_file import load_settings
+from cairn.node.sizing import worker_counts
 from cairn.storage.errors import Unavailable
 from cairn.storage.log import Change
 
@@ -64,7 +65,8 @@ def command(
     if pid := RunDirectory(home.path).holder():
         raise SetupError(f"{home.path} is in use by process {pid}.")
     http = settings.of(HttpSettings)
-    listeners = listen(http.plain_host, port), listen(http.tls_host, federation_port)
+    ports = (http.plain_host, port), (http.tls_host, federation_port)
+    check_ports(*ports)
     if home.charter_file.exists():
         charter = home.read_charter()
         _check_unchanged(charter, nodes, engine, server_name, shards)
@@ -83,11 +85,13 @@ def command(
         charter = found(home, founding, {})
     if charter.has_etcd:
         find_etcd()
+    counts = worker_counts(charter, charter.roster.nodes[0], settings.of(ProcessSettings))
+    lanes = open_lanes(*ports, counts.fronts)
     RunDirectory(home.path).claim()
     welcome = _welcome(charter, directory, f"{http.plain_host}:{port}", federation_port)
 
     async def run() -> None:
-        await Launcher(home, settings, listeners).run(_announce(home, budget_bytes, welcome))
+        await Launcher(home, settings, lanes).run(_announce(home, budget_bytes, welcome))
 
     click.echo(f"Starting {charter.server_name} from {home.path}")
     uvloop.run(run())
