@@ -6,7 +6,15 @@ from functools import partial
 import pytest
 
 from cairn.cluster.blobs import listed_blobs
-from cairn.cluster.sealed import ColumnCodec, SealedTable, reclaiming, rewriting, settle, usage
+from cairn.cluster.sealed import (
+    ColumnCodec,
+    SealedTable,
+    reclaiming,
+    rewriting,
+    settle,
+    upkeep,
+    usage,
+)
 from cairn.cluster.sealed.cache import BLOCKS, INDEXES
 from cairn.cluster.sealed.policy import Limits
 from cairn.cluster.tables import Keep, Retention, key_of
@@ -199,6 +207,15 @@ async def test_anchors_are_dense_cheap_to_miss_and_can_expire(local, monkeypatch
     assert await local.do(partial(everything, ANCHORS)) == survivors
     await local.do(ANCHORS.sweep)
     assert (await local.do(usage))[ANCHORS.name].sealed_bytes == 0
+
+
+async def test_a_quiet_shard_seals_what_is_worth_a_blob(local):
+    await local.do(lambda shard: [PLAIN.put(shard, key_of(n), bytes(100)) for n in range(400)])
+    await local.do(lambda shard: TIMELINE.put(shard, key_of(0, 0), b"little"))
+    for expected in (0, 400):
+        await local.do(upkeep.seal_when_quiet)
+        found = await local.do(usage)
+        assert (found[PLAIN.name].sealed_rows, found[TIMELINE.name].sealed_rows) == (expected, 0)
 
 
 async def test_hot_rows_are_sealed_unprompted(local, small_parts):

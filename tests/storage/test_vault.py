@@ -197,6 +197,23 @@ async def test_flipped_bytes_are_never_served_and_are_scrubbed_out(make_nodes):
         assert {path: path.read_bytes() for path in nodes.paths()} == intact
 
 
+async def test_an_audit_counts_lost_and_damaged_fragments(make_nodes):
+    nodes = make_nodes()
+    vault = nodes.vault()
+    await vault.put(NAME, DATA)
+    nodes.down = {"n9"}
+    assert await vault.audit(NAME) == 0
+    lost, cut, *others = nodes.paths()
+    lost.unlink()
+    cut.write_bytes(cut.read_bytes()[:-1])
+    assert await vault.audit(NAME) == await vault.audit(NAME) == 2
+    nodes.down = set()
+    for path in others[:4]:
+        path.unlink()
+    with pytest.raises(BlobMissing):
+        await vault.audit(NAME)
+
+
 async def test_a_full_disk_is_unavailable_and_leaves_nothing(make_nodes, monkeypatch, tmp_path):
     vault = make_nodes(1).vault()
     await vault.put(NAME, DATA)

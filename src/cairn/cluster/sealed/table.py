@@ -34,14 +34,11 @@ class SealedTable(Table):
         codec: Codec = COLUMNS,
         is_filtered: bool = False,
         group_bytes: int = 0,
-        position_bytes: int = 0,
         is_expiring: bool = False,
         dead_rows: Callable[[Shard], RowTest | None] | None = None,
     ) -> None:
         super().__init__(number, name, retention)
-        shape = Shape(
-            self.prefix, codec, is_filtered, group_bytes or -position_bytes, is_expiring, dead_rows
-        )
+        shape = Shape(self.prefix, codec, is_filtered, group_bytes, is_expiring, dead_rows)
         self._open_tree = partial(Tree, shape=shape)
         SEALED_TABLES.append(self)
 

@@ -13,6 +13,9 @@ from cairn.cluster.shard import Shard
 
 RECLAIM_INTERVAL_S = 600.0
 """Unless a range has just been dropped."""
+QUIET_S = 20.0
+LEAST_QUIET_BYTES = 32 << 10
+"""Fewer hot bytes than this would save nothing as a blob."""
 
 
 class Usage(msgspec.Struct, frozen=True):
@@ -55,6 +58,23 @@ def seal_largest(shard: Shard) -> None:
         if sum(each.hot_bytes for each in trees) <= limits_of(shard).hot_bytes:
             return
         _seal_and_measure(tree)
+
+
+class _Activity:
+    def __init__(self, shard: Shard) -> None:
+        self.hot_bytes: list[int] = []
+
+
+@job(QUIET_S)
+def seal_when_quiet(shard: Shard) -> None:
+    """A shard that has stopped growing should not keep its last rows in their costliest form."""
+    activity, trees = shard.local(_Activity), _trees(shard)
+    if activity.hot_bytes == [tree.hot_bytes for tree in trees]:
+        for tree in trees:
+            if tree.hot_bytes >= LEAST_QUIET_BYTES:
+                _seal_and_measure(tree)
+                shard.wants_snapshot = True
+    activity.hot_bytes = [tree.hot_bytes for tree in trees]
 
 
 @job(1.0)

@@ -1,4 +1,4 @@
-"""A lossless codec for events in canonical JSON.
+"""A lossless codec for rows of a room version, an event ID's length, the ID and canonical JSON.
 
 It takes any bytes: what has another shape is merely compressed.
 """
@@ -26,7 +26,7 @@ class EventCodec:
     def encode(self, values: Sequence[bytes]) -> bytes:
         """Nothing is stored that has not been seen to unpack to the same bytes."""
         try:
-            data = _pack(values, Packer.add_all)
+            data = _pack(values, Packer.add)
             if self.decode(data, len(values)) == list(values):
                 return data
         except (CorruptBlock, TypeError, ValueError):
@@ -45,9 +45,10 @@ class EventCodec:
         return values
 
 
-def _pack(values: Sequence[bytes], add: Callable[[Packer, Sequence[bytes]], None]) -> bytes:
+def _pack(values: Sequence[bytes], add: Callable[[Packer, bytes], None]) -> bytes:
     packer = Packer()
-    add(packer, values)
+    for value in values:
+        add(packer, value)
     return packer.finish(_checksum(values))
 
 

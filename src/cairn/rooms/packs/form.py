@@ -29,8 +29,6 @@ HASH_STORED = 1 << 6
 ENCRYPTED = 1 << 7
 """The content's ciphertext and `SESSION_FIELDS` were base64."""
 
-LABELLED = 1 << 7
-
 SESSION_FIELDS = ("sender_key", "session_id")
 HASH_BYTES = 32
 SIGNATURE_BYTES = 64
@@ -44,7 +42,6 @@ class Pack(msgspec.Struct, array_like=True):
     """Of the values, since unpacking leans on the redaction rules and on a JSON library."""
     flags: bytes
     room_versions: bytes
-    """By whose rules each ID is derived, or 0 if nothing needs it; plus `LABELLED`."""
     depths: list[bytes]
     timestamps: list[bytes]
     """Both as zigzag differences."""
@@ -67,7 +64,7 @@ def to_event_id(digest: bytes) -> str:
 
 
 def label(room_version: int, event_id: str) -> bytes:
-    """What a value may have before its JSON."""
+    """What a value has before its JSON."""
     return b"%c%c%b" % (room_version, len(event_id), event_id.encode())
 
 

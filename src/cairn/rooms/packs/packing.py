@@ -16,8 +16,6 @@ from cairn.rooms.packs import form
 from cairn.rooms.packs.form import Pack, event_id_of, to_base64, to_event_id
 
 _FROM_URL_SAFE = str.maketrans("-_", "+/")
-_REDACTION_ERAS = (12, 10, 8, 6)
-"""A room version for each way of deriving an ID."""
 
 
 def _refuse_float(text: str) -> NoReturn:
@@ -40,24 +38,21 @@ class Packer:
         self._met: dict[str, int] = {}
         """IDs and session keys, by their place in the unpacker's list."""
         self._met_count = 0
-        self._cited: dict[str, bytes] = {}
-        self._guesses = list(_REDACTION_ERAS)
+        self._digests: dict[str, bytes] = {}
+        """Of the IDs that are cited."""
         self._last_id = ""
         self._last_auth: dict[str, list[str]] = {}
 
-    def add_all(self, values: Sequence[bytes]) -> None:
-        parsed = [self._parse(value) for value in values]
-        for value, pdu in zip(values, parsed, strict=True):
-            if pdu is None:
-                self.add_whole([value])
-            elif value.startswith(b"{"):
-                self._add_event(pdu, *self._identify(pdu))
-            else:
-                self._add_event(pdu, value[0] | form.LABELLED, value[2 : 2 + value[1]].decode())
+    def add(self, value: bytes) -> None:
+        if parsed := self._parse(value):
+            self._room_versions.append(value[0])
+            self._add_event(*parsed)
+        else:
+            self.add_whole(value)
 
-    def add_whole(self, values: Sequence[bytes]) -> None:
-        self._flags += bytes(len(values))
-        self._whole += values
+    def add_whole(self, value: bytes) -> None:
+        self._flags.append(0)
+        self._whole.append(value)
 
     def finish(self, checksum: int) -> bytes:
         pack = Pack(
@@ -74,36 +69,26 @@ class Packer:
         )
         return msgspec.msgpack.encode(pack)
 
-    def _parse(self, value: bytes) -> JsonObject | None:
-        """None unless the value is an event of the usual shape, in canonical form."""
+    def _parse(self, value: bytes) -> tuple[str, JsonObject] | None:
+        """None unless the value is an event of the usual shape, in canonical form, with its ID."""
         try:
-            start = 0 if value.startswith(b"{") else 2 + value[1]
-            pdu: JsonObject = _decode_without_floats(value[start:])
-            if not _is_usual(pdu) or encode_plain(pdu) != value[start:]:
+            pdu = _decode_without_floats(value[2 + value[1] :])
+            if not _is_usual(pdu):
                 return None
-            if start and value[:start] != form.label(value[0], event_id_of(pdu, value[0])):
+            event_id = event_id_of(pdu, value[0])
+            if form.label(value[0], event_id) + encode_plain(pdu) != value:
                 return None
-            cited = {*pdu["prev_events"], *pdu["auth_events"]}.difference(self._cited)
+            cited = {*pdu["prev_events"], *pdu["auth_events"]}.difference(self._digests)
         except (LookupError, TypeError, ValueError, RecursionError, msgspec.DecodeError):
             return None
-        digests = {event_id: _id_digest(event_id) for event_id in cited}
+        digests = {each: _id_digest(each) for each in cited}
         if not all(digests.values()):
             return None
-        self._cited |= digests
-        return pdu
+        self._digests |= digests
+        return event_id, pdu
 
-    def _identify(self, pdu: JsonObject) -> tuple[int, str]:
-        """An event does not say its room's version, but a citation confirms a guess."""
-        for version in self._guesses:
-            if (event_id := event_id_of(pdu, version)) in self._cited:
-                self._guesses.remove(version)
-                self._guesses.insert(0, version)
-                return version, event_id
-        return 0, ""
-
-    def _add_event(self, pdu: JsonObject, version: int, event_id: str) -> None:
+    def _add_event(self, event_id: str, pdu: JsonObject) -> None:
         """The order of these steps is the order in which the unpacker reads."""
-        self._room_versions.append(version)
         flags = form.PACKED | self._take_hash(pdu)
         sender = pdu.pop("sender")
         server = sender.partition(":")[2]
@@ -183,7 +168,7 @@ class Packer:
         """Zero introduces something that has not been met."""
         self._numbers.append(number)
         if not number:
-            self._noise.append(self._cited.get(text) or _from_base64(text))
+            self._noise.append(self._digests.get(text) or _from_base64(text))
             self._meet(text)
 
     def _meet(self, text: str) -> None:

@@ -55,13 +55,11 @@ class Unpacker:
             digest = sha256(encode_plain(pdu)).digest()
         if digest is not None:
             pdu["hashes"] = {"sha256": to_base64(digest)}
-        is_labelled, room_version = divmod(room_version, form.LABELLED)
-        self._last_id = event_id_of(pdu, room_version) if room_version else ""
+        self._last_id = event_id_of(pdu, room_version)
         self._met.append(self._last_id)
         if signatures is not ...:
             pdu["signatures"] = signatures
-        label = form.label(room_version, self._last_id) if is_labelled else b""
-        return label + encode_plain(pdu)
+        return form.label(room_version, self._last_id) + encode_plain(pdu)
 
     def _restore_links(self, pdu: JsonObject, flags: int) -> None:
         number, met = self._next_number, self._met

@@ -27,6 +27,8 @@ WATCH_INTERVAL_S = 0.1
 SLOW_CALL_S = 0.2
 STATUS_INTERVAL_S = 1.0
 STATUS_TIMEOUT_S = 0.7
+SLUGGISH_CALL_S, AVOID_S = 1.0, 10.0
+"""A member with a slow disk, or one that is catching up, says it is well and answers late."""
 REFUSAL_PAUSE_S = 0.05
 """Paces callers that retry at once."""
 
@@ -90,6 +92,7 @@ class EtcdLog:
         self._used_bytes = 0
         self._calls: set[_Call] = set()
         self._check_at = 0.0
+        self._avoid_until: dict[str, float] = {}
         self._watcher: asyncio.Task[None] | None = None
 
     async def commit(self, changes: Sequence[Change]) -> list[bool]:
@@ -126,6 +129,8 @@ class EtcdLog:
             return reply
         finally:
             self._calls.discard(call)
+            if (now := time.monotonic()) - call.started > SLUGGISH_CALL_S:
+                self._avoid_until[call.endpoint] = now + AVOID_S
         self._check_at = 0.0
         await asyncio.sleep(REFUSAL_PAUSE_S)
         reason = failure.details() if isinstance(failure, grpc.aio.AioRpcError) else "no answer"
@@ -152,7 +157,10 @@ class EtcdLog:
         well = [(e, status) for e, status in zip(usual, statuses, strict=True) if status]
         # A member that is cut off or catching up may still believe in an old leader.
         well = [(e, status) for e, status in well if status.raftTerm >= self._term]
-        chosen = well[0] if well else await self._quickest(endpoints)
+        wanted = [e for e in endpoints if self._avoid_until.get(e, 0) < time.monotonic()]
+        chosen = next((each for each in well if each[0] in wanted), None)
+        if chosen is None:
+            chosen = await self._quickest(wanted if well else endpoints) or next(iter(well), None)
         if chosen is None:
             return
         self._current, status = chosen

@@ -32,3 +32,9 @@ class Vault(Protocol):
 
         Returns how many of them still could not survive the loss of any minority.
         """
+
+    async def audit(self, name: str) -> int:
+        """Read every fragment, and count those that answering nodes have lost or damaged.
+
+        Damaged ones are removed, for `mend` to rebuild. Raises as `read` does if too few are left.
+        """

@@ -13,7 +13,7 @@ from lru import LRU
 
 from cairn.storage.errors import Unavailable
 from cairn.storage.vault import BlobMissing
-from cairn.storage.vault.fragment import Holdings
+from cairn.storage.vault.fragment import Fragment, Holdings
 from cairn.storage.vault.peers import Peers
 from cairn.storage.vault.placement import Placement, readable_stripe, spares, stripes
 from cairn.storage.vault.reader import Reader
@@ -69,6 +69,27 @@ class Mender:
                 if is_settled and len(holdings) == len(marks):
                     known[name] = is_safe
         return at_risk
+
+    async def audit(self, name: str) -> int:
+        peers, placement = self._peers, Placement(name, self._peers.nodes())
+        (holdings,) = await self._survey([name], peers.everyone())
+        verdicts = await peers.ask(
+            holdings, lambda node: self._intact(name, node, holdings[node]), lambda _: False, 0
+        )
+        stripe = readable_stripe(verdicts)
+        if stripe is None:
+            self._reader.forget(name)
+            await self._reader.read(name, 0, 0)
+            raise Unavailable(f"{name} was being mended")
+        damaged = sum(len(holdings[node]) - len(intact) for node, intact in verdicts.items())
+        return max(damaged, placement.surely_missing(verdicts, stripe))
+
+    async def _intact(self, name: str, node: str, held: list[Fragment]) -> list[Fragment]:
+        store, intact = self._peers.store_at(node), []
+        for fragment in held:
+            if await store.fetch(name, fragment, 0, fragment.stripe.fragment_bytes) is not None:
+                intact.append(fragment)
+        return intact
 
     async def _survey(self, names: list[str], nodes: list[str]) -> list[Holdings]:
         answers = await self._peers.ask(

@@ -63,6 +63,11 @@ class Placement:
         """The greatest stripe that would survive the loss of any minority."""
         return next((s for s in stripes(holdings) if self._shortfall(holdings, s) <= 0), None)
 
+    def surely_missing(self, holdings: Holdings, stripe: Stripe) -> int:
+        """How many fragments the stripe lacks, even if every silent node has one."""
+        silent = sum(node not in holdings for node in self.nodes)
+        return self._shortfall(holdings, stripe) - silent
+
     def plan_write(self, blob: Stripe, holdings: Holdings, usable: Collection[str]) -> Plan:
         """Make the blob safe on the usable nodes, of which there must be more than the spares."""
         if known := stripes(holdings):
@@ -79,8 +84,7 @@ class Placement:
         would burst the budget, and the node's silence is already one of the losses allowed for.
         """
         top = stripes(holdings)[0]
-        silent = sum(node not in holdings for node in self.nodes)
-        shortfall = self._shortfall(holdings, top) - silent
+        shortfall = self.surely_missing(holdings, top)
         plan = self._fill(top, holdings, usable, shortfall)
         if len(usable) <= self.spare:
             return plan
@@ -89,7 +93,7 @@ class Placement:
         costs = [disk_bytes(top.size, each, self.spare) for each in (needed, top.needed)]
         # A stripe left half written can be removed only by way of a greater one.
         is_stranded = self.safe_stripe(holdings) not in (None, top) and (
-            len(plan.indexes) < shortfall + silent
+            len(plan.indexes) < self._shortfall(holdings, top)
         )
         if free < shortfall or costs[0] < costs[1] or is_stranded:
             return self._restripe(top, holdings, usable)

@@ -53,6 +53,10 @@ class StripedVault:
     async def mend(self, folder: str, names: Sequence[str]) -> int:
         return await self._mender.mend(folder, names)
 
+    async def audit(self, name: str) -> int:
+        split_name(name)
+        return await self._mender.audit(name)
+
     def close(self) -> None:
         self._writing.close()
         self._reading.close()

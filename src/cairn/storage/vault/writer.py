@@ -46,12 +46,14 @@ class Writer:
             return await self._peers.store_at(node).store(name, fragment, payloads[index])
 
         node_count = len(self._peers.nodes())
-        # Giving up on stragglers helps only if the others can hold a stripe by themselves.
+        # Giving up on stragglers helps only if other nodes are quicker, and can hold a stripe.
         dispensable = node_count // 2 - len(self._peers.shunned)
         stored = await self._peers.ask(
             plan.indexes,
             store,
-            lambda stored: len(plan.indexes) - len(stored) <= dispensable,
+            lambda stored: (
+                bool(stored or holdings) and len(plan.indexes) - len(stored) <= dispensable
+            ),
             STRAGGLER_GRACE_S,
         )
         for node, fragment in stored.items():
