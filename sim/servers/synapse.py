@@ -50,9 +50,12 @@ class Synapse(Homeserver):
 
     def _launch(self, timeout_seconds: float) -> None:
         config = self._write_config("homeserver", self._config() | self._overrides)
-        command = [sys.executable, "-m", "synapse.app.homeserver", "-c", str(config)]
+        command = [*self._python(), "-m", "synapse.app.homeserver", "-c", str(config)]
         child = self.programs.start(command, self.log)
         wait_until(lambda: answers(self.port), child, self.log, timeout_seconds)
+
+    def _python(self) -> list[str]:
+        return [sys.executable]
 
     def _write_config(self, name: str, config: Mapping[str, Any]) -> Path:
         path = self.directory / f"{name}.yaml"

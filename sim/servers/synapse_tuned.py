@@ -1,6 +1,8 @@
 """Synapse as a careful operator would run it, to be the baseline of the benchmarks."""
 
-import sys
+import itertools
+import os
+import random
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -40,6 +42,8 @@ class TunedSynapse(Synapse):
         self._postgres = Postgres(self._data / "postgres", self.log)
         self._main = _Worker("main", "main")
         self._redis_port = free_port()
+        cores = list(os.sched_getaffinity(0))
+        self._cores = itertools.cycle(random.sample(cores, len(cores)))
         self._workers = [
             _Worker(role, f"{role}{number}")
             for role, count in (_WORKERS if workers else {}).items()
@@ -65,6 +69,10 @@ class TunedSynapse(Synapse):
         super()._launch(timeout_seconds)
         self._start_workers(timeout_seconds)
 
+    def _python(self) -> list[str]:
+        """Each process keeps to one core, where its database threads hand the GIL over cheaply."""
+        return ["taskset", "--cpu-list", str(next(self._cores)), *super()._python()]
+
     def _start_workers(self, timeout_seconds: float) -> None:
         app = "synapse.app.generic_worker"
         shared = str(self.directory / "homeserver.yaml")
@@ -77,7 +85,7 @@ class TunedSynapse(Synapse):
             }
             own = self._write_config(worker.name, config)
             child = self.programs.start(
-                [sys.executable, "-m", app, "-c", shared, "-c", own], self.log
+                [*self._python(), "-m", app, "-c", shared, "-c", own], self.log
             )
         if self._workers:
             ports = [worker.port for worker in self._workers]

@@ -1,0 +1,1 @@
+"""Traffic through a move, and the checks of what must hold afterwards."""

@@ -1,0 +1,33 @@
+"""The workload commands, at their smallest, against a running Cairn."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+SMALL = ["--scale", "0.001", "--seconds", "3", "--warmup", "1", "--processes", "2"]
+FEW_WORKERS = ["--set", "processes.fronts=2", "--set", "processes.shard_workers=2"]
+
+
+def start(*arguments):
+    command = [sys.executable, "-m", "sim", *map(str, arguments)]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+
+
+def figures(process):
+    output, _ = process.communicate()
+    assert process.returncode == 0, output
+    return json.loads(output)
+
+
+@pytest.mark.parametrize(("workload", "rate", "readers"), [("everyday", 50, 20), ("bulk", 300, 1)])
+def test_every_event_is_delivered(workload, rate, readers):
+    result = figures(start("run", workload, "--rate", rate, "--drain", 60, *SMALL, *FEW_WORKERS))
+
+    [stage] = result["stages"]
+    assert result["correct"]
+    assert stage["events"]["readable"] == stage["events"]["offered"] > 2 * rate
+    assert stage["fan_out"]["members"] == pytest.approx(readers, rel=0.25)
+    assert stage["counts"]["rooms_audited"]
+    assert stage["server"]["cpu_seconds"] > 0
