@@ -8,7 +8,7 @@ from sim.target import Target
 
 
 @pytest.fixture
-def peers(cairn, authority):
+async def peers(cairn, authority):
     """Scripted servers around the session's Cairn. Whatever it gets wrong fails the test."""
     with Federation(authority.issue(), Target.of(cairn)) as federation:
         yield federation

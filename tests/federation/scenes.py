@@ -25,6 +25,13 @@ async def eventually(check, timeout_s=30):
             await asyncio.sleep(0.05)
 
 
+def crash(cairn):
+    """Kill every node and start it again."""
+    nodes = cairn.nodes()
+    cairn.kill(*nodes)
+    cairn.restart(*nodes)
+
+
 async def same_state(room_id, *clients, timeout_s=30):
     async def agree():
         states = [await client.state(room_id) for client in clients]
@@ -49,9 +56,9 @@ class Scene:
     bob: str
 
     @classmethod
-    async def set(cls, alice, peers, **room_options):
+    async def set(cls, alice, peers, name=None, **room_options):
         room_id = await alice.create_room(**room_options)
-        peer = await peers.add_server()
+        peer = await peers.add_server(name)
         link, bob = peers.link(peer), peer.user("bob")
         return cls(alice, peer, link, await link.join(room_id, bob), bob)
 

@@ -7,8 +7,9 @@ from sim.matrix.signing import Signer
 from sim.remote.federation import Federation
 from sim.remote.history import HISTORY_ENDPOINTS
 from sim.remote.link import Link
+from sim.servers.ports import free_port
 from sim.target import Target
-from tests.federation.scenes import Scene, bodies, text
+from tests.federation.scenes import Scene, bodies, crash, text
 
 
 @pytest.fixture
@@ -57,11 +58,12 @@ async def test_oversized_and_unsigned_transactions_are_refused(scene, peers):
     impostor.close()
 
 
-async def test_an_acl_shuts_a_server_out(scene):
+async def test_an_acl_shuts_a_server_out(cairn, peers, new_user):
+    scene = await Scene.set(await new_user(cairn), peers, name=f"localhost:{free_port()}")
     event = scene.say("too late")
     await scene.alice.set_state(scene.room.id, "m.room.server_acl", {"allow": ["*"]})
     assert (await scene.link.read("state_ids", scene.room.id, event_id=event.parents[0])).ok()
-    acl = {"allow": ["*"], "allow_ip_literals": False}
+    acl = {"allow": ["*"], "deny": ["local*"]}
     await scene.alice.set_state(scene.room.id, "m.room.server_acl", acl)
     assert "ACL" in (await scene.link.send([event]))[event.id]
     assert (await scene.link.read("backfill", scene.room.id, v=event.id, limit=5)).status == 403
@@ -106,7 +108,7 @@ async def test_the_inbox_outlives_a_crash(start_cairn, authority, new_user):
         scene.peer.refused = set(HISTORY_ENDPOINTS)
         events = [scene.say(n) for n in range(3)]
         assert await scene.link.send(events[-1:]) == {}
-        cairn.kill(*cairn.nodes())
+        crash(cairn)
         scene.peer.refused = set()
         await scene.alice.wait_for_event(scene.room.id, events[-1].id)
         assert await bodies(scene.alice, scene.room.id) == ["0", "1", "2"]

@@ -4,7 +4,7 @@ import pytest
 
 from sim.remote.federation import Federation
 from sim.target import Target
-from tests.federation.scenes import Scene, eventually, text
+from tests.federation.scenes import Scene, crash, eventually, text
 
 
 @pytest.fixture
@@ -84,7 +84,7 @@ async def test_a_server_that_was_written_off_is_caught_up_when_it_speaks(
             await asyncio.sleep(0.1)
         await asyncio.sleep(7)  # Until the log is trimmed, so that only the debts remain.
         assert peers.commons.requests["send"] < 10
-        cairn.kill(*cairn.nodes())
+        crash(cairn)
         scene.peer.refused = set()
         await scene.link.send([])
         await eventually(lambda: scene.heard() and len(device_numbers(scene)) == 30)
@@ -95,7 +95,7 @@ async def test_a_server_that_was_written_off_is_caught_up_when_it_speaks(
 
 
 async def test_sending_outlives_a_node(start_cairn, authority, new_user):
-    cairn = start_cairn(nodes=3, settings={"up.restart_nodes": "false"})
+    cairn = start_cairn(nodes=3)
     with Federation(authority.issue(), Target.of(cairn)) as peers:
         alice = await new_user(cairn)
         scenes = [await Scene.set(alice, peers) for _ in range(12)]

@@ -61,8 +61,8 @@ def topic_key(index: int, shard_count: int) -> str:
 @command
 def write_off(
     shard: Shard, server: str, rooms: dict[str, Pdu | None], edus: list[DurableEdu]
-) -> int:
-    """Keep these for a server that is not keeping up. Gives the time at which to try it again."""
+) -> None:
+    """Keep these for a server that is not keeping up."""
     known = ABSENCES.get(shard, server)
     absence = known or Absence(now_ms())
     for room_id, farewell in rooms.items():
@@ -72,7 +72,6 @@ def write_off(
         _park(shard, server, absence, edu)
     _unpark_oldest(shard, server, absence, down_to_bytes=MAX_PARKED_BYTES)
     _save(shard, server, absence, is_news=known is None)
-    return absence.retry_at_ms
 
 
 @operation
@@ -102,12 +101,11 @@ def caught_up(shard: Shard, server: str, rooms: list[str], edus: list[int]) -> N
 
 
 @command
-def postpone(shard: Shard, server: str) -> int:
+def postpone(shard: Shard, server: str) -> None:
     absence = ABSENCES.get(shard, server) or Absence(now_ms())
     absence.rest_ms = min(max(absence.rest_ms * 2, FIRST_REST_MS), LONGEST_REST_MS)
     absence.retry_at_ms = now_ms() + absence.rest_ms
     _save(shard, server, absence, is_news=True)
-    return absence.retry_at_ms
 
 
 @operation

@@ -12,6 +12,7 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, forbidden, not_found
 from cairn.protocol.events import Event
 from cairn.protocol.membership import join_rule_of
+from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.restricted import admitting_rooms, local_authoriser
 from cairn.rooms.client.standing import STRIPPED_TYPES
 from cairn.rooms.model import Entry, Found, Missing, StateVersion, Verdict
@@ -134,6 +135,7 @@ def complete_invite(shard: Shard, room_id: str, invite: Event) -> None:
 @operation
 def consider_invite(shard: Shard, room_id: str, origin: str, event_id: str, version: str) -> bool:
     """Note an invite that we are about to sign. True if we are in the room, and so will get it."""
+    refuse_if_blocked(shard, room_id)
     room = open_room(shard, room_id)
     if room is not None and room.is_joined:
         check_acl(room, origin)

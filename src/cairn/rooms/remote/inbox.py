@@ -55,6 +55,7 @@ class _Tray:
     claimed_until: float = 0.0
     rest_s: float = 0.0
     has_news: bool = False
+    stuck_since: float | None = None
 
 
 class Inbox:
@@ -117,8 +118,8 @@ class Inbox:
             tray.due_at, tray.has_news = min(tray.due_at, time.monotonic() + delay_s), True
         self._announce()
 
-    def claim(self, most: int) -> list[tuple[str, str]]:
-        """Trays that are due, waiting a while for one."""
+    def claim(self, most: int) -> list[tuple[str, str, float]]:
+        """Trays that are due, and for how long each has been stuck. Waits a while for one."""
         now = time.monotonic()
         due_times = [max(tray.due_at, tray.claimed_until) for tray in self._trays.values()]
         wait_s = min([IDLE_POLL_S, *(at - now for at in due_times)])
@@ -132,7 +133,7 @@ class Inbox:
         due = [k for k, t in self._trays.items() if max(t.due_at, t.claimed_until) <= now][:most]
         for key in due:
             self._trays[key].claimed_until, self._trays[key].has_news = now + CLAIM_S, False
-        return due
+        return [(*key, now - (self._trays[key].stuck_since or now)) for key in due]
 
     def renew(self, room_id: str, origin: str) -> None:
         if tray := self._trays.get((room_id, origin)):
@@ -142,6 +143,7 @@ class Inbox:
         if tray := self._trays.get((room_id, origin)):
             longer_s = min(max(tray.rest_s * 2, FIRST_REST_S), LONGEST_REST_S)
             tray.rest_s = longer_s if is_stuck else 0.0
+            tray.stuck_since = (tray.stuck_since or time.monotonic()) if is_stuck else None
             rest_s = min(tray.rest_s, FIRST_REST_S) if tray.has_news else tray.rest_s
             tray.claimed_until, tray.due_at = 0.0, time.monotonic() + rest_s
             self._announce()
@@ -165,7 +167,7 @@ class Inbox:
 
 
 @operation
-def claim_trays(shard: Shard, index: int, most: int) -> list[tuple[str, str]]:
+def claim_trays(shard: Shard, index: int, most: int) -> list[tuple[str, str, float]]:
     return shard.local(Inbox).claim(most)
 
 

@@ -14,6 +14,7 @@ from itertools import islice
 import msgspec
 from lru import LRU
 
+from cairn.cluster.directory import View
 from cairn.cluster.operations import job, operation
 from cairn.cluster.outbox import Courier
 from cairn.cluster.shard import Shard
@@ -287,11 +288,25 @@ def _addressed(row: Pdu | DurableEdu, in_room: Recipients) -> Recipients:
     return in_room.changed(row.skip, False) if row.skip else in_room
 
 
+class _Roll:
+    """The fronts' lanes, worked out once for each view of the cluster."""
+
+    def __init__(self, shard: Shard) -> None:
+        self._cluster = shard.local(Courier).cluster
+        self._view: View | None = None
+        self._shares: dict[str, int] = {}
+
+    def lanes_of(self, front: str) -> int:
+        if self._view is not self._cluster.view:
+            self._view = self._cluster.view
+            self._shares = share_lanes(tuple(self._view.fronts()))
+        return self._shares.get(front, 0)
+
+
 def _fenced(shard: Shard, front: str, lanes: bytes) -> int:
     """A front's lanes, if the cluster agrees that they are its own."""
     mask = int.from_bytes(lanes)
-    fronts = tuple(shard.local(Courier).cluster.view.fronts())
-    if share_lanes(fronts).get(front) != mask:
+    if shard.local(_Roll).lanes_of(front) != mask:
         raise Unavailable(f"The lanes of {front} have changed")
     return mask
 

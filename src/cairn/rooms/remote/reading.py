@@ -182,8 +182,9 @@ def read_state_version(shard: Shard, room_id: str, origin: str, event_id: str) -
     reading = Reading(room.version.identifier, notice=Viewer(room, origin).notice(event_id, found))
     if not isinstance(found, Unknown):
         reading.state = (found.entry if isinstance(found, Found) else found).state_before
-    if reading.state is None and reading.notice is None and room.head.horizon:
-        reading.notice = compacted_answer(room_id, None, room.checkpoint)
+    is_expired = reading.state is None and reading.notice is None and room.head.horizon
+    if is_expired and (checkpoint := room.checkpoint):
+        reading.notice = compacted_answer(room_id, None, checkpoint)
     return reading
 
 

@@ -16,11 +16,14 @@ from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.remote import admission
 from cairn.rooms.remote.admission import Door
+from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.federation.history import History, stream_object
 from cairn.services.federation.previews import stripped_state
 from cairn.services.federation.signer import Signer
 from cairn.services.federation.verifier import Verifier
 from cairn.services.front import Front
+
+INVITES_FROM_SERVER = Rate(2, 200)
 
 
 async def make_template(
@@ -92,6 +95,7 @@ async def accept_invite(
     """Gives the invite with our signature."""
     if (version := ROOM_VERSIONS.get(version_name)) is None:
         raise incompatible(version_name)
+    limit_rate(front, INVITES_FROM_SERVER, origin)
     invite = await Verifier(front).one(pdu, version)
     _require_shape(invite, origin, room_id, event_id, "invite")
     invitee, call = invite.state_key, front.cluster.call

@@ -140,14 +140,18 @@ class Destination:
 
     async def _run(self) -> None:
         try:
-            while self.pdus or self.edus or self._mentions or self._retry_at_ms is not None:
+            while self._has_work():
                 try:
                     await self._next_step()
                 except (Unavailable, MatrixError) as error:
                     logger.warning("Sending to %s is delayed: %s", self.server, error)
                     await asyncio.sleep(LAST_RETRY_S)
         finally:
-            self.is_running = False
+            self.is_running = self._is_holding_back = False
+
+    def _has_work(self) -> bool:
+        is_present = self._is_checked and self._retry_at_ms is None
+        return bool(self.pdus or self.edus or self._mentions) or not is_present
 
     def _next_step(self) -> Coroutine[Any, Any, None]:
         if not self._is_checked:
@@ -161,6 +165,7 @@ class Destination:
         return self._wait_out_absence(self._retry_at_ms)
 
     async def _check_absence(self) -> None:
+        # A shard's push arrives before its reply, so this shows what was just written.
         await self._dispatch.sightings.follow(self.server)
         self._retry_at_ms = self._dispatch.sightings.retry_at_ms.get(self.server)
         self._is_checked = True
@@ -182,7 +187,7 @@ class Destination:
             _drop(self.edus, durable_count)
         else:
             await self._write_off()
-            self._retry_at_ms = await self._cluster.call(postpone, self.server)
+            await self._postpone()
 
     async def _linger(self) -> None:
         self._dispatch.lingering += 1
@@ -232,11 +237,16 @@ class Destination:
             edus = [p.row for p in islice(self.edus, edu_count) if isinstance(p.row, DurableEdu)]
             rooms: dict[str, Pdu | None] = dict.fromkeys(pdu.event.room_id for pdu in pdus)
             rooms |= {pdu.event.room_id: pdu for pdu in pdus if pdu.also == self.server}
-            self._retry_at_ms = await self._cluster.call(write_off, self.server, rooms, edus)
+            await self._cluster.call(write_off, self.server, rooms, edus)
+            self._is_checked = False
             self._marked_rooms.update(rooms)
             _drop(self.pdus, len(pdus))
             _drop(self.edus, len(edus))
         self._is_holding_back = False
+
+    async def _postpone(self) -> None:
+        await self._cluster.call(postpone, self.server)
+        self._is_checked = False
 
     async def _wait_out_absence(self, retry_at_ms: int) -> None:
         self._mentions.clear()
@@ -256,7 +266,7 @@ class Destination:
             numbers = [number for number, _ in owed.edus]
             await self._cluster.call(caught_up, self.server, list(owed.rooms), numbers)
         else:
-            self._retry_at_ms = await self._cluster.call(postpone, self.server)
+            await self._postpone()
 
     async def _deliver(self, owed: Owed) -> bool:
         edus = [edu.json for _, edu in owed.edus]

@@ -13,6 +13,7 @@ from cairn.federation.errors import RemoteError
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.rooms.model import StateVersion
 from cairn.rooms.remote.gaps import Blocked, Survey, cross, drain, stash
 from cairn.rooms.remote.inbox import CLAIM_S, claim_trays, release_tray, renew_claim
 from cairn.rooms.remote.receiving import settle_unverified, unverified_events, version_of
@@ -29,6 +30,8 @@ STOCK_STRIDE = 20
 """Synapse gives no more missing events than this, but five times as much history."""
 MAX_STARTS = 20
 OTHER_SOURCES = 2
+KEY_PATIENCE_S = 120.0
+"""How long to wait for a server's keys before taking a state that lacks its events."""
 
 
 @standing
@@ -48,12 +51,13 @@ class GapFiller:
         if not is_mine or len(self._working) >= MAX_TRAYS_AT_ONCE:
             await asyncio.sleep(1)
             return
-        for tray in await self._front.cluster.call(claim_trays, index, TRAYS_PER_CLAIM):
-            if tray not in self._working:
-                self._working.add(tray)
-                self._front.tasks.spawn(self._work(*tray))
+        claimed = await self._front.cluster.call(claim_trays, index, TRAYS_PER_CLAIM)
+        for room_id, origin, stuck_s in claimed:
+            if (room_id, origin) not in self._working:
+                self._working.add((room_id, origin))
+                self._front.tasks.spawn(self._work(room_id, origin, stuck_s))
 
-    async def _work(self, room_id: str, origin: str) -> None:
+    async def _work(self, room_id: str, origin: str, stuck_s: float) -> None:
         call, renewal, is_stuck = self._front.cluster.call, Tasks(), True
 
         async def renew() -> None:
@@ -62,7 +66,7 @@ class GapFiller:
 
         renewal.repeat(renew, 0)
         try:
-            is_stuck = not await _Tray(self._front, room_id, origin).empty()
+            is_stuck = not await _Tray(self._front, room_id, origin, stuck_s).empty()
         except MatrixError as error:
             logger.info("Events from %s in %s must wait: %s", origin, room_id, error.message)
         finally:
@@ -72,11 +76,12 @@ class GapFiller:
 
 
 class _Tray:
-    def __init__(self, front: Front, room_id: str, origin: str) -> None:
+    def __init__(self, front: Front, room_id: str, origin: str, stuck_s: float) -> None:
         self._front = front
         self._call = front.cluster.call
         self._room_id = room_id
         self._origin = origin
+        self._stuck_s = stuck_s
         self._tried: set[str] = set()
 
     async def empty(self) -> bool:
@@ -167,11 +172,23 @@ class _Tray:
         held, missing = blocked.held, blocked.missing
         for source in sources:
             try:
-                states = {parent: await source.state_after(parent) for parent in missing.parents}
-                known = {parent: state for parent, state in states.items() if state is not None}
-                if len(known) == len(states):
-                    await source.store_auth_chain(held.event_id, missing.auth_events)
-                    if await self._call(cross, self._room_id, held, known):
-                        return
+                if (states := await _parent_states(source, blocked)) is None:
+                    continue
+                await source.store_auth_chain(held.event_id, missing.auth_events)
+                if states and source.is_missing_keys and self._stuck_s < KEY_PATIENCE_S:
+                    return
+                if await self._call(cross, self._room_id, held, states):
+                    return
             except RemoteError as error:
                 logger.info("The gap before %s stays open: %s", held.event_id, error.message)
+
+
+async def _parent_states(source: Source, blocked: Blocked) -> dict[str, StateVersion] | None:
+    states = {}
+    for parent in blocked.missing.parents:
+        if (state := await source.state_after(parent)) is None:
+            # The parent is gone or unsound. Its descendants must not wait for it for ever.
+            state = await source.state_before(blocked.held.event_id)
+            return None if state is None else dict.fromkeys(blocked.missing.parents, state)
+        states[parent] = state
+    return states

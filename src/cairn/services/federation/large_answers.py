@@ -16,7 +16,8 @@ from msgspec import Raw
 from cairn.federation.client import Body
 from cairn.federation.errors import Unreachable
 from cairn.protocol.events import Event
-from cairn.protocol.identifiers import is_server_name
+from cairn.protocol.identifiers import is_server_name, server_of
+from cairn.protocol.names import CREATE, CREATE_KEY
 from cairn.protocol.versions import RoomVersion
 from cairn.services.federation.outside import remote
 from cairn.services.federation.verifier import Verifier
@@ -62,6 +63,21 @@ async def fetch_state(front: Front, server: str, method: str, uri: str, body: Bo
             return msgspec.json.decode(_contents(file), type=StateAnswer)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise Unreachable(server, f"The answer is malformed: {error}") from None
+
+
+async def proves_version(
+    answer: StateAnswer, room_id: str, version: RoomVersion, verifier: Verifier
+) -> bool:
+    """Whether the state has the room's own create event, and that names this version."""
+    for start in range(0, len(answer.state), SLICE_EVENTS):
+        part = map(bytes, answer.state[start : start + SLICE_EVENTS])
+        likely = [json for json in part if CREATE.encode() in json]
+        for event in filter(None, await verifier.sound_events(likely, room_id, version)):
+            is_founder = version.hashed_room_ids or server_of(event.sender) == server_of(room_id)
+            if (event.type, event.state_key) == CREATE_KEY and is_founder:
+                return bool(event.content.get("room_version", "1") == version.identifier)
+        await asyncio.sleep(0)
+    return False
 
 
 async def store_state(

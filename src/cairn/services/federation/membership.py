@@ -28,7 +28,12 @@ from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion, room_version
 from cairn.rooms.remote import joining
 from cairn.rooms.remote.admission import complete_invite, prepare_invite
 from cairn.rooms.remote.intents import LIFE_MS, end_join, intend, intend_join
-from cairn.services.federation.large_answers import StateAnswer, fetch_state, store_state
+from cairn.services.federation.large_answers import (
+    StateAnswer,
+    fetch_state,
+    proves_version,
+    store_state,
+)
 from cairn.services.federation.outside import remote
 from cairn.services.federation.previews import stripped_state
 from cairn.services.federation.signer import Signer
@@ -198,6 +203,9 @@ class _Handshake:
 
         if answer.members_omitted:
             raise Unreachable(server, "It left the members out, though all were asked for")
+        # A room's version is fixed by its first import, so a wrong one would bar every later join.
+        if not await proves_version(answer, room_id, version, Verifier(self._front)):
+            raise Unreachable(server, "Its state has no create event of the version that it named")
         try:
             await self._call(joining.begin_import, room_id, name, join.event_id)
             await store_state(answer, room_id, version, Verifier(self._front), store)

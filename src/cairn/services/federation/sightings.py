@@ -16,7 +16,7 @@ FOLLOW_INTERVAL_S = 2.0
 class Sightings:
     def __init__(self, front: Front) -> None:
         self.retry_at_ms: dict[str, int] = {}
-        """A hint. A server's sender asks the shard before it takes an absence to be over."""
+        """For each absent server. It is up to date only just after `follow`."""
         self.on_absence: Callable[[str, int], None] = lambda server, retry_at_ms: None
         self._front = front
         self._reported_at: LRU[str, float] = LRU(10_000)

@@ -6,9 +6,8 @@ from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import JOIN_AUTHORISER
 from cairn.protocol.signing import SigningKey, sign_json
 from cairn.protocol.versions import RoomVersion
+from cairn.rooms.answers import COMPACTED_KEY, sign_answer
 from cairn.services.front import Front
-
-COMPACTED = "coop.kettleworth.compacted"
 
 
 class Signer:
@@ -37,6 +36,4 @@ class Signer:
 
     def compacted(self, statement: JsonObject) -> JsonObject:
         """The top-level key to add to a 404 or a short list. The checkpoint is signed too."""
-        if (checkpoint := statement.get("checkpoint")) is not None:
-            statement = {**statement, "checkpoint": self.sign_json(checkpoint)}
-        return {COMPACTED: self.sign_json(statement)}
+        return {COMPACTED_KEY: sign_answer(statement, self.key)}

@@ -56,6 +56,10 @@ class Source:
         self._verifier = Verifier(front)
         self._single_fetches = asyncio.Semaphore(SINGLE_FETCHES_AT_ONCE)
 
+    @property
+    def is_missing_keys(self) -> bool:
+        return self._verifier.is_missing_keys
+
     async def missing_events(self, latest: Sequence[str], limit: int) -> list[Event]:
         body = {
             "earliest_events": self._survey.extremities,
@@ -105,12 +109,16 @@ class Source:
 
     async def state_after(self, event_id: str) -> StateVersion | None:
         """The state after an event, on this server's word."""
+        own_part = await self._own_part(event_id)
+        return None if own_part is None else await self._state_with(event_id, own_part)
+
+    async def state_before(self, event_id: str) -> StateVersion | None:
+        return await self._state_with(event_id, [])
+
+    async def _state_with(self, event_id: str, own_part: list[Event]) -> StateVersion | None:
         uri = endpoint("v1/state_ids/{}", self._room_id, query={"event_id": event_id})
         ids = await self._ask("GET", uri, _StateIds, None, MAX_STATE_IDS_BYTES)
-        if ids is None or (own_part := await self._own_part(event_id)) is None:
-            return None
-        fetched = await self._store_state(event_id, [*ids.pdu_ids, *ids.auth_chain_ids])
-        if not fetched:
+        if ids is None or not await self._store_state(event_id, ids.pdu_ids + ids.auth_chain_ids):
             return None
         await self.store_outliers(own_part)
         state = [*ids.pdu_ids, *(event.event_id for event in own_part)]

@@ -32,6 +32,11 @@ class Verifier:
         self._keyring = front.service(Keyring)
         self._settled: dict[tuple[str, tuple[str, ...]], bool] = {}
 
+    @property
+    def is_missing_keys(self) -> bool:
+        """Whether some event may have been left out only because a server is away."""
+        return not all(self._settled.values())
+
     def lacks(self, event: UnverifiedEvent) -> dict[str, list[str]]:
         """The key IDs of each signer for whom no usable key is at hand."""
         lacking: dict[str, list[str]] = {}
