@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 
 import msgspec
 
+from cairn.api.admission import admit
 from cairn.api.http import Reply, Request, Response
 from cairn.api.router import Router
 from cairn.protocol.errors import MatrixError, retry_later
@@ -34,6 +35,8 @@ async def dispatch(router: Router, request: Request) -> Answer:
         return 204, _PREFLIGHT, b""
     try:
         route, arguments = router.find(request.method, request.path)
+        if request.front.cluster.view.pressure:
+            await admit(request)
         return _answer(await route.endpoint(request, **arguments))
     except MatrixError as error:
         return refusal(error)

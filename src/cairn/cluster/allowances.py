@@ -9,6 +9,7 @@ from cairn.cluster.home import Charter, SetupError
 MIN_EMBEDDED_BUDGET_BYTES = 20_000_000
 MIN_ETCD_NODE_BUDGET_BYTES = 400_000_000
 """etcd's write-ahead log alone takes up to four files of 64 MB, a size that cannot be set."""
+ETCD_RESERVE_BYTES, EMBEDDED_RESERVE_BYTES = 340_000_000, 4_000_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -28,6 +29,12 @@ def allowances(charter: Charter) -> Allowances:
         engines=share // 4,
         process_logs=min(max(share // 200, 128 << 10), 64 << 20),
     )
+
+
+def log_reserve(charter: Charter, present_bytes: int) -> int:
+    """What to set aside for one node's log, which swells and shrinks with the rate of writes."""
+    least = ETCD_RESERVE_BYTES if charter.has_etcd else EMBEDDED_RESERVE_BYTES
+    return max(least, allowances(charter).log // 4, present_bytes + least // 16)
 
 
 def check_budget(budget_bytes: int, storage_nodes: int, has_etcd: bool) -> None:

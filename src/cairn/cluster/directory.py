@@ -1,6 +1,7 @@
 """What the cluster keeps in the log, under which keys, and how to change it for certain."""
 
 import asyncio
+import enum
 
 import msgspec
 
@@ -16,6 +17,7 @@ RETRY_S = 0.05
 FORMAT_KEY = b"c/format"
 PLAN_KEY = b"c/plan"
 BUDGET_KEY = b"c/budget"
+PRESSURE_KEY = b"c/pressure"
 SEAL_KEY = b"c/seal"
 """While this key exists, no shard can commit or gain an owner, and owners let go of theirs."""
 DEPARTURE_KEY, ARRIVAL_KEY = b"c/departure", b"c/arrival"
@@ -26,6 +28,14 @@ VIEW_SPAN = Span(b"c/", prefix_end(b"c/"))
 
 encode = msgspec.msgpack.encode
 decode = msgspec.msgpack.decode
+
+
+class Pressure(enum.IntEnum):
+    """What the budget governor has the fronts turn away."""
+
+    NONE = 0
+    NO_UPLOADS = 1
+    NO_WRITES = 2
 
 
 class WorkerInfo(msgspec.Struct, frozen=True):
@@ -110,6 +120,7 @@ class View(msgspec.Struct, frozen=True):
     seal: bytes | None = None
     departure: bytes | None = None
     arrival: bytes | None = None
+    pressure: Pressure = Pressure.NONE
 
     def fronts(self) -> list[str]:
         return sorted({front for worker in self.workers.values() for front in worker.fronts})
@@ -137,6 +148,7 @@ def parse_view(rows: list[Row]) -> View:
         seal=values.get(SEAL_KEY),
         departure=values.get(DEPARTURE_KEY),
         arrival=values.get(ARRIVAL_KEY),
+        pressure=Pressure(int(values.get(PRESSURE_KEY, 0))),
     )
 
 

@@ -10,6 +10,8 @@ import secrets
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from cairn.cluster import directory
 from cairn.cluster.directory import View, WorkerInfo
 from cairn.cluster.placement import replan
@@ -112,7 +114,7 @@ class Heartbeat:
         key = directory.PLAN_KEY
         change = Change([(key, stored_plan)], [(key, directory.encode(plan))])
         if (await self._log.commit([change]))[0]:
-            return View(view.workers, plan, view.budget_bytes, view.seal)
+            return replace(view, plan=plan)
         return view
 
 

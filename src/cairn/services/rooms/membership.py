@@ -15,6 +15,7 @@ from cairn.rooms.actions.members import Elsewhere, NeedsRooms
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.federation import membership as handshakes
 from cairn.services.front import Front
+from cairn.services.keys.device_lists import introduce_devices
 
 logger = logging.getLogger(__name__)
 
@@ -118,6 +119,7 @@ async def _by_handshake(
         raise not_found("No server is known to be in that room")
     elif membership == "join":
         await handshakes.join_remote(front, user_id, room_id, servers, content)
+        await introduce_devices(front, user_id, room_id)
     else:
         await handshakes.knock_remote(front, user_id, room_id, servers, content)
     after = await front.cluster.call(membership_in, user_id, room_id)

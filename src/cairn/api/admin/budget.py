@@ -1,0 +1,111 @@
+"""The disk budget, compaction and verification."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from cairn.api.admin.auth import require_admin
+from cairn.api.http import Reply, Request, route
+from cairn.cluster.allowances import check_budget
+from cairn.cluster.directory import BUDGET_KEY
+from cairn.cluster.home import SetupError
+from cairn.cluster.shard import now_ms
+from cairn.protocol.errors import invalid_param
+from cairn.rooms.compaction.auditing import free_space_now, rooms_on
+from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.compaction.retention import RoomRule, list_rules, set_rule
+from cairn.rooms.compaction.settings import HistorySettings
+from cairn.services.budget.report import budget_report
+from cairn.services.budget.verifying import check_fragments, check_room
+from cairn.services.site import Site
+from cairn.storage.log import Change
+
+ADMIN = "/_cairn/admin/v1"
+
+Count = Annotated[int, Meta(ge=0, le=2**62)]
+
+
+class _Budget(Struct):
+    budget_bytes: Count
+
+
+class _Compaction(Struct, forbid_unknown_fields=True):
+    keep_newest: Count | None = None
+    older_than_ms: Count | None = None
+    dry_run: bool = False
+
+
+@route("GET", ADMIN + "/budget")
+async def get_budget(request: Request) -> Reply:
+    await require_admin(request)
+    return await budget_report(request.front)
+
+
+@route("PUT", ADMIN + "/budget")
+async def put_budget(request: Request) -> Reply:
+    await require_admin(request)
+    wish, access = await request.json(_Budget), request.front.service(Site).access
+    try:
+        charter = access.charter
+        check_budget(wish.budget_bytes, len(charter.roster.storage()), charter.has_etcd)
+    except SetupError as error:
+        raise invalid_param(str(error)) from None
+    await access.log.commit([Change(put=[(BUDGET_KEY, b"%d" % wish.budget_bytes)])])
+    return wish
+
+
+@route("GET", ADMIN + "/rooms")
+async def room_ids(request: Request) -> Reply:
+    await require_admin(request)
+    cluster = request.front.cluster
+    rules = [rule for share in await cluster.call_all(list_rules) for rule in share.items()]
+    return {
+        "rooms": [room for share in await cluster.call_all(rooms_on) for room in share],
+        "exempt": [room for room, rule in rules if rule.is_exempt],
+        "shards": cluster.shard_count,
+    }
+
+
+@route("PUT", ADMIN + "/rooms/{room_id}/retention")
+async def put_rule(request: Request, room_id: str) -> Reply:
+    await require_admin(request)
+    rule = await request.json(RoomRule)
+    if rule.max_age_ms is not None and (rule.is_exempt or not 0 <= rule.max_age_ms < now_ms()):
+        raise invalid_param("A room is either exempt or has an age limit, which cannot be negative")
+    await request.front.cluster.call(set_rule, room_id, rule)
+    return rule
+
+
+@route("POST", ADMIN + "/rooms/{room_id}/compact")
+async def compact(request: Request, room_id: str) -> Reply:
+    """With no limit given, it keeps what is younger than `history.min_age`."""
+    await require_admin(request)
+    front, wish = request.front, await request.json(_Compaction, empty=b"{}")
+    age_ms = wish.older_than_ms
+    if age_ms is None and wish.keep_newest is None:
+        age_ms = int(front.settings.of(HistorySettings).min_age * 1000)
+    before_ms = max(1000, now_ms() - age_ms) if age_ms else None
+    return await front.cluster.call(
+        compact_room, room_id, wish.keep_newest, before_ms, wish.dry_run
+    )
+
+
+@route("POST", ADMIN + "/reclaim")
+async def reclaim(request: Request) -> Reply:
+    await require_admin(request)
+    await request.front.cluster.call_all(free_space_now)
+    return {}
+
+
+@route("POST", ADMIN + "/rooms/{room_id}/verify")
+async def verify_room(request: Request, room_id: str) -> Reply:
+    await require_admin(request)
+    return await check_room(request.front, room_id, request.param("against"))
+
+
+@route("POST", ADMIN + "/fragments/verify")
+async def verify_fragments(request: Request) -> Reply:
+    await require_admin(request)
+    if (index := request.count("shard", 0)) >= request.front.cluster.shard_count:
+        raise invalid_param("There is no such shard")
+    return await check_fragments(request.front, index)

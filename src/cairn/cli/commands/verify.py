@@ -1,0 +1,47 @@
+"""`cairn verify`."""
+
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlencode
+
+import click
+
+from cairn.cli import options
+from cairn.cli.batches import ADMIN, post_all, room_path
+from cairn.cli.connect import AdminClient
+
+
+@click.command("verify")
+@click.option("--room", metavar="ID", help="Only this room, and no fragments.")
+@click.option("--against", metavar="SERVER", help="Also compare state with this peer's.")
+@options.directory_option
+@options.json_option
+def command(room: str | None, against: str | None, directory: Path, as_json: bool) -> None:
+    """Check checkpoints, state, auth chains and fragments. Exits with 1 if anything is wrong."""
+    client = AdminClient(directory)
+    listed: Any = {"rooms": [room], "shards": 0} if room else client.call("GET", f"{ADMIN}/rooms")
+    action = "verify?" + urlencode({"against": against} if against else {})
+    checks = post_all(client, "Rooms", [room_path(each, action) for each in listed["rooms"]])
+    paths = [f"{ADMIN}/fragments/verify?shard={index}" for index in range(listed["shards"])]
+    shards = post_all(client, "Fragments", paths)
+    rooms = [check["verification"] for check in checks]
+    problems = [f"{each['room_id']}: {problem}" for each in rooms for problem in each["problems"]]
+    problems += [problem for shard in shards for problem in shard["problems"]]
+    compared = sum(check["was_compared"] for check in checks)
+    if against and not compared:
+        problems.append(f"Nothing was compared, as {against} is in none of these rooms.")
+    counts = {
+        "rooms": len(rooms),
+        "checkpoints": sum(each["checkpoints"] for each in rooms),
+        "blobs": sum(shard["blobs"] for shard in shards),
+        "compared": compared,
+    }
+    if as_json:
+        options.print_json({"ok": not problems, **counts, "problems": problems})
+    else:
+        summary = "Checked {rooms} rooms, {checkpoints} checkpoints and {blobs} blobs."
+        click.echo(summary.format(**counts))
+        if against:
+            click.echo(f"Compared {compared} rooms with {against}.")
+        click.echo("\n".join(problems) or "Nothing is wrong.")
+    raise SystemExit(1 if problems else 0)

@@ -1,0 +1,18 @@
+"""Sizes and durations on the command line."""
+
+import click
+import humanfriendly
+
+
+def size_bytes(text: str) -> int:
+    try:
+        return int(humanfriendly.parse_size(text))
+    except humanfriendly.InvalidSize:
+        raise click.BadParameter(f"{text!r} is not a size such as 600GB.") from None
+
+
+def duration_ms(text: str) -> int:
+    try:
+        return int(humanfriendly.parse_timespan(text) * 1000)
+    except humanfriendly.InvalidTimespan:
+        raise click.BadParameter(f"{text!r} is not a duration such as 30d.") from None

@@ -1,0 +1,61 @@
+"""Showing checkpoints to those entitled to them, and checks that span a shard."""
+
+from msgspec import Struct
+
+from cairn.cluster.operations import operation
+from cairn.cluster.sealed import settle
+from cairn.cluster.shard import Shard
+from cairn.protocol.errors import forbidden
+from cairn.rooms.compaction.digest import digest_of
+from cairn.rooms.model import Found, Unknown
+from cairn.rooms.registry import open_room, require_room, room_ids
+from cairn.rooms.remote.servers import shared_room
+
+
+class StateBefore(Struct):
+    event_id: str
+    digest: str
+    state_events: int
+
+
+@operation
+def require_present(shard: Shard, room_id: str, asker: str) -> None:
+    """Refuse a user, or a server, that is not in the room."""
+    if not asker.startswith("@"):
+        shared_room(shard, room_id, asker)
+    elif (room := open_room(shard, room_id)) is None or room.membership(asker) != "join":
+        raise forbidden("You are not in this room")
+
+
+@operation
+def states_at_cut(shard: Shard, room_id: str, server: str) -> list[StateBefore] | None:
+    """What a peer's `/state_ids` should give at the last cut, or else at the present extremities.
+
+    None if the peer is not in the room.
+    """
+    room = require_room(shard, room_id)
+    if server not in room.joined_servers:
+        return None
+    states = []
+    for event_id in room.checkpoint.extremities if room.checkpoint else room.extremities:
+        found = room.lookup(event_id)
+        if not isinstance(found, Unknown):
+            state = found.entry.state_before if isinstance(found, Found) else found.state_before
+            if state is not None:
+                states.append(StateBefore(event_id, *digest_of(room, state)))
+    return states
+
+
+@operation
+def rooms_on(shard: Shard, index: int) -> list[str]:
+    found = []
+    for room_id in room_ids(shard):
+        if open_room(shard, room_id) is not None:
+            found.append(room_id)
+        shard.pause()
+    return found
+
+
+@operation
+def free_space_now(shard: Shard, index: int) -> None:
+    settle(shard)

@@ -1,0 +1,48 @@
+"""The operator's rules for single rooms: keep only so long, or never compact for space."""
+
+from msgspec import Struct
+
+from cairn.cluster.operations import job, operation
+from cairn.cluster.shard import Shard, now_ms
+from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.registry import open_room, require_room
+
+DAY_MS = 86_400_000
+
+
+class RoomRule(Struct, frozen=True, omit_defaults=True):
+    is_exempt: bool = False
+    max_age_ms: int | None = None
+
+
+RULES = Records(202, "room retention rules", RoomRule, Retention(Keep.FLOOR, "Until removed."))
+
+
+def retention_of(shard: Shard, room_id: str) -> RoomRule:
+    return RULES.get(shard, room_id) or RoomRule()
+
+
+@operation
+def set_rule(shard: Shard, room_id: str, rule: RoomRule) -> None:
+    require_room(shard, room_id)
+    if rule == RoomRule():
+        RULES.delete(shard, room_id)
+    else:
+        RULES.put(shard, room_id, value=rule)
+
+
+@operation
+def list_rules(shard: Shard, index: int) -> dict[str, RoomRule]:
+    return {parts_of(key, str)[0]: rule for key, rule in RULES.under(shard)}
+
+
+@job(10.0)
+def apply_rules(shard: Shard) -> None:
+    """Checkpoints are kept for ever, so a room gets one a day, or one per age limit if less."""
+    for room_id, rule in list_rules(shard, shard.index).items():
+        if rule.max_age_ms is not None and (room := open_room(shard, room_id)):
+            last = room.checkpoint
+            if last is None or now_ms() > last.created_ts + min(DAY_MS, rule.max_age_ms):
+                compact_room(shard, room_id, before_ms=now_ms() - rule.max_age_ms)
+        shard.pause()

@@ -1,0 +1,1 @@
+"""Keeping the server inside its disk budget."""

@@ -1,0 +1,66 @@
+"""One round of freeing space: cached media, then the oldest messages, then old anchors."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+
+from humanfriendly import format_size
+
+from cairn.accounts.media.cache import evict_media
+from cairn.cluster.shard import now_ms
+from cairn.rooms.compaction.operations import compact_room, expire_anchors, reclaim_anchors
+from cairn.rooms.compaction.settings import HistorySettings
+from cairn.rooms.compaction.surveying import Ages
+from cairn.services.budget.meter import Meter
+from cairn.services.budget.policy import choose_cut, choose_horizon
+from cairn.services.front import Front
+
+logger = logging.getLogger(__name__)
+
+
+async def free_space(front: Front, meter: Meter, wanted: int) -> bool:
+    """Whether there was anything to free."""
+    layers = await meter.layers()
+    if layers["media cache"]:
+        each = int(wanted / meter.parity_cost()) // front.cluster.shard_count + 1
+        if any(freed.files for freed in await front.cluster.call_all(evict_media, each)):
+            return True
+    rooms = await meter.ages()
+    latest_ms = now_ms() - int(front.settings.of(HistorySettings).min_age * 1000)
+    cut = choose_cut(rooms, wanted / max(1, layers["messages"]), latest_ms)
+    if cut.rooms:
+        logger.info("Compacting %d rooms to free %s", len(cut.rooms), format_size(wanted))
+
+    async def compact(room_id: str) -> int:
+        return (await front.cluster.call(compact_room, room_id, None, cut.before_ms)).events
+
+    return await _in_rooms(front, cut.rooms, compact) > 0 or await free_anchors(front, rooms)
+
+
+async def free_anchors(front: Front, rooms: list[Ages]) -> bool:
+    latest_ms = now_ms() - int(front.settings.of(HistorySettings).anchor_min_age * 1000)
+    horizon = choose_horizon(rooms, latest_ms)
+    expired = await _in_rooms(
+        front,
+        horizon.rooms,
+        lambda room_id: front.cluster.call(expire_anchors, room_id, horizon.before_ms),
+    )
+    if expired:
+        logger.info("Dropped the anchors of %d events", expired)
+        await front.cluster.call_all(reclaim_anchors)
+    return expired > 0
+
+
+async def _in_rooms(
+    front: Front, room_ids: list[str], action: Callable[[str], Awaitable[int]]
+) -> int:
+    """One room at a time on each shard, so that live traffic keeps most of every worker."""
+    queues: dict[int, list[str]] = defaultdict(list)
+    for room_id in room_ids:
+        queues[front.cluster.shard_of(room_id)].append(room_id)
+
+    async def work_through(queue: list[str]) -> int:
+        return sum([await action(room_id) for room_id in queue])
+
+    return sum(await asyncio.gather(*map(work_through, queues.values())))

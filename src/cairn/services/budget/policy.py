@@ -1,0 +1,83 @@
+"""When to free space, how much, and what. Pure."""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from cairn.cluster.directory import Pressure
+from cairn.rooms.compaction.surveying import Ages
+
+# Shares of the space for data. What is above them is kept for repair, merges and snapshots.
+FREE_ABOVE, FREE_DOWN_TO = 0.82, 0.76
+NO_UPLOADS_ABOVE, NO_WRITES_ABOVE = 0.88, 0.93
+FREEING_LEAD_S, REFUSING_LEAD_S = 8.0, 4.0
+"""How long it takes for freeing, or refusing, to show on disk."""
+MAX_LEAD_SHARE = 0.25
+ANCHOR_SHARE = 0.1
+MIN_CUT_BYTES = 16_000
+"""Below this much JSON, a cut's checkpoint and pinned events cost more than it frees."""
+
+
+@dataclass(frozen=True, slots=True)
+class Gauge:
+    space: int
+    """The budget, less the most that the log and the process logs may take."""
+    data: int
+    growth_per_s: float
+
+    def excess(self) -> int:
+        """How much to free now."""
+        expected = self._expected(FREEING_LEAD_S)
+        is_due = expected > FREE_ABOVE * self.space
+        return int(expected - FREE_DOWN_TO * self.space) if is_due else 0
+
+    def pressure(self, is_shrinking: bool) -> Pressure:
+        """A server that began over its budget goes on serving, so long as it can get under."""
+        expected = self._expected(REFUSING_LEAD_S)
+        if expected > NO_WRITES_ABOVE * self.space and not is_shrinking:
+            return Pressure.NO_WRITES
+        return Pressure.NO_UPLOADS if expected > NO_UPLOADS_ABOVE * self.space else Pressure.NONE
+
+    def _expected(self, lead_s: float) -> float:
+        return self.data + min(self.growth_per_s * lead_s, MAX_LEAD_SHARE * self.space)
+
+
+@dataclass(frozen=True, slots=True)
+class Cut:
+    before_ms: int
+    rooms: list[str]
+    """Those that free most come first."""
+
+
+def choose_cut(rooms: Sequence[Ages], share: float, latest_ms: int) -> Cut:
+    """One time for all rooms, before which lies about this share of all messages."""
+    wanted = share * sum(room.stretch_bytes * len(room.ends_ms) for room in rooms)
+    stretches = sorted(
+        (end_ms, room.room_id, room.stretch_bytes)
+        for room in rooms
+        for end_ms in room.ends_ms
+        if end_ms + 1000 <= latest_ms and not room.is_exempt
+    )
+    freed: Counter[str] = Counter()
+    total = before_ms = 0
+    for end_ms, room_id, size in stretches:
+        if total >= wanted and end_ms >= before_ms:
+            break
+        before_ms = end_ms + 1000  # arrival times are kept to the second
+        was_worth_it = freed[room_id] >= MIN_CUT_BYTES
+        freed[room_id] += size
+        if freed[room_id] >= MIN_CUT_BYTES:
+            total += size if was_worth_it else freed[room_id]
+    return Cut(before_ms, [room for room, size in freed.most_common() if size >= MIN_CUT_BYTES])
+
+
+def choose_horizon(rooms: Sequence[Ages], latest_ms: int) -> Cut:
+    """The oldest quarter of the time for which anchors may go."""
+    oldest = {
+        room.room_id: room.oldest_anchor_ms
+        for room in rooms
+        if room.oldest_anchor_ms is not None and room.oldest_anchor_ms + 1000 <= latest_ms
+    }
+    first_ms = min(oldest.values(), default=latest_ms)
+    before_ms = first_ms + max(1000, (latest_ms - first_ms) // 4)
+    return Cut(before_ms, [room_id for room_id, at_ms in oldest.items() if at_ms < before_ms])

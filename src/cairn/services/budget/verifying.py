@@ -1,0 +1,92 @@
+"""`cairn verify`: a room against its own stored bytes and a peer, and a shard's fragments."""
+
+from msgspec import Struct
+
+from cairn.cluster import directory
+from cairn.cluster.blobs import listed_blobs
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.federation.client import endpoint
+from cairn.federation.errors import RemoteError
+from cairn.protocol.signing import verify_json
+from cairn.rooms.compaction.auditing import StateBefore, states_at_cut
+from cairn.rooms.compaction.digest import StateDigest
+from cairn.rooms.compaction.operations import Verification, verify_room
+from cairn.services.federation.outside import remote
+from cairn.services.federation.signer import Signer
+from cairn.services.front import Front
+from cairn.services.history.checkpoints import signed_checkpoints
+from cairn.services.site import Site
+from cairn.storage.log import single
+from cairn.storage.vault import BlobMissing
+
+MAX_STATE_IDS_BYTES = 256 << 20
+PEER_TIMEOUT_S = 120.0
+
+
+class _StateIds(Struct):
+    pdu_ids: list[str]
+
+
+class RoomCheck(Struct):
+    verification: Verification
+    was_compared: bool
+
+
+class ShardCheck(Struct):
+    blobs: int
+    problems: list[str]
+
+
+async def check_room(front: Front, room_id: str, peer: str | None) -> RoomCheck:
+    result = await front.cluster.call(verify_room, room_id)
+    key = front.service(Signer).key
+    for checkpoint in await signed_checkpoints(front, room_id, 0):
+        if not verify_json(checkpoint, key.server_name, key.key_id, key.public_key):
+            result.problems.append(f"The signature of checkpoint {checkpoint['number']} is wrong")
+    states = await front.cluster.call(states_at_cut, room_id, peer) if peer else None
+    for state in states or ():
+        if peer and (problem := await _compare(front, room_id, peer, state)):
+            result.problems.append(problem)
+    return RoomCheck(result, bool(states))
+
+
+async def check_fragments(front: Front, index: int) -> ShardCheck:
+    access = front.service(Site).access
+
+    async def live_blobs() -> set[str]:
+        (rows,) = await access.log.read([single(directory.manifest_key(index))])
+        return {*directory.parse_manifest(rows).blobs(), *await front.cluster.call(_listed, index)}
+
+    names, faults = await live_blobs(), {}
+    for name in sorted(names):
+        try:
+            if damaged := await access.vault.audit(name):
+                faults[name] = f"Blob {name} has {damaged} damaged or missing fragments"
+        except BlobMissing:
+            faults[name] = f"Blob {name} is missing"
+    # A blob that was replaced while we looked is no fault.
+    still_live = await live_blobs() if faults else names
+    return ShardCheck(len(names), [fault for name, fault in faults.items() if name in still_live])
+
+
+@operation
+def _listed(shard: Shard, index: int) -> list[str]:
+    return list(listed_blobs(shard))
+
+
+async def _compare(front: Front, room_id: str, peer: str, ours: StateBefore) -> str | None:
+    uri = endpoint("v1/state_ids/{}", room_id, query={"event_id": ours.event_id})
+    try:
+        theirs = await remote(front).call(
+            peer, "GET", uri, _StateIds, timeout_s=PEER_TIMEOUT_S, limit=MAX_STATE_IDS_BYTES
+        )
+    except RemoteError as error:
+        return f"The state at {ours.event_id} could not be compared: {error.message}"
+    digest = StateDigest()
+    for event_id in set(theirs.pdu_ids):
+        digest.add(event_id)
+    if digest.finish() == ours.digest:
+        return None
+    sizes = f"{digest.count} entries to our {ours.state_events}"
+    return f"{peer} has another state before {ours.event_id}, with {sizes}"
