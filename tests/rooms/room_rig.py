@@ -1,11 +1,15 @@
 """Feeding generated rooms to a shard, and reading states back in the oracle's terms."""
 
+from contextlib import suppress
+from itertools import count
+
 from cairn.protocol.building import build_event
 from cairn.protocol.parsing import parse_pdu
 from cairn.protocol.resolution import EventSource, resolve
 from cairn.protocol.versions import ROOM_VERSIONS, Resolution
 from cairn.rooms.model import END, START, Found
 from cairn.rooms.registry import create_room, room_for_import
+from cairn.storage.errors import Unavailable
 from tests.oracle.graphs import generate, public_key
 
 
@@ -144,7 +148,8 @@ def full_resolution(room):
     events = {}
     for number, _ in room.graph.nodes(0):
         room.shard.pause()
-        events[(event := room.event(number)).event_id] = event
+        event = room.event(number)
+        events[event.event_id] = event
 
     def chain(event_ids):
         reached = set(event_ids)
@@ -168,3 +173,22 @@ def full_resolution(room):
     source = EventSource(room.version, events.__getitem__, lambda _: False, room.shard.pause)
     resolved = {**states[0], **resolve(source, conflicted, states[0].get, difference)}
     return {key: event_id for key, event_id in resolved.items() if event_id}
+
+
+def crash_at_pause(number, work, shard):
+    """Commit what came before that pause, and stop there. True if the work ended first."""
+    pause, pauses = shard.pause, count()
+
+    def stop():
+        pause()
+        if next(pauses) == number:
+            raise Unavailable("Crashed")
+
+    shard.pause = stop
+    try:
+        with suppress(Unavailable):
+            work(shard)
+            return True
+        return False
+    finally:
+        del shard.pause

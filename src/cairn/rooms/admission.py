@@ -15,6 +15,7 @@ from cairn.rooms.event_store import LIVE, kind_of
 from cairn.rooms.head import Tip, save_head
 from cairn.rooms.model import Cursor, Entry, StateChange, StateVersion, Verdict
 from cairn.rooms.observers import on_event, on_gap_filled
+from cairn.rooms.outline import is_plain
 from cairn.rooms.record import DISPLACED, KEPT, MARK, PLACED, REDACTED, UNSETTLED, Record
 from cairn.rooms.schema import (
     COVERED,
@@ -62,9 +63,10 @@ def store(room: "Room", arrival: Arrival) -> Record:
     record = events.add(event, arrival.fingerprint, kind_of(event, verdict) | verdict)
     arrival.record = record
     if record.flags & KEPT:
-        room.resolvers.note_cited(room.graph.add(record.number, event, arrival.auth))
+        plain = is_plain(event, room.head.create_id)
+        room.resolvers.note_cited(room.graph.add(record.number, event, arrival.auth, plain))
         if event.type == CREATE:
-            room.head.create = record.number
+            room.head.create_id = event.event_id
     if room.head.waiting_redactions and not redacted_by:
         redacted_by = redactions.take_waiting(room, event, arrival.fingerprint)
     if redacted_by:
@@ -173,7 +175,7 @@ def _move_tips(
         if arrival.verdict is not Verdict.ACCEPTED and (behind := watched & outcome.covered):
             COVERED.put(room.shard, room.events.key(number), pack_numbers(sorted(behind)))
         return []
-    changes = current.apply(room, outcome.changes) if outcome.changes else []
+    changes = current.apply(room, outcome.changes, room.event_id) if outcome.changes else []
     head.tips, head.target = outcome.tips, outcome.target
     if outcome.equal:
         current.repoint_tips(room, outcome.equal)

@@ -6,9 +6,10 @@ from typing import TYPE_CHECKING
 from msgspec import Struct
 
 from cairn.protocol.auth import auth_keys, check_against_auth_events, check_against_state
-from cairn.protocol.events import Event
-from cairn.protocol.names import CREATE
+from cairn.protocol.events import Event, StateLookup
+from cairn.protocol.names import CREATE, MEMBER, StateKey
 from cairn.rooms.model import Cursor, StateVersion, Verdict
+from cairn.rooms.outline import outline
 from cairn.rooms.record import AUTH, KIND, PLACED, Record
 from cairn.rooms.schema import ANCHORS, PREFIX_BYTES
 
@@ -23,7 +24,9 @@ class Arrival(Struct, gc=False):
     """Set once the event is stored, if only as an outlier."""
     verdict: Verdict = Verdict.ACCEPTED
     reason: str | None = None
-    auth: tuple[int, ...] = ()
+    auth: dict[StateKey, int] = {}
+    cites_current: bool = False
+    """Its auth events are just those that the current state would give it."""
     parents: list[Record] = []
     absent_parents: list[str] = []
     """Those that have no place here."""
@@ -75,44 +78,74 @@ def _state_after(room: "Room", record: Record) -> StateVersion:
 
 def check_auth_events(room: "Room", arrival: Arrival) -> list[str]:
     """Judge the event by what it cites. Gives the auth events that are missing, if any are."""
-    event, events = arrival.event, room.events
-    cited: dict[str, Event] = {}
-    numbers, missing, unfit = [], [], None
-    for event_id in event.auth_events:
-        record = events.find(event_id)
-        if record is None:
+    event = arrival.event
+    cited = _cited_from_current(room, arrival)
+    missing, unfit = [], None
+    for event_id in () if arrival.cites_current else event.auth_events:
+        if event_id in cited:
+            continue
+        if (record := room.events.find(event_id)) is None:
             missing.append(event_id)
         elif record.flags & KIND == AUTH:
-            numbers.append(record.number)
-            cited[event_id] = events.event(record.number)
+            key = room.graph.node(record.number).key
+            arrival.auth[key], cited[event_id] = record.number, _authority(room, key, record.number)
         else:
             # Decided by the record, so that the verdict is the same once the body is compacted.
             unfit = f"Auth event {event_id} was rejected, or can authorise nothing"
     if missing:
         return missing
-    arrival.auth = tuple(numbers)
     if arrival.record is not None:
         if arrival.record.verdict is Verdict.REJECTED:
             arrival.refuse(Verdict.REJECTED, "Its auth events do not allow it")
-    elif event.type == CREATE and (room.head.create or event.state_key != ""):
+    elif event.type == CREATE and (room.head.create_id or event.state_key != ""):
         arrival.refuse(Verdict.REJECTED, "A room has only one create event")
-    else:
-        reason = unfit or check_against_auth_events(event, room.version, cited.__getitem__, _never)
+    elif reason := unfit or check_against_auth_events(
+        event, room.version, cited.__getitem__, _never
+    ):
         arrival.refuse(Verdict.REJECTED, reason)
     return missing
 
 
+def _cited_from_current(room: "Room", arrival: Arrival) -> dict[str, Event]:
+    """Nearly every event cites the current state, which takes no anchor or record to recognise."""
+    event, cited, is_all = arrival.event, {}, True
+    for key in auth_keys(event, room.version):
+        newest = room.history.newest(key)
+        if newest.number and newest.event_id in event.auth_events:
+            arrival.auth[key] = newest.number
+            cited[newest.event_id] = (
+                outline(room.room_id, key[1], newest.membership)
+                if key[0] == MEMBER
+                else room.events.event(newest.number)
+            )
+        elif newest.number:
+            is_all = False
+    arrival.cites_current = is_all and len(cited) == len(event.auth_events)
+    return cited
+
+
 def check_state(room: "Room", arrival: Arrival, state: StateVersion, otherwise: Verdict) -> None:
     """Judge by some state an event that its own auth events allow."""
-    if arrival.verdict is not Verdict.ACCEPTED:
-        return
-    event, get = arrival.event, room.history.get
-    numbers = {get(state, key) for key in auth_keys(event, room.version)}
-    numbers.discard(0)
-    if numbers != set(arrival.auth):
-        arrival.refuse(
-            otherwise, check_against_state(event, room.version, room.state_lookup(state))
-        )
+    is_same = arrival.cites_current and state == room.head.current
+    if not is_same and arrival.verdict is Verdict.ACCEPTED:
+        reason = check_against_state(arrival.event, room.version, authorities(room, state))
+        arrival.refuse(otherwise, reason)
+
+
+def authorities(room: "Room", state: StateVersion) -> StateLookup:
+    """A state as authorisation needs it, with outlines for members."""
+
+    def lookup(key: StateKey) -> Event | None:
+        number = room.history.get(state, key)
+        return _authority(room, key, number) if number else None
+
+    return lookup
+
+
+def _authority(room: "Room", key: StateKey, number: int) -> Event:
+    if key[0] == MEMBER:
+        return outline(room.room_id, key[1], room.history.membership(key, number))
+    return room.events.event(number)
 
 
 def _never(_: str) -> bool:

@@ -7,6 +7,8 @@ difference of the two states, which is what makes an auth difference cheap.
 """
 
 from collections.abc import Callable, Iterable, Iterator
+from copy import copy
+from functools import cache
 
 import msgspec
 from msgspec import Struct
@@ -32,12 +34,14 @@ class Node(Struct, array_like=True, gc=False):
     power_levels: int
     membership: str | None
     is_power: bool
+    is_plain: bool
+    origin_server_ts: int
 
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Node).decode
-_nodes: Cache[int, Node] = Cache(120_000)
-_counts: Cache[int, int] = Cache(120_000)
+_nodes: Cache[int, Node] = Cache(60_000)
+_counts: Cache[int, int] = Cache(60_000)
 _cited_keys: Cache[tuple[int, StateKey], bool] = Cache(20_000)
 
 
@@ -56,6 +60,12 @@ class AuthGraph:
             node = _decode(data)
             _nodes.put(self._owner + number, node)
         return node
+
+    def remembering(self) -> "AuthGraph":
+        """The same graph, keeping every node it reads: a large conflict outgrows the cache."""
+        graph = copy(self)
+        graph.node = cache(self.node)  # type: ignore[method-assign]
+        return graph
 
     def nodes(self, after: int) -> Iterator[tuple[int, Node]]:
         start = self._prefix + (after + 1).to_bytes(8)
@@ -88,18 +98,25 @@ class AuthGraph:
             pending += unseen
         return sorted(seen)
 
-    def add(self, number: int, event: Event, auth: tuple[int, ...]) -> list[StateKey]:
+    def add(
+        self, number: int, event: Event, auth: dict[StateKey, int], is_plain: bool
+    ) -> list[StateKey]:
         """Add an event that no state has yet. Gives the keys that are newly cited across."""
-        key, power_levels, newly_cited = event.key, 0, []
-        for cited in auth:
-            cited_key = self.node(cited).key
-            if cited_key == POWER_LEVELS_KEY:
-                power_levels = cited
+        key, newly_cited = event.key, []
+        for cited_key in auth:
             if cited_key != key and not self.is_cited_across(cited_key):
                 CITED_ACROSS.put(self._shard, self._prefix + key_of(*cited_key), b"\1")
                 _cited_keys.put((self._owner, cited_key), True)
                 newly_cited.append(cited_key)
-        node = Node(key, auth, power_levels, event.membership, is_power_event(event))
+        node = Node(
+            key,
+            tuple(auth.values()),
+            auth.get(POWER_LEVELS_KEY, 0),
+            event.membership,
+            is_power_event(event),
+            is_plain,
+            event.origin_server_ts,
+        )
         NODES.put(self._shard, self._prefix + number.to_bytes(8), _encode(node))
         _nodes.put(self._owner + number, node)
         self._set_count(number, 0)

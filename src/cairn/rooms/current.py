@@ -1,6 +1,6 @@
 """Changing a room's current state, and everything that follows it."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING
 
 from cairn.protocol.names import StateKey
@@ -14,15 +14,14 @@ MAX_STEP_CHANGES = 128
 """More than this are applied in slices, during which the room cannot be opened."""
 
 
-def apply(room: "Room", changes: Mapping[StateKey, int]) -> list[StateChange]:
+def apply(
+    room: "Room", changes: Mapping[StateKey, int], event_id: Callable[[int], str]
+) -> list[StateChange]:
     """Move the trunk and its indexes. The caller saves the head, and then calls `announce`."""
-    difference = room.history.advance(changes)
-    counts = room.graph.follow_current(difference.values())
-    room.resolvers.follow_current(difference, counts)
-    node, applied = room.graph.node, []
-    for key, (old, new) in difference.items():
-        was, now = node(old).membership if old else None, node(new).membership if new else None
-        applied.append(change := StateChange(key, old, new, was, now))
+    applied = room.history.advance(changes, event_id)
+    difference = {change.key: (change.old, change.new) for change in applied}
+    room.resolvers.follow_current(difference, room.graph.follow_current(difference.values()))
+    for change in applied:
         room.roster.apply(change)
     return applied
 

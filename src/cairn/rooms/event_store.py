@@ -94,6 +94,7 @@ def _split(body: bytes) -> tuple[str, bytes]:
 class EventStore:
     def __init__(self, shard: Shard, prefix: bytes, head: Head) -> None:
         self.version = ROOM_VERSIONS[head.version]
+        self.room_id = head.room_id
         self.fingerprint = shard.local(Anchors).fingerprint
         self._shard = shard
         self._prefix = prefix

@@ -41,7 +41,7 @@ class Head(Struct, array_like=True):
     target: StateVersion | None = None
     """Where the current state is heading, while a large change is applied in slices."""
     lines: int = 0
-    create: int = 0
+    create_id: str | None = None
     member_counts: dict[str, int] = {}
     servers_version: int = 0
     gaps: int = 0

@@ -9,9 +9,11 @@ A version is its line's number and its place on that line, and what it names nev
 import heapq
 import struct
 from bisect import bisect_right
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from itertools import groupby, islice
 from operator import itemgetter
+
+from msgspec import Struct
 
 from cairn.cluster.shard import Shard
 from cairn.cluster.tables import PAGE_ROWS, key_of, parts_of
@@ -19,7 +21,7 @@ from cairn.protocol.names import MEMBER, StateKey
 from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.cache import Cache, new_owner
 from cairn.rooms.head import Head, save_head
-from cairn.rooms.model import StateVersion
+from cairn.rooms.model import StateChange, StateVersion
 from cairn.rooms.schema import CHANGES, CURRENT, LINES, SUPERSEDED, pack_numbers, unpack_numbers
 from cairn.storage.engine import prefix_end
 
@@ -38,6 +40,19 @@ _Span = tuple[StateVersion, StateVersion]
 """The versions after the first, up to the second, on one line."""
 
 
+class Newest(Struct, gc=False):
+    """A key's current value, with enough to cite it and to authorise by it without its body."""
+
+    number: int
+    since: StateVersion
+    membership: str | None
+    event_id: str
+
+
+_NEVER_SET = Newest(0, 0, None, "")
+_MEMBERSHIPS = (None, "join", "leave", "invite", "ban", "knock")
+
+
 class _Line:
     def __init__(self, parent: StateVersion, start: StateVersion) -> None:
         self.parent = parent
@@ -46,7 +61,7 @@ class _Line:
 
 
 _lines: Cache[int, _Line] = Cache(1024)
-_newest: Cache[tuple[int, StateKey], tuple[int, int]] = Cache(100_000)
+_newest: Cache[tuple[int, StateKey], Newest] = Cache(60_000)
 
 
 class StateHistory:
@@ -70,8 +85,26 @@ class StateHistory:
             if values and (place := bisect_right(values, version, key=itemgetter(0))):
                 return values[place - 1][1]
             version = line.parent
-        number, since = _newest.get((self._owner, key)) or self._read_newest(key)
-        return number if since <= version else self._superseded(key_of(*key), version)
+        newest = self.newest(key)
+        return newest.number if newest.since <= version else self._superseded(key_of(*key), version)
+
+    def newest(self, key: StateKey) -> Newest:
+        newest = _newest.get((self._owner, key))
+        if newest is None:
+            newest = _NEVER_SET
+            if (data := CURRENT.get(self._shard, self._prefix + key_of(*key))) is not None:
+                number, since = _VALUE.unpack_from(data)
+                membership, event_id = _MEMBERSHIPS[data[_VALUE.size]], data[_VALUE.size + 1 :]
+                newest = Newest(number, since, membership, event_id.decode())
+            _newest.put((self._owner, key), newest)
+        return newest
+
+    def membership(self, key: StateKey, number: int) -> str | None:
+        """That of a state event under this key. The current one's is at hand."""
+        newest = self.newest(key)
+        if number == newest.number:
+            return newest.membership
+        return self._graph.node(number).membership if number else None
 
     def items(
         self, version: StateVersion, type: str | None, skip_members: bool, after: StateKey | None
@@ -101,8 +134,9 @@ class StateHistory:
                         net[removed] = net.get(removed, 0) - sign
                         net[added] = net.get(added, 0) + sign
         difference: Difference = {}
-        for number, sign in net.items():
-            if number and sign:
+        # In the order they are stored, which is also the order that callers then see.
+        for number in sorted(net):
+            if number and (sign := net[number]):
                 self._shard.pause()
                 key = self._graph.node(number).key
                 was, now = difference.get(key, _ABSENT)
@@ -117,23 +151,27 @@ class StateHistory:
 
     # Writing.
 
-    def advance(self, changes: Mapping[StateKey, int]) -> Difference:
+    def advance(
+        self, changes: Mapping[StateKey, int], event_id: Callable[[int], str]
+    ) -> list[StateChange]:
         """Add a version to the trunk, which makes it current. The caller saves the head."""
         shard, version = self._shard, self._head.current + 1
-        difference: Difference = {}
-        numbers: list[int] = []
-        for key, new in changes.items():
-            old, since = _newest.get((self._owner, key)) or self._read_newest(key)
+        applied = []
+        for key, number in changes.items():
+            old, membership = self.newest(key), self.membership(key, number)
+            new = Newest(number, version, membership, event_id(number) if number else "")
             row_key = self._prefix + key_of(*key)
-            if old:
-                SUPERSEDED.put(shard, row_key + version.to_bytes(4), _VALUE.pack(old, since))
-            CURRENT.put(shard, row_key, _VALUE.pack(new, version))
-            _newest.put((self._owner, key), (new, version))
-            difference[key] = (old, new)
-            numbers += (old, new)
-        CHANGES.put(shard, self._prefix + version.to_bytes(8), pack_numbers(numbers))
+            if old.number:
+                value = _VALUE.pack(old.number, old.since)
+                SUPERSEDED.put(shard, row_key + version.to_bytes(4), value)
+            summary = b"%c%b" % (_MEMBERSHIPS.index(membership), new.event_id.encode())
+            CURRENT.put(shard, row_key, _VALUE.pack(number, version) + summary)
+            _newest.put((self._owner, key), new)
+            applied.append(StateChange(key, old.number, number, old.membership, membership))
+        numbers = [number for change in applied for number in (change.old, change.new)]
+        CHANGES.put(shard, self._key(version), pack_numbers(numbers))
         self._head.current = version
-        return difference
+        return applied
 
     def derive(self, parent: StateVersion, changes: Mapping[StateKey, int]) -> StateVersion:
         """Name the state that is `parent` with these changes, off the trunk. Pauses."""
@@ -165,12 +203,6 @@ class StateHistory:
 
     # The trunk.
 
-    def _read_newest(self, key: StateKey) -> tuple[int, int]:
-        data = CURRENT.get(self._shard, self._prefix + key_of(*key))
-        value: tuple[int, int] = _ABSENT if data is None else _VALUE.unpack(data)
-        _newest.put((self._owner, key), value)
-        return value
-
     def _superseded(self, packed_key: bytes, version: StateVersion) -> int:
         stem = self._prefix + packed_key
         rows = SUPERSEDED.scan(self._shard, stem + (version + 1).to_bytes(4), prefix_end(stem), 1)
@@ -192,7 +224,7 @@ class StateHistory:
             while rows := CURRENT.scan(self._shard, start, end, PAGE_ROWS):
                 for row_key, value in rows:
                     packed_key = row_key[len(self._prefix) :]
-                    number, since = _VALUE.unpack(value)
+                    number, since = _VALUE.unpack_from(value)
                     if since > version:
                         number = self._superseded(packed_key, version)
                     yield parts_of(packed_key, str, str), number

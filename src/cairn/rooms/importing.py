@@ -21,7 +21,7 @@ if TYPE_CHECKING:
 
 def state_from_ids(room: "Room", event_ids: Iterable[str]) -> StateVersion:
     settle(room)
-    wanted = dict(_entries(room, event_ids))
+    wanted = {key: number for key, number, _ in _entries(room, event_ids)}
     for key, number in room.state_items():
         room.shard.pause()
         if wanted.setdefault(key, 0) == number:
@@ -40,8 +40,9 @@ def begin(room: "Room", join_id: str) -> None:
 
 def add_state(room: "Room", join_id: str, event_ids: Iterable[str]) -> None:
     _require_import(room, join_id)
-    for key, number in _entries(room, event_ids):
-        STAGED.put(room.shard, room.prefix + key_of(*key), number.to_bytes(NUMBER_BYTES))
+    for key, number, event_id in _entries(room, event_ids):
+        value = number.to_bytes(NUMBER_BYTES) + event_id.encode()
+        STAGED.put(room.shard, room.prefix + key_of(*key), value)
 
 
 def finish(room: "Room", join: Event) -> Entry:
@@ -72,19 +73,19 @@ def _require_import(room: "Room", join_id: str) -> None:
         raise MatrixError(409, "M_UNKNOWN", "Another join to this room has overtaken this one")
 
 
-def _entries(room: "Room", event_ids: Iterable[str]) -> Iterator[tuple[StateKey, int]]:
+def _entries(room: "Room", event_ids: Iterable[str]) -> Iterator[tuple[StateKey, int, str]]:
     for event_id in event_ids:
         room.shard.pause()
         record = room.events.find(event_id)
         if record is None:
             raise bad_json(f"The state names {event_id}, which we have not been given")
         if record.flags & KEPT:
-            yield room.graph.node(record.number).key, record.number
+            yield room.graph.node(record.number).key, record.number, event_id
 
 
 def _staged_event(room: "Room", key: StateKey) -> Event | None:
     number = STAGED.get(room.shard, room.prefix + key_of(*key))
-    return None if number is None else room.event(int.from_bytes(number))
+    return None if number is None else room.event(int.from_bytes(number[:NUMBER_BYTES]))
 
 
 def clear_stage(room: "Room") -> None:

@@ -9,9 +9,9 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import bad_json, forbidden
 from cairn.protocol.events import Event
 from cairn.protocol.local_checks import check_local_event
-from cairn.protocol.names import CREATE, StateKey
+from cairn.protocol.names import CREATE, CREATE_KEY, StateKey
 from cairn.rooms import ingest
-from cairn.rooms.arrival import check_auth_events, identify
+from cairn.rooms.arrival import authorities, check_auth_events, identify
 from cairn.rooms.head import Head, Tip
 from cairn.rooms.model import Entry, Received, Verdict
 from cairn.rooms.settling import settle
@@ -42,8 +42,10 @@ def build(
     before = ingest.state_before(room, {tip.state for tip in parents})
 
     def state_id(key: StateKey) -> str | None:
-        event = room.state_event(key, before)
-        return None if event is None else event.event_id
+        number, newest = room.history.get(before, key), room.history.newest(key)
+        if not number:
+            return None
+        return newest.event_id if number == newest.number else room.event_id(number)
 
     event = build_event(
         room.version,
@@ -57,9 +59,9 @@ def build(
         origin_server_ts=now_ms() if origin_server_ts is None else origin_server_ts,
         state_id=state_id,
     )
-    check_local_event(event, room.version, room.event(room.head.create))
+    check_local_event(event, room.version, room.state_event(CREATE_KEY))
     for state in {before, room.current}:
-        if reason := check_against_state(event, room.version, room.state_lookup(state)):
+        if reason := check_against_state(event, room.version, authorities(room, state)):
             raise forbidden(reason)
     return event
 

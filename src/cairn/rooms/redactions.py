@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from cairn.protocol.events import Event, redact_event
 from cairn.protocol.identifiers import server_of
-from cairn.protocol.names import CREATE
+from cairn.protocol.names import CREATE, MEMBER
 from cairn.protocol.power import MalformedLevelsError, PowerLevels
 from cairn.rooms.model import Entry
 from cairn.rooms.observers import on_redaction
@@ -73,7 +73,9 @@ def _is_plain_member_event(event: Event) -> bool:
 
 
 def _reach(room: "Room", redaction: Event) -> str | None:
-    cited = {event.key: event for event in map(room.events.by_id, redaction.auth_events)}
+    numbers = map(room.events.require, redaction.auth_events)
+    keys = {number: room.graph.node(number).key for number in numbers}
+    cited = {key: room.event(number) for number, key in keys.items() if key[0] != MEMBER}
     try:
         is_moderator = PowerLevels.of(room.version, cited.get).may(redaction.sender, "redact")
     except MalformedLevelsError:

@@ -303,8 +303,8 @@ class Room:
     # Members.
 
     def membership(self, user_id: str, state: StateVersion | None = None) -> str | None:
-        number = self.state_number((MEMBER, user_id), state)
-        return self.graph.node(number).membership if number else None
+        key = (MEMBER, user_id)
+        return self.history.membership(key, self.state_number(key, state))
 
     def members(
         self, membership: str, server: str | None = None, after: str | None = None

@@ -15,10 +15,13 @@ from cairn.rooms.admission import Outcome, commit, store
 from cairn.rooms.arrival import check_auth_events, find_parents, identify
 from cairn.rooms.head import IMPORTED, save_head
 from cairn.rooms.record import MARK
-from cairn.rooms.schema import STAGED
+from cairn.rooms.schema import NUMBER_BYTES, STAGED
 
 if TYPE_CHECKING:
     from cairn.rooms.room import Room
+
+_Change = tuple[StateKey, int, str]
+"""A key, with its new event's number and ID."""
 
 
 def settle(room: "Room") -> None:
@@ -30,7 +33,10 @@ def settle(room: "Room") -> None:
         _place_join(room)
         return
     difference = room.history.difference(head.current, target)
-    _apply_in_slices(room, ((key, new) for key, (_, new) in difference.items()))
+    by_number = sorted(difference.items(), key=lambda item: item[1][1])
+    _apply_in_slices(
+        room, ((key, new, (new and room.event_id(new)) or "") for key, (_, new) in by_number)
+    )
     head.target, head.position = None, room.shard.next_position()
     current.repoint_tips(room, [target])
     room.events.save(room.events.new_record(MARK))
@@ -38,26 +44,30 @@ def settle(room: "Room") -> None:
     current.announce(room, [])
 
 
-def _apply_in_slices(room: "Room", remaining: Iterator[tuple[StateKey, int]]) -> None:
-    while batch := dict(islice(remaining, current.MAX_STEP_CHANGES)):
+def _apply_in_slices(room: "Room", remaining: Iterator[_Change]) -> None:
+    while batch := list(islice(remaining, current.MAX_STEP_CHANGES)):
         room.head.position = room.shard.next_position()
-        changes = current.apply(room, batch)
+        ids = {number: event_id for _, number, event_id in batch}
+        changes = current.apply(room, {key: number for key, number, _ in batch}, ids.__getitem__)
         save_head(room.shard, room.prefix, room.head)
         current.announce(room, changes)
         room.shard.pause()
 
 
-def _towards_import(room: "Room") -> Iterator[tuple[StateKey, int]]:
+def _towards_import(room: "Room") -> Iterator[_Change]:
     shard, prefix, version = room.shard, room.prefix, room.head.current
     for key, _ in room.state_items(version):
         shard.pause()
         if STAGED.get(shard, prefix + key_of(*key)) is None:
-            yield key, 0
+            yield key, 0, ""
     for row_key, value in STAGED.under(shard, prefix):
         shard.pause()
-        key, number = parts_of(row_key[len(prefix) :], str, str), int.from_bytes(value)
+        key, number = (
+            parts_of(row_key[len(prefix) :], str, str),
+            int.from_bytes(value[:NUMBER_BYTES]),
+        )
         if room.history.get(version, key) != number:
-            yield key, number
+            yield key, number, value[NUMBER_BYTES:].decode()
 
 
 def _place_join(room: "Room") -> None:

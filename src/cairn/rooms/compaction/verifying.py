@@ -48,7 +48,7 @@ def _auth_graph(room: Room) -> Iterator[str]:
         event = _stored_event(room, number)
         if room.events.require(event.event_id) != number or event.key != node.key:
             yield f"State event {number} is not what its anchor and the auth graph say"
-        elif tuple(map(room.events.require, event.auth_events)) != node.auth:
+        elif set(map(room.events.require, event.auth_events)) != set(node.auth):
             yield f"The auth graph has the wrong links for {event.event_id}"
 
 

@@ -11,11 +11,31 @@ cites, so the meeting point's number can stand for its position, and survives a 
 import heapq
 from collections.abc import Callable, Iterable
 
+from msgspec.structs import replace
+
+from cairn.protocol.names import MEMBER
 from cairn.protocol.resolution import EventSource, power_rank
 from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.event_store import EventStore
+from cairn.rooms.outline import outline
 from cairn.rooms.resolution.replay import Rank, Replay
 from cairn.rooms.resolution.subgraph import toggle
+
+
+class LazyId:
+    """Sorts as an event's ID, which is read only if it has a tie to break. One for each event."""
+
+    __slots__ = ("_events", "_number", "_text")
+
+    def __init__(self, events: EventStore, number: int) -> None:
+        self._events, self._number, self._text = events, number, ""
+
+    def __lt__(self, other: "LazyId") -> bool:
+        return self.text() < other.text()
+
+    def text(self) -> str:
+        self._text = self._text or self._events.event_id(self._number)
+        return self._text
 
 
 class PowerOrder:
@@ -70,10 +90,21 @@ class PowerOrder:
 
     def _rank(self, number: int) -> Rank:
         known = self.ranks[number]
-        priority = known[-1] if known else power_rank(self._source, self._events.event(number))
+        priority = known[-1] if known else self._priority(number)
         auth = self._graph.node(number).auth
         parent = max((self.ranks.get(cited, ()) for cited in auth), default=())
         return (0, *(element for element in parent[1:] if element > priority), priority)
+
+    def _priority(self, number: int) -> Rank:
+        events, node = self._events, self._graph.node(number)
+        if node.is_plain:
+            event = outline(events.room_id, node.key[1], node.membership)
+        else:
+            event = events.event(number)
+        keys = {cited: self._graph.node(cited).key for cited in node.auth}
+        settings = tuple(events.event(n).event_id for n, key in keys.items() if key[0] != MEMBER)
+        level = power_rank(self._source, replace(event, auth_events=settings))[0]
+        return level, node.origin_server_ts, LazyId(events, number)
 
 
 class MainlineOrder:
@@ -94,9 +125,10 @@ class MainlineOrder:
         return number in self._groups.get(self._graph.node(number).power_levels, ())
 
     def add(self, number: int) -> None:
-        levels, event = self._graph.node(number).power_levels, self._events.event(number)
-        toggle(self._groups, levels, number)
-        self._replay.put(number, (1, self._meeting(levels), event.origin_server_ts, event.event_id))
+        node = self._graph.node(number)
+        toggle(self._groups, node.power_levels, number)
+        meeting = self._meeting(node.power_levels)
+        self._replay.put(number, (1, meeting, node.origin_server_ts, LazyId(self._events, number)))
 
     def discard(self, number: int) -> None:
         """The caller takes it out of the replay, unless it has a new rank there."""

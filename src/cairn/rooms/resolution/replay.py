@@ -14,9 +14,10 @@ from msgspec import Struct
 
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
-from cairn.protocol.names import CREATE_KEY, JOIN_AUTHORISER, POWER_LEVELS_KEY, StateKey
+from cairn.protocol.names import CREATE_KEY, MEMBER, POWER_LEVELS_KEY, StateKey
 from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.event_store import EventStore
+from cairn.rooms.outline import outline
 
 Rank = tuple[Any, ...]
 
@@ -24,8 +25,6 @@ FIRST: Rank = ()
 AFTER_POWER: Rank = (1,)
 """Ranks of power events and their ancestors start with 0, and all others with 1."""
 LAST: Rank = (2,)
-
-_AUTHORISER = JOIN_AUTHORISER.encode()
 
 
 class Step(Struct, gc=False):
@@ -104,10 +103,11 @@ class Replay:
             heapq.heappush(self._doubtful, (step.rank, step.number))
 
     def _judge(self, step: Step) -> None:
-        event, version = self._events.event(step.number), self._events.version
+        node, version = self._graph.node(step.number), self._events.version
+        event = self._authority(step.number) if node.is_plain else self._events.event(step.number)
         # A room has one create event. Levels that must be integers cannot be malformed, and that
         # is the only way in which they bear on a plain join or leave.
-        ignores_levels = version.integer_levels and _is_plain_join_or_leave(event)
+        ignores_levels = version.integer_levels and node.is_plain
         reads: dict[StateKey, None] = {}
 
         def lookup(key: StateKey) -> Event | None:
@@ -118,15 +118,21 @@ class Replay:
                 reads[key] = None
                 number = self.written_before(key, step.rank) or self._base(key)
             number = number or self._cited(step.number, key)
-            return self._events.event(number) if number else None
+            return self._authority(number) if number else None
 
         is_allowed = check_against_state(event, version, lookup) is None
         self._set_reads(step, tuple(step.key if key == step.key else key for key in reads))
         self._set_allowed(step, is_allowed)
 
+    def _authority(self, number: int) -> Event:
+        node = self._graph.node(number)
+        if node.key[0] == MEMBER:
+            return outline(self._events.room_id, node.key[1], node.membership)
+        return self._events.event(number)
+
     def _cited(self, number: int, key: StateKey) -> int:
         node = self._graph.node
-        for cited in reversed(node(number).auth):
+        for cited in node(number).auth:
             if node(cited).key == key:
                 return cited
         return 0
@@ -145,11 +151,6 @@ class Replay:
             (_list if is_allowed else _unlist)(self._writers, step.key, step)
             self.changed_keys.add(step.key)
             self.doubt_readers(step.key, step.rank)
-
-
-def _is_plain_join_or_leave(event: Event) -> bool:
-    is_own = event.sender == event.state_key
-    return is_own and event.membership in ("join", "leave") and _AUTHORISER not in event.json
 
 
 def _list(lists: dict[StateKey, list[Step]], key: StateKey, step: Step) -> None:

@@ -27,6 +27,7 @@ class Resolver:
     def __init__(
         self, events: EventStore, graph: AuthGraph, history: StateHistory, tick: Callable[[], None]
     ) -> None:
+        graph = graph.remembering()
         self.forks = [Fork(graph, history)]
         self.result: dict[StateKey, int] = {}
         """Where the resolved state differs from the current one."""

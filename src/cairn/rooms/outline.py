@@ -1,0 +1,29 @@
+"""Member events without their bodies.
+
+Old bodies are packed in the vault, where reading one costs as much as a hundred events do. But of
+a member event that another cites, authorisation reads only the key and the membership, and of a
+plain join or leave that it judges, little more. An outline is never stored or shown.
+"""
+
+from cairn.protocol.events import Event
+from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
+
+_AUTHORISER = JOIN_AUTHORISER.encode()
+_NO_CONTENT = b'{"content":{}}'
+
+
+def outline(room_id: str, user_id: str, membership: str | None, event_id: str = "") -> Event:
+    return Event(
+        event_id, room_id, MEMBER, user_id, user_id, 0, 0, (), (), None, membership, _NO_CONTENT
+    )
+
+
+def is_plain(event: Event, create_id: str | None) -> bool:
+    """Whether any state judges the event just as it would judge its outline."""
+    return (
+        event.sender == event.state_key
+        and event.membership in ("join", "leave")
+        and _AUTHORISER not in event.json
+        # A creator's first join is allowed for following the create event.
+        and event.prev_events != (create_id,)
+    )

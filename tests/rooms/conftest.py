@@ -1,0 +1,19 @@
+import asyncio
+
+import pytest
+
+from tests.rigs.local import LocalCluster
+
+
+@pytest.fixture
+def on_shard(tmp_path):
+    """Runs each function as an operation on one fresh shard, which is reopened in between."""
+
+    async def run(*steps):
+        async with LocalCluster(tmp_path, shards=1) as local:
+            for step in steps:
+                await local.on_shard(0, step)
+                if step is not steps[-1]:
+                    await local.reopen(0)
+
+    return lambda *steps: asyncio.run(run(*steps))
