@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from cairn.cluster.sealed import SealedTable, settle
-from cairn.cluster.sealed.cache import BLOCKS
+from cairn.cluster.sealed.cache import BLOCKS, NEW_BLOBS
 from cairn.cluster.tables import Keep, Retention
 from cairn.storage.engines import ENGINES, open_engine
 from tests.rigs.local import LocalCluster
@@ -20,10 +20,10 @@ ANCHORS = SealedTable(19, "anchors", Retention(Keep.FLOOR, "Measured."), is_filt
 
 
 def timed(name, work, items, each=1):
-    started = time.perf_counter()
+    started = time.process_time()
     for item in items:
         work(item)
-    print(f"{name:44} {1e6 * (time.perf_counter() - started) / len(items) / each:8.1f} us")
+    print(f"{name:44} {1e6 * (time.process_time() - started) / len(items) / each:8.1f} us")
 
 
 def measure_engine(kind, directory, rng):
@@ -67,6 +67,7 @@ async def measure_sealed(directory, rng):
 
 
 def main():
+    NEW_BLOBS.capacity_bytes = 0
     with tempfile.TemporaryDirectory() as directory:
         for kind in ENGINES:
             measure_engine(kind, Path(directory), random.Random(1))

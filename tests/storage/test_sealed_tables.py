@@ -15,7 +15,7 @@ from cairn.cluster.sealed import (
     upkeep,
     usage,
 )
-from cairn.cluster.sealed.cache import BLOCKS, INDEXES
+from cairn.cluster.sealed.cache import BLOCKS, INDEXES, NEW_BLOBS
 from cairn.cluster.sealed.policy import Limits
 from cairn.cluster.tables import Keep, Retention, key_of
 from cairn.storage.errors import Unavailable
@@ -43,6 +43,7 @@ def small_parts(monkeypatch):
     monkeypatch.setattr("cairn.cluster.sealed.policy.SMALL_RUN_BYTES", 500)
     monkeypatch.setattr(rewriting, "MAX_PART_ROWS", 60)
     monkeypatch.setattr(BLOCKS, "capacity_bytes", 5000)
+    monkeypatch.setattr(NEW_BLOBS, "capacity_bytes", 5000)
     monkeypatch.setattr(INDEXES, "capacity_bytes", 20_000)
     # The log's thread shares this process with a loop that is never idle.
     usual = sys.getswitchinterval()
@@ -170,6 +171,27 @@ async def test_a_dropped_range_frees_whole_parts_without_a_rewrite(local, small_
     assert await local.do(partial(everything, TIMELINE)) == dict(rows[600:])
 
 
+async def test_reading_a_rooms_recent_rows_skips_old_runs(local, monkeypatch):
+    monkeypatch.setattr(NEW_BLOBS, "capacity_bytes", 0)
+    rows = [(key_of(room, number), b"old") for room in range(3) for number in range(5)]
+    await local.do(partial(write_all, table=TIMELINE, rows=rows))
+    monkeypatch.setattr(local.vault, "read", None)
+
+    def read(shard):
+        TIMELINE.put(shard, key_of(0, 5), b"new")
+        newest = TIMELINE.scan(shard, key_of(0), key_of(1), 1, reverse=True)
+        return newest, TIMELINE.scan(shard, key_of(0, 5), key_of(1), 10)
+
+    assert await local.do(read) == ([(key_of(0, 5), b"new")],) * 2
+
+
+async def test_rows_just_sealed_are_read_without_the_vault(local, monkeypatch):
+    rows = {key_of(number): b"new" for number in range(50)}
+    await local.do(partial(write_all, table=PLAIN, rows=rows.items()))
+    monkeypatch.setattr(local.vault, "read", None)
+    assert await local.do(partial(everything, PLAIN)) == rows
+
+
 async def test_an_overwritten_value_leaves_the_vault_unprompted(local, monkeypatch):
     rng = random.Random(0)
     rows = [(key_of(0, n), rng.randbytes(200)) for n in range(100)]
@@ -191,6 +213,7 @@ async def test_an_overwritten_value_leaves_the_vault_unprompted(local, monkeypat
 
 
 async def test_anchors_are_dense_cheap_to_miss_and_can_expire(local, monkeypatch):
+    monkeypatch.setattr(NEW_BLOBS, "capacity_bytes", 0)
     rng = random.Random(0)
     rows = {rng.randbytes(10): number.to_bytes(6) for number in range(40_000)}
     await local.do(partial(write_all, table=ANCHORS, rows=rows.items()))

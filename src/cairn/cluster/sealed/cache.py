@@ -2,6 +2,7 @@
 
 from collections import OrderedDict
 from collections.abc import Hashable
+from dataclasses import dataclass
 from typing import Generic, Protocol, TypeVar
 
 from cairn.cluster.sealed.blocks import Block
@@ -42,6 +43,16 @@ class Cache(Generic[T]):
             self.used_bytes -= found[1]
 
 
+@dataclass(frozen=True, slots=True)
+class Blob:
+    data: bytes
+
+    def memory_bytes(self) -> int:
+        return len(self.data)
+
+
+NEW_BLOBS = Cache[Blob](64 << 20)
+"""What this process has lately written. Ingest reads recent rows, and should not wait for them."""
 BLOCKS = Cache[Block](128 << 20)
 INDEXES = Cache[Index](384 << 20)
 """Apart from blocks, so that a long scan cannot push out the filters that ingest relies on."""

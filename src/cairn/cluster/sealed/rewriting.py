@@ -43,6 +43,7 @@ def seal(tree: Tree) -> None:
     shard.pause()
     with shard.lock((tree, "sealing")):
         start: bytes | None = b""
+        sealed_bytes = tree.hot_bytes
         while start is not None:
             if tree.unmerged_runs >= MAX_UNMERGED_RUNS:
                 merge_due_runs(tree)
@@ -53,6 +54,7 @@ def seal(tree: Tree) -> None:
                     _seal_entries(tree, sealing, entries)
             finally:
                 tree.sealing = None
+        tree.hot_bytes = max(tree.hot_bytes - sealed_bytes, 0)
 
 
 def merge_due_runs(tree: Tree) -> None:
@@ -105,9 +107,9 @@ def _seal_entries(tree: Tree, sealing: Sealing, entries: list[Entry]) -> None:
     tree.unmerged_runs += 1
     # Until it is removed, a hot row only repeats what the new part says.
     for start in range(0, len(entries), PAGE_ROWS):
-        for key, value in entries[start : start + PAGE_ROWS]:
+        for key, _ in entries[start : start + PAGE_ROWS]:
             if key not in sealing.rewritten:
-                tree.remove_hot_row(key, value)
+                tree.remove_hot_row(key)
         tree.shard.pause()
 
 
@@ -170,8 +172,7 @@ def _next_window(tree: Tree, runs: list[Run]) -> tuple[list[_Span], bytes]:
 def _fetch(tree: Tree, spans: list[_Span], stop: bytes) -> list[Source]:
     """Read each part's blocks at once. The drops are those of the instant that this returns."""
     groups = [list(group) for _, group in groupby(spans, attrgetter("part"))]
-    read = tree.shard.host.vault.read
-    reads = (read(g[0].part.blob, g[0].start, g[-1].end - g[0].start) for g in groups)
+    reads = (tree.read(group[0].part, group[0].start, group[-1].end) for group in groups)
     sources = []
     for group, data in zip(groups, tree.shard.wait(asyncio.gather(*reads)), strict=True):
         part, base = group[0].part, group[0].start

@@ -84,8 +84,8 @@ class SealedTable(Table):
             tree.hide_sealed_rows(*whole)
             tree.reclaim_at = 0.0
             page = tree.hot_page(start, end, PAGE_ROWS, False)
-            for key, value in page:
-                tree.remove_hot_row(key, value)
+            for key, _ in page:
+                tree.remove_hot_row(key)
             if len(page) < PAGE_ROWS:
                 return
             start = page[-1][0] + b"\0"

@@ -7,7 +7,7 @@ from itertools import count
 from typing import Any
 
 from cairn.cluster.sealed.blocks import Block, Codec, Entry
-from cairn.cluster.sealed.cache import BLOCKS, INDEXES, Cache, T
+from cairn.cluster.sealed.cache import BLOCKS, INDEXES, NEW_BLOBS, Blob, Cache, T
 from cairn.cluster.sealed.index import Index, decode_index
 from cairn.cluster.sealed.manifest import Manifest, Part
 from cairn.cluster.sealed.packing import RowTest
@@ -55,7 +55,7 @@ class Tree:
         self.manifest = Manifest(shard, shape.prefix)
         self.sealing: Sealing | None = None
         self.hot_bytes = 0
-        """An estimate, which errs high until the next sealing."""
+        """Written since the last sealing began, whether or not overwritten or dropped since."""
         self.is_measured = False
         self.reclaim_at = 0.0
         self.unmerged_runs = min(len(self.manifest.runs), 1)
@@ -77,9 +77,8 @@ class Tree:
         if self.has_sealed_rows():
             self.manifest.add_drop(start, end)
 
-    def remove_hot_row(self, key: bytes, value: bytes | None) -> None:
+    def remove_hot_row(self, key: bytes) -> None:
         self.shard.store.set(self.shape.prefix + key, None)
-        self.hot_bytes -= len(key) + (0 if value is None else len(PRESENT) + len(value))
 
     def has_sealed_rows(self) -> bool:
         return bool(self.manifest.runs) or self.sealing is not None
@@ -118,11 +117,18 @@ class Tree:
         self.manifest.change(added, removed)
         for part in removed:
             INDEXES.discard((self._number, part.blob, part.index_offset))
+            NEW_BLOBS.discard((self._number, part.blob))
 
     def prime(self, part: Part, data: bytes) -> None:
-        """Cache a new part's index, so that no lookup waits for it."""
+        """Cache a new part, so that no read waits for it."""
+        NEW_BLOBS.add((self._number, part.blob), Blob(data))
         index = decode_index(data[part.index_offset :])
         INDEXES.add((self._number, part.blob, part.index_offset), index)
+
+    async def read(self, part: Part, start: int, end: int) -> bytes:
+        if (blob := NEW_BLOBS.get((self._number, part.blob))) is not None:
+            return blob.data[start:end]
+        return await self.shard.host.vault.read(part.blob, start, end - start)
 
     def _load(
         self, cache: Cache[T], part: Part, start: int, end: int, decode: Callable[[bytes], T]
@@ -134,7 +140,7 @@ class Tree:
 
         async def fetch() -> T | None:
             try:
-                item = decode(await self.shard.host.vault.read(part.blob, start, end - start))
+                item = decode(await self.read(part, start, end))
             except (BlobMissing, Unavailable):
                 if self.manifest.has_blob(part.blob):
                     raise

@@ -34,7 +34,7 @@ def usage(shard: Shard) -> dict[str, Usage]:
         tree = table.tree(shard)
         parts = tree.manifest.parts()
         found[table.name] = Usage(
-            max(tree.hot_bytes, 0), sum(p.size for p in parts), sum(p.rows for p in parts)
+            tree.hot_bytes, sum(p.size for p in parts), sum(p.rows for p in parts)
         )
     return found
 
@@ -42,22 +42,21 @@ def usage(shard: Shard) -> dict[str, Usage]:
 def settle(shard: Shard) -> None:
     """Seal every hot row and give back all the space of dropped ones, now. It pauses."""
     for tree in _trees(shard):
-        _seal_and_measure(tree)
+        seal(tree)
         _reclaim(tree, is_thorough=True)
         merge_due_runs(tree)
     shard.wants_snapshot = True
 
 
-@job(0.5)
+@job(0.25)
 def seal_largest(shard: Shard) -> None:
     trees = _trees(shard)
     for tree in trees:
         if not tree.is_measured:
             _measure(tree)
-    for tree in sorted(trees, key=lambda tree: -tree.hot_bytes):
-        if sum(each.hot_bytes for each in trees) <= limits_of(shard).hot_bytes:
-            return
-        _seal_and_measure(tree)
+    # The largest is chosen afresh each time, as it may have grown again during its own sealing.
+    while sum(tree.hot_bytes for tree in trees) > limits_of(shard).hot_bytes:
+        seal(max(trees, key=lambda tree: tree.hot_bytes))
 
 
 class _Activity:
@@ -72,7 +71,7 @@ def seal_when_quiet(shard: Shard) -> None:
     if activity.hot_bytes == [tree.hot_bytes for tree in trees]:
         for tree in trees:
             if tree.hot_bytes >= LEAST_QUIET_BYTES:
-                _seal_and_measure(tree)
+                seal(tree)
                 shard.wants_snapshot = True
     activity.hot_bytes = [tree.hot_bytes for tree in trees]
 
@@ -93,11 +92,6 @@ def reclaim_dropped(shard: Shard) -> None:
 
 def _trees(shard: Shard) -> list[Tree]:
     return [table.tree(shard) for table in SEALED_TABLES]
-
-
-def _seal_and_measure(tree: Tree) -> None:
-    seal(tree)
-    _measure(tree)
 
 
 def _measure(tree: Tree) -> None:
