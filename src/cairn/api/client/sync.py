@@ -2,6 +2,8 @@
 
 from cairn.api.client.auth import authenticate
 from cairn.api.http import Reply, Request, route
+from cairn.protocol.errors import invalid_param
+from cairn.rooms.client.presence import OFFLINE, ONLINE, UNAVAILABLE
 from cairn.services.sync.device_lists import changes_between
 from cairn.services.sync.sessions import SyncRequest, Syncs
 from cairn.services.sync.tokens import parse_token
@@ -9,7 +11,9 @@ from cairn.services.sync.tokens import parse_token
 
 @route("GET", "/_matrix/client/v3/sync")
 async def sync(request: Request) -> Reply:
-    who = await authenticate(request)
+    who, presence = await authenticate(request), request.param("set_presence") or ONLINE
+    if presence not in (ONLINE, UNAVAILABLE, OFFLINE):
+        raise invalid_param("set_presence must be online, unavailable or offline")
     return await request.front.service(Syncs).sync(
         SyncRequest(
             who.user_id,
@@ -19,6 +23,7 @@ async def sync(request: Request) -> Reply:
             request.param("filter") or "",
             _state_name(request),
             request.flag("full_state"),
+            presence,
         )
     )
 

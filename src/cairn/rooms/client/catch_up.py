@@ -5,13 +5,15 @@ import msgspec
 from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.rooms.client.companions import device_changes, everyone_tracked
-from cairn.rooms.client.news import QUIET, News, View, Viewer
+from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
+from cairn.rooms.client.presence import presence_in
 from cairn.rooms.client.receipts import receipts_for
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.standing import standing_of
 from cairn.rooms.client.stretch import Stretch
 from cairn.rooms.client.summary import summary_of
 from cairn.rooms.client.typists import Typists
+from cairn.rooms.client.unread import unread_in
 from cairn.rooms.client.updates import DeviceChange
 from cairn.rooms.registry import open_room
 
@@ -26,6 +28,8 @@ class Want(msgspec.Struct, array_like=True, gc=False):
     is_unsent: bool = False
     """The reader has nothing of this room, though they may have been in it for long."""
     view: int = 0
+    is_counted: bool = False
+    """The reader has this room's unread counts, and needs them only if there is news."""
 
 
 class Question(msgspec.Struct, array_like=True):
@@ -41,6 +45,7 @@ class Answer(msgspec.Struct, array_like=True):
     position: int
     joined: list[News] = []
     left: list[News] = []
+    unread: dict[str, Unread] = {}
 
 
 @operation
@@ -56,10 +61,18 @@ def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
             answer.left.append(_departure(sight, question, want))
         elif not sight.is_joined or sight.standing.position != want.moved_at:
             return None
-        elif news := _joined(sight, question, want, answer.position, typists):
-            answer.joined.append(news)
+        else:
+            if news := _joined(sight, question, want, answer.position, typists):
+                answer.joined.append(news)
+            if (news or not want.is_counted) and question.views[want.view] != QUIET:
+                answer.unread[room.room_id] = unread_in(sight, answer.position)
         shard.pause()
     return answer
+
+
+@operation
+def current_position(shard: Shard, index: int) -> int:
+    return shard.position
 
 
 @operation
@@ -99,8 +112,9 @@ def _joined(
         news.typing = [user_id for user_id in typing if user_id not in viewer.ignored]
     news.receipts = receipts_for(room, viewer, since, through)
     news.devices = _devices(sight, question, want, through)
-    is_empty = not (news.prev_batch or news.receipts or news.devices) and news.typing is None
-    return None if is_empty else news
+    news.presence = presence_in(room.shard, room.room_id, since)
+    has_news = news.prev_batch or news.receipts or news.devices or news.presence
+    return news if has_news or news.typing is not None else None
 
 
 def _devices(sight: Sight, question: Question, want: Want, through: int) -> list[DeviceChange]:

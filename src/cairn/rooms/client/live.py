@@ -6,12 +6,14 @@ as a fresh start instead. That sends each reader to the shard.
 
 from cairn.cluster.shard import now_ms
 from cairn.protocol import names
+from cairn.rooms.client.alerts import alert_of
 from cairn.rooms.client.cards import card_of
 from cairn.rooms.client.own_events import Transaction, claim_transaction
 from cairn.rooms.client.rendering import has_url, render_entry, render_state
 from cairn.rooms.client.sight import is_withheld, visibility_at
 from cairn.rooms.client.summary import SUMMARY_TYPES, summary_of
-from cairn.rooms.client.updates import ROOM, Line, Start
+from cairn.rooms.client.unread import remember_mentions
+from cairn.rooms.client.updates import ROOM, Alert, Line, Start
 from cairn.rooms.model import Entry, StateChange, Verdict
 from cairn.rooms.observers import on_event, on_state_change
 from cairn.rooms.room import Room
@@ -39,12 +41,14 @@ def _is_one_new_event(room: Room, changes: list[StateChange]) -> bool:
 @on_event
 def _publish_event(room: Room, entry: Entry) -> None:
     transaction = claim_transaction(room, entry)
-    if not ROOM.is_followed(room.shard, room.room_id):
+    is_followed = ROOM.is_followed(room.shard, room.room_id)
+    if not is_followed and b'"m.mentions":{"' not in entry.event.json:
         return
+    remember_mentions(room, alert := alert_of(room, entry))
     if not _is_plain(room, entry):
         ROOM.publish(room.shard, room.room_id, Start(entry.position, card_of(room)))
     elif not is_withheld(room, entry):
-        ROOM.publish(room.shard, room.room_id, _line(room, entry, transaction))
+        ROOM.publish(room.shard, room.room_id, _line(room, entry, transaction, alert))
 
 
 def _is_plain(room: Room, entry: Entry) -> bool:
@@ -59,7 +63,7 @@ def _is_plain(room: Room, entry: Entry) -> bool:
     )
 
 
-def _line(room: Room, entry: Entry, transaction: Transaction | None) -> Line:
+def _line(room: Room, entry: Entry, transaction: Transaction | None, alert: Alert) -> Line:
     event = entry.event
     number = room.state_number((names.MEMBER, event.sender))
     member = render_state(room, number) if number and number != entry.number else None
@@ -78,4 +82,5 @@ def _line(room: Room, entry: Entry, transaction: Transaction | None) -> Line:
         member.json if member else b"",
         transaction,
         summary_of(room) if changes_summary else None,
+        alert,
     )

@@ -5,10 +5,12 @@ import msgspec
 from cairn.protocol import names
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.filters import EVERYTHING, EventFilter
-from cairn.rooms.client.updates import DeviceChange, Receipt, Summary
+from cairn.rooms.client.push_rules import HIGHLIGHT, SILENT
+from cairn.rooms.client.updates import Alert, DeviceChange, Presence, Receipt, Summary
 from cairn.rooms.model import Checkpoint
 
 ANY = "*"
+MAX_UNREAD = 100
 
 
 class View(msgspec.Struct, array_like=True, frozen=True, cache_hash=True):
@@ -44,6 +46,35 @@ class Viewer(msgspec.Struct, array_like=True, frozen=True):
     user_id: str
     device_id: str = ""
     ignored: frozenset[str] = frozenset()
+    rules: bytes = b""
+    """Their push rules, if they have changed any."""
+
+
+class Unread(msgspec.Struct, array_like=True):
+    through: int
+    """Everything up to this position is counted."""
+    counts: dict[str, list[int]] = {}
+    """For each thread: notifications, highlights, and the position of the newest."""
+
+    def add(self, alert: Alert, level: int) -> None:
+        if level == SILENT:
+            return
+        if alert.thread not in self.counts and len(self.counts) >= MAX_UNREAD:
+            del self.counts[min(self.counts, key=lambda thread: self.counts[thread][2])]
+        count = self.counts.setdefault(alert.thread, [0, 0, 0])
+        count[0] = min(count[0] + 1, MAX_UNREAD)
+        count[1] = min(count[1] + (level == HIGHLIGHT), MAX_UNREAD)
+        count[2] = alert.position
+
+    def totals(self) -> tuple[int, int]:
+        notifications = highlights = 0
+        for count in self.counts.values():
+            notifications += count[0]
+            highlights += count[1]
+        return notifications, highlights
+
+    def latest(self) -> int:
+        return max((count[2] for count in self.counts.values()), default=0)
 
 
 class News(msgspec.Struct, array_like=True):
@@ -60,6 +91,7 @@ class News(msgspec.Struct, array_like=True):
     typing: list[str] | None = None
     receipts: list[Receipt] = []
     devices: list[DeviceChange] = []
+    presence: list[Presence] = []
     cut: Checkpoint | None = None
     """Set if the timeline is short because it reached compacted history."""
     is_snapshot: bool = False

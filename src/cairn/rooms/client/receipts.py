@@ -80,8 +80,13 @@ def add_receipt(
     """For a local user. One that would move backwards is ignored."""
     room = require_speaker(shard, room_id, user_id)
     receipt = Receipt(0, user_id, kind, thread_id, event_id, now_ms())
+    found = room.lookup(event_id)
     old = RECEIPTS.get(room, _subject(receipt))
-    if old and not _advances(room, old.event_id, event_id):
+    # An event that is not held here says nothing of how far the user has read.
+    receipt.read_position = old.read_position if old else 0
+    if isinstance(found, Found) and found.entry.cursor is not None:
+        receipt.read_position = found.entry.position
+    if old and (old.event_id == event_id or receipt.read_position < old.read_position):
         return
     _store(room, receipt)
     if thread_id and not old:
@@ -133,15 +138,6 @@ def _trim(room: Room) -> None:
 def _store(room: Room, receipt: Receipt) -> None:
     receipt.position = room.shard.next_position()
     RECEIPTS.publish(room, _subject(receipt), receipt)
-
-
-def _advances(room: Room, old_id: str, new_id: str) -> bool:
-    if old_id == new_id:
-        return False
-    old, new = room.lookup(old_id), room.lookup(new_id)
-    if not (isinstance(old, Found) and isinstance(new, Found)):
-        return True
-    return new.entry.after >= old.entry.after
 
 
 def _subject(receipt: Receipt) -> bytes:

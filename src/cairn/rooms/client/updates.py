@@ -11,6 +11,7 @@ from cairn.cluster.topics import Topic
 from cairn.rooms.client.cards import Card, current_card
 
 PRIVATE_RECEIPT = "m.read.private"
+MAIN_THREAD = "main"
 
 
 class Summary(msgspec.Struct, array_like=True, gc=False):
@@ -20,6 +21,21 @@ class Summary(msgspec.Struct, array_like=True, gc=False):
     """Candidates and their profiles, the reader perhaps among them. None if the room is named."""
     name: str | None
     avatar: str | None
+
+
+class Alert(msgspec.Struct, array_like=True, gc=False):
+    """What push rules need to know of an event, besides the event."""
+
+    position: int
+    number: int
+    sender: str
+    level: int
+    """By the predefined rules, for a member whom it does not mention."""
+    member_count: int
+    thread: str = MAIN_THREAD
+    mentions: tuple[str, ...] = ()
+    """Local users only."""
+    may_call_room: bool = False
 
 
 class _Update(msgspec.Struct, array_like=True, gc=False, tag_field="tag"):
@@ -50,6 +66,7 @@ class Line(_Update, tag=1):
     """The device that sent it, and its transaction ID."""
     summary: Summary | None
     """Set if this event changed it."""
+    alert: Alert
 
 
 class Typing(_Update, tag=2):
@@ -62,6 +79,8 @@ class Receipt(_Update, tag=3):
     thread_id: str
     event_id: str
     ts: int
+    read_position: int = 0
+    """The position of the event, in a local user's receipt."""
 
 
 class DeviceChange(_Update, tag=4):
@@ -71,7 +90,14 @@ class DeviceChange(_Update, tag=4):
     has_left: bool
 
 
-Update = Start | Line | Typing | Receipt | DeviceChange
+class Presence(_Update, tag=5):
+    user_id: str
+    state: str
+    status: str | None
+    active_ms: int
+
+
+Update = Start | Line | Typing | Receipt | DeviceChange | Presence
 
 
 def _start(shard: Shard, room_id: str) -> Update:

@@ -5,6 +5,7 @@ import asyncio
 from cairn.accounts.account_data import GLOBAL, read_account_data
 from cairn.accounts.memberships import membership_in
 from cairn.protocol.canonical import decode_object
+from cairn.rooms.client.default_rules import PUSH_RULES
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.sight import not_in_room
 from cairn.services.front import Front
@@ -14,6 +15,15 @@ async def read_ignored(front: Front, user_id: str) -> frozenset[str]:
     stored = await front.cluster.call(read_account_data, user_id, GLOBAL, "m.ignored_user_list")
     users = decode_object(stored or b"{}").get("ignored_users")
     return frozenset(users) - {user_id} if isinstance(users, dict) else frozenset()
+
+
+async def read_preferences(front: Front, user_id: str) -> tuple[frozenset[str], bytes]:
+    """Whom the user ignores, and their push rules if they have changed any."""
+    ignored, rules = await asyncio.gather(
+        read_ignored(front, user_id),
+        front.cluster.call(read_account_data, user_id, GLOBAL, PUSH_RULES),
+    )
+    return ignored, rules or b""
 
 
 async def viewer_of(front: Front, user_id: str, device_id: str, room_id: str) -> Viewer:

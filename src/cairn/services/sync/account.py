@@ -5,6 +5,8 @@ import msgspec
 from cairn.accounts.account_data import GLOBAL, Entry, room_account_data
 from cairn.accounts.changes import Changes, account_changes
 from cairn.accounts.stream import EVERY_DEVICE
+from cairn.rooms.client.default_rules import PUSH_RULES
+from cairn.services.push.rules import default_content
 from cairn.services.sync.reply import Reply
 from cairn.services.sync.tokens import ACCOUNT_STREAM, Token
 from cairn.services.sync.watcher import Watcher
@@ -14,6 +16,11 @@ _encode = msgspec.json.Encoder().encode
 
 def account_event(kind: str, content: bytes) -> bytes:
     return b'{"type":%b,"content":%b}' % (_encode(kind), content)
+
+
+def with_defaults(user_id: str, entries: list[Entry]) -> list[Entry]:
+    """For a first sync. A user's own push rules come later in the list, and so replace these."""
+    return [(GLOBAL, PUSH_RULES, default_content(user_id)), *entries]
 
 
 def key_counts(changes: Changes) -> bytes:
@@ -44,7 +51,7 @@ class AccountStream:
         watcher, since = self._watcher, token.streams.get(ACCOUNT_STREAM, 0)
         call, user_id = watcher.hub.front.cluster.call, watcher.reader.user_id
         changes = await call(account_changes, user_id, watcher.device_id, since)
-        entries = changes.account_data
+        entries = changes.account_data if since else with_defaults(user_id, changes.account_data)
         if since and reply.new_rooms:
             entries = await call(room_account_data, user_id, reply.new_rooms) + entries
         token.streams[ACCOUNT_STREAM] = self._counted_at = changes.position

@@ -1,17 +1,19 @@
-"""Typing notices and receipts from other servers, passed on in one call a shard."""
+"""Typing notices, receipts and presence from other servers, passed on in one call a shard."""
 
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 
+from cairn.cluster.shard import now_ms
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject
 from cairn.protocol.identifiers import fits_identifier, is_event_id, is_room_id, server_of
+from cairn.rooms.client.presence import MAX_STATUS_CHARS, PresenceSettings, receive_presence
 from cairn.rooms.client.receipts import PUBLIC_RECEIPT, receive_receipts
 from cairn.rooms.client.typists import receive_typing
-from cairn.rooms.client.updates import Receipt
+from cairn.rooms.client.updates import Presence, Receipt
 from cairn.services.federation.edus import edu_handler
 from cairn.services.front import Front
 
@@ -30,6 +32,31 @@ class _ReceiptData(msgspec.Struct):
 class _Receipt(msgspec.Struct):
     event_ids: list[str]
     data: _ReceiptData
+
+
+class _Presence(msgspec.Struct):
+    user_id: str
+    presence: Literal["online", "unavailable", "offline"]
+    last_active_ago: Annotated[int, msgspec.Meta(ge=0, le=MAX_INTEGER)] = 0
+    status_msg: Annotated[str, msgspec.Meta(max_length=MAX_STATUS_CHARS)] | None = None
+
+
+@edu_handler("m.presence")
+async def on_presence(front: Front, origin: str, contents: list[JsonObject]) -> None:
+    if not front.settings.of(PresenceSettings).enabled:
+        return
+    found: dict[int, list[Presence]] = defaultdict(list)
+    for content in contents:
+        for value in content["push"] if isinstance(content.get("push"), list) else ():
+            try:
+                heard = msgspec.convert(value, _Presence)
+            except msgspec.ValidationError:
+                continue
+            if server_of(heard.user_id) == origin:
+                active_ms = max(0, now_ms() - heard.last_active_ago)
+                presence = Presence(0, heard.user_id, heard.presence, heard.status_msg, active_ms)
+                found[front.cluster.shard_of(heard.user_id)].append(presence)
+    await asyncio.gather(*[front.cluster.call(receive_presence, *item) for item in found.items()])
 
 
 @edu_handler("m.typing")

@@ -11,7 +11,7 @@ from cairn.cluster.connection import NOTHING
 from cairn.cluster.topics import FRONT_LEASE_S, RENEW
 from cairn.rooms.client.updates import ROOM, Line, Update
 from cairn.services.front import Front
-from cairn.services.history.viewers import read_ignored
+from cairn.services.history.viewers import read_preferences
 from cairn.services.site import Site
 from cairn.services.sync.pacer import Pacer, SyncSettings
 from cairn.services.sync.tail import UNKNOWN, Tail
@@ -38,13 +38,14 @@ class Reader:
         self.announced: dict[str, int] = {}
         """The position of the latest change to the account, for every device and for each."""
         self.ignored: frozenset[str] = frozenset()
-        self.ignored_at = -1
+        self.rules = b""
+        self.preferences_at = -1
         self.is_followed = False
         self.tails: dict[str, Tail] = {}
         self.watchers: set[Watcher] = set()
 
     def is_ready(self) -> bool:
-        return self.is_followed and self.ignored_at == self.announced[EVERY_DEVICE]
+        return self.is_followed and self.preferences_at == self.announced[EVERY_DEVICE]
 
     def joined_rooms(self) -> set[str]:
         return {
@@ -94,7 +95,7 @@ class Hub:
         return held is not None and held.membership == "join"
 
     async def prepare(self, reader: Reader) -> None:
-        """Return at a moment when the user's memberships and ignored users are known."""
+        """Return at a moment when the user's memberships and preferences are known."""
         keys = [reader.user_id]
         while not (reader.is_ready() and self._memberships.is_current(reader.user_id)):
             await asyncio.gather(self._memberships.follow(keys), self._accounts.follow(keys))
@@ -102,8 +103,8 @@ class Hub:
             reader.is_followed = all(feed.is_current(reader.user_id) for feed in feeds)
             if reader.is_followed and not reader.is_ready():
                 announced = reader.announced[EVERY_DEVICE]
-                reader.ignored = await read_ignored(self.front, reader.user_id)
-                reader.ignored_at = announced
+                reader.ignored, reader.rules = await read_preferences(self.front, reader.user_id)
+                reader.preferences_at = announced
 
     async def follow_rooms(self, reader: Reader, room_ids: list[str]) -> list[Tail]:
         for room_id in room_ids:

@@ -1,14 +1,15 @@
 """A `/sync` reply, put together from JSON that was rendered once for many readers."""
 
 import msgspec
+from msgspec import Raw
 
 from cairn.accounts.memberships import Membership
 from cairn.protocol.canonical import JsonObject
-from cairn.rooms.client.filters import Filter
-from cairn.rooms.client.news import News
+from cairn.rooms.client.filters import EventFilter, Filter
+from cairn.rooms.client.news import News, Unread
 from cairn.rooms.client.receipts import receipt_content
 from cairn.rooms.client.summary import heroes_for
-from cairn.rooms.client.updates import Summary
+from cairn.rooms.client.updates import MAIN_THREAD, Presence, Summary
 from cairn.services.front import Front
 from cairn.services.history.markers import compacted_key
 from cairn.services.sync.device_lists import DeviceLists
@@ -17,6 +18,7 @@ from cairn.services.sync.tail import Excerpt
 MAX_REMEMBERED_MEMBERS = 2000
 
 _encode = msgspec.json.Encoder().encode
+_COUNT = b'{"notification_count":%d,"highlight_count":%d}'
 _OUTSIDE = {
     "invite": ("invite", b'"invite_state":{"events":%b}'),
     "knock": ("knock", b'"knock_state":{"events":%b}'),
@@ -48,7 +50,7 @@ class Reply:
         "joined",
         "left",
         "new_rooms",
-        "rooms",
+        "presence",
     )
 
     def __init__(self, style: Style) -> None:
@@ -56,8 +58,7 @@ class Reply:
         self.joined: dict[str, bytes] = {}
         """Each room's fields, as the inside of a JSON object."""
         self.left: dict[str, bytes] = {}
-        self.rooms: list[Excerpt] = []
-        """The news from which `joined` was made."""
+        self.presence: list[Presence] = []
         self.new_rooms: list[str] = []
         """Those of which the device knew nothing."""
         self.device_lists = DeviceLists()
@@ -84,13 +85,14 @@ class Reply:
             section = self.left if room_id in self.left else self.joined
             section[room_id] = (section.get(room_id) or self._nothing()) + b"," + field
 
-    def add_joined(self, excerpts: list[Excerpt]) -> None:
-        self.rooms = excerpts
+    def add_joined(self, excerpts: list[Excerpt], unread: dict[str, Unread]) -> None:
         wanted = self.filter.room
         for excerpt in excerpts:
             news = excerpt.news
             if news.devices:
                 self.device_lists.add(news)
+            if news.presence:
+                self.presence += news.presence
             if not wanted.allows_room(news.room_id):
                 continue
             if news.is_snapshot:
@@ -99,7 +101,8 @@ class Reply:
             if excerpt.rendered is None:
                 excerpt.rendered = self._shared_fields(news)
             if excerpt.rendered:
-                self.joined[news.room_id] = excerpt.rendered + self._own_fields(news)
+                counts = _counts(unread.get(news.room_id), wanted.timeline)
+                self.joined[news.room_id] = excerpt.rendered + self._own_fields(news) + counts
 
     def add_left(self, news: News) -> None:
         self.device_lists.add(news)
@@ -167,6 +170,16 @@ class Reply:
                 sent.update(members)
         fields = b"%b%b]}" % (style.state_opening, b",".join(state))
         return fields if news.summary is None else fields + _summary(news.summary, style.user_id)
+
+
+def _counts(unread: Unread | None, wanted: EventFilter) -> bytes:
+    if unread is None:
+        return b""
+    if not wanted.unread_thread_notifications:
+        return b',"unread_notifications":' + _COUNT % unread.totals()
+    threads = {name: Raw(_COUNT % (count[0], count[1])) for name, count in unread.counts.items()}
+    main = b',"unread_notifications":' + bytes(threads.pop(MAIN_THREAD, _COUNT % (0, 0)))
+    return main + b',"unread_thread_notifications":' + _encode(threads) if threads else main
 
 
 def _summary(summary: Summary, user_id: str) -> bytes:

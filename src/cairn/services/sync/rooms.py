@@ -13,7 +13,8 @@ from dataclasses import dataclass, field
 from cairn.accounts.memberships import PENDING, Membership
 from cairn.cluster.client import CALL_PATIENCE_S
 from cairn.rooms.client.catch_up import Answer, Question, Want, catch_up
-from cairn.rooms.client.news import QUIET, News, View, Viewer
+from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
+from cairn.services.sync.counting import catch_up_count
 from cairn.services.sync.tail import Excerpt, Tail
 from cairn.services.sync.tokens import Token
 from cairn.services.sync.watcher import Watcher
@@ -59,9 +60,10 @@ class RoomReader:
         self.full_state = False
         self.unsent: set[str] = set()
         """Rooms to be sent whole."""
+        self.unread: dict[str, Unread] = {}
         self._watcher = watcher
         self._scope = scope
-        self._viewer = Viewer(watcher.reader.user_id, watcher.device_id)
+        self.viewer = Viewer(watcher.reader.user_id, watcher.device_id)
         self._asking: dict[int, asyncio.Task[_Fetched]] = {}
         self._patient_until = 0.0
 
@@ -94,9 +96,11 @@ class RoomReader:
 
     async def harvest(self, *, is_strict: bool) -> Harvest:
         """Take all that is ready, and move the token. A strict one waits for every shard."""
-        if self._viewer.ignored is not self._watcher.reader.ignored:
-            viewer = self._viewer
-            self._viewer = Viewer(viewer.user_id, viewer.device_id, self._watcher.reader.ignored)
+        viewer, reader = self.viewer, self._watcher.reader
+        if viewer.ignored is not reader.ignored or viewer.rules is not reader.rules:
+            if (viewer.ignored, viewer.rules) != (reader.ignored, reader.rules):
+                self.unread.clear()
+            self.viewer = Viewer(viewer.user_id, viewer.device_id, reader.ignored, reader.rules)
         if is_strict:
             self._doubt_unleased()
         plan = self._plan()
@@ -121,15 +125,23 @@ class RoomReader:
         if watcher.moved:
             for shard in watcher.moved - asking.keys():
                 self._ask(shard)
-        view_of, viewer, plan = self._scope.view_of, self._viewer, []
+        view_of, viewer, plan = self._scope.view_of, self.viewer, []
         for tail in watcher.changed:
             if tail.shard not in asking:
-                since = positions.get(tail.shard, 0)
-                if excerpt := tail.excerpt(since, view_of(tail.room_id), viewer):
+                view = view_of(tail.room_id)
+                excerpt = tail.excerpt(positions.get(tail.shard, 0), view, viewer)
+                if excerpt and (view is QUIET or self._count(tail, view)):
                     plan.append((tail, excerpt))
                 else:
                     self._ask(tail.shard)
         return [step for step in plan if step[0].shard not in asking] if asking else plan
+
+    def _count(self, tail: Tail, view: View) -> bool:
+        unread = self.unread.get(tail.room_id)
+        if unread is not None and catch_up_count(unread, tail, view, self.viewer):
+            return True
+        self.unread.pop(tail.room_id, None)
+        return False
 
     async def _wait_for_shards(self, is_strict: bool) -> None:
         patience_s = CALL_PATIENCE_S if is_strict else self._patient_until - time.monotonic()
@@ -166,6 +178,9 @@ class RoomReader:
                 token.shards[shard] = fetched.answer.position
             harvest.joined += map(Excerpt, fetched.answer.joined)
             harvest.left += fetched.answer.left
+            self.unread |= fetched.answer.unread
+            for news in fetched.answer.left:
+                self.unread.pop(news.room_id, None)
             harvest.outside |= fetched.outside
             for tail in fetched.tails:
                 if tail.room_id in watcher.reader.tails:
@@ -180,7 +195,7 @@ class RoomReader:
     def _ask(self, shard: int) -> None:
         self._watcher.moved.discard(shard)
         since = None if self.is_first else self.token.shards.get(shard, 0)
-        question = Question(self._viewer, [], [], since, self.full_state)
+        question = Question(self.viewer, [], [], since, self.full_state)
         work = self._fetch(shard, question, self._known_in(shard))
         task = self._asking[shard] = self._watcher.hub.front.tasks.spawn(work)
         task.add_done_callback(self._answered)
@@ -223,6 +238,7 @@ class RoomReader:
             if is_joined or ((is_news or is_unsent) and not held.shown):
                 index = views.setdefault(view, len(views))
                 want = Want(room_id, held.room_position, not is_joined, is_news, is_unsent, index)
+                want.is_counted = room_id in self.unread
                 question.wants.append(want)
             elif (is_news or is_unsent) and view is not QUIET:
                 fetched.outside[room_id] = held
@@ -231,5 +247,5 @@ class RoomReader:
     def _shows_at_first(self, held: Membership) -> bool:
         if held.membership in ("join", *PENDING):
             return True
-        was_removed = held.sender != self._viewer.user_id
+        was_removed = held.sender != self.viewer.user_id
         return not held.is_forgotten and (self._scope.include_leave or was_removed)

@@ -13,10 +13,10 @@ from cairn.rooms.client.news import QUIET, View
 from cairn.services.front import Front
 from cairn.services.sync.account import AccountStream
 from cairn.services.sync.hub import Hub
+from cairn.services.sync.presence import LINGER_S, Attendance
 from cairn.services.sync.reply import Reply, Style
 from cairn.services.sync.rooms import RoomReader, Scope
 from cairn.services.sync.shelf import Shelf
-from cairn.services.sync.streams import STREAMS, Stream
 from cairn.services.sync.tokens import parse_token
 from cairn.services.sync.watcher import Watcher
 
@@ -35,7 +35,8 @@ class SyncRequest:
     """JSON, the ID of a stored filter, or nothing."""
     state_name: str
     """`state`, or a name for the state at the end of the timeline."""
-    full_state: bool = False
+    full_state: bool
+    presence: str
 
 
 class Syncs:
@@ -85,7 +86,7 @@ class _Session:
         self._style = Style(hub.front, request.user_id, wanted, request.state_name)
         self._rooms = RoomReader(self._watcher, _scope(wanted, request.state_name != "state"))
         self._account = AccountStream(self._watcher)
-        self._streams: list[Stream] = [*(make(self._watcher) for make in STREAMS), self._account]
+        self._attendance = Attendance(hub.front, request.user_id, wanted.presence)
         self._next_batch: str | None = None
         """None unless the session stands exactly where its last reply left the device."""
 
@@ -94,6 +95,7 @@ class _Session:
         is_strict = not request.timeout_s or request.since is None or request.full_state
         is_known = request.since == self._next_batch and request.since and not request.full_state
         self._next_batch = None
+        self._attendance.report(request.presence)
         if is_strict or not is_known:
             await self._start(request, is_known=bool(is_known), is_strict=is_strict)
         else:
@@ -107,7 +109,13 @@ class _Session:
                 or time.monotonic() >= deadline
             ):
                 break
+            if self._attendance.pending:
+                deadline = min(deadline, time.monotonic() + LINGER_S)
             await self._watcher.wait(deadline - time.monotonic())
+        if self._attendance.pending:
+            reply.add_events("presence", self._attendance.take())
+        if reply.new_rooms and request.since and not request.full_state:
+            self._attendance.enter(reply.new_rooms)
         self._rooms.full_state = False
         self._next_batch = self._rooms.token.text()
         return reply.finish(self._next_batch, self._account.key_counts)
@@ -132,16 +140,18 @@ class _Session:
         if not reader.is_ready():
             await self._hub.prepare(reader)
         harvest = await self._rooms.harvest(is_strict=is_strict)
-        reply.add_joined(harvest.joined)
+        reply.add_joined(harvest.joined, self._rooms.unread)
+        if reply.presence:
+            self._attendance.add(reply.presence, reader.ignored)
         for news in harvest.left:
             reply.add_left(news)
         for room_id, held in harvest.outside.items():
             if held.membership != "invite" or held.sender not in reader.ignored:
                 reply.add_outside(room_id, held)
         token = self._rooms.token
-        for stream in self._streams:
-            if stream.is_stale(token, reply):
-                await stream.read(token, reply)
+        # After the rooms, so that a room key is never overtaken by the message that needs it.
+        if self._account.is_stale(token, reply):
+            await self._account.read(token, reply)
         lists = reply.device_lists
         if lists.changed or lists.parted:
             joined = reader.joined_rooms() if lists.parted else set()

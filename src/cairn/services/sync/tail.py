@@ -9,11 +9,14 @@ from cairn.protocol.names import StateKey
 from cairn.rooms.client.cards import BUMP_TYPES, ENCRYPTION_KEY, Card
 from cairn.rooms.client.cursors import position_token
 from cairn.rooms.client.news import News, View, Viewer
+from cairn.rooms.client.push_rules import HIGHLIGHT, NOTIFY
 from cairn.rooms.client.rendering import with_transaction_id
 from cairn.rooms.client.updates import (
+    MAIN_THREAD,
     PRIVATE_RECEIPT,
     DeviceChange,
     Line,
+    Presence,
     Receipt,
     Start,
     Typing,
@@ -37,6 +40,13 @@ class Excerpt:
     concerned: set[str] = field(default_factory=set)
     """Users who see it otherwise, for a transaction ID or a private receipt."""
     members_changed: set[str] = field(default_factory=set)
+    notifying: int = 0
+    """How many events notify under the predefined rules."""
+    last_notifying: int = 0
+    singled_out: set[str] = field(default_factory=set)
+    """Users for whom that number is wrong, as they spoke, read or were mentioned."""
+    is_eventful: bool = False
+    """That number is not enough for anyone: there is a thread, a highlight or a redaction."""
     rendered: bytes | None = None
     """For the API that serves it to fill in."""
 
@@ -98,6 +108,13 @@ class Tail:
             del self.updates[:count], self._positions[:count]
             self._excerpts.clear()
 
+    @property
+    def is_followed(self) -> bool:
+        return self.covers_from != UNKNOWN
+
+    def after(self, position: int) -> list[Update]:
+        return self.updates[bisect_right(self._positions, position) :]
+
     def excerpt(self, since: int, view: View, viewer: Viewer) -> Excerpt | None:
         """The news for a member who was joined at `since`, or None if only the shard can tell.
 
@@ -148,6 +165,7 @@ class Tail:
         for update in self.updates[start:]:
             if isinstance(update, Line):
                 lines.append(update)
+                _add_alert(excerpt, update)
             elif isinstance(update, Typing):
                 excerpt.senders.update(update.user_ids)
                 news.typing = [user for user in update.user_ids if user not in viewer.ignored]
@@ -155,10 +173,26 @@ class Tail:
                 _add_receipt(excerpt, update, viewer)
             elif isinstance(update, DeviceChange):
                 news.devices.append(update)
+            elif isinstance(update, Presence):
+                news.presence.append(update)
         return excerpt if not lines or _add_lines(excerpt, lines, view, viewer) else None
 
 
+def _add_alert(excerpt: Excerpt, line: Line) -> None:
+    alert = line.alert
+    excerpt.senders.add(line.sender)
+    excerpt.singled_out.add(line.sender)
+    if alert.mentions:
+        excerpt.singled_out.update(alert.mentions)
+    if alert.level == HIGHLIGHT or alert.thread != MAIN_THREAD or line.redacts:
+        excerpt.is_eventful = True
+    elif alert.level == NOTIFY:
+        excerpt.notifying += 1
+        excerpt.last_notifying = line.position
+
+
 def _add_receipt(excerpt: Excerpt, receipt: Receipt, viewer: Viewer) -> None:
+    excerpt.singled_out.add(receipt.user_id)
     excerpt.senders.add(receipt.user_id)
     if receipt.kind == PRIVATE_RECEIPT:
         excerpt.concerned.add(receipt.user_id)
@@ -206,7 +240,6 @@ def _add_lines(excerpt: Excerpt, lines: list[Line], view: View, viewer: Viewer) 
 def _add_timeline(excerpt: Excerpt, shown: list[Line], viewer: Viewer) -> None:
     timeline = excerpt.news.timeline
     for line in shown:
-        excerpt.senders.add(line.sender)
         json = line.json
         if line.transaction:
             excerpt.concerned.add(line.sender)

@@ -7,7 +7,7 @@ from cairn.accounts.account_data import GLOBAL, TAGS, Entry, room_account_data, 
 from cairn.accounts.changes import Changes, account_changes
 from cairn.accounts.stream import EVERY_DEVICE
 from cairn.protocol.canonical import JsonObject, decode_object
-from cairn.services.sync.account import account_event
+from cairn.services.sync.account import account_event, with_defaults
 from cairn.services.sync.device_lists import DeviceLists
 from cairn.services.sync.sliding.lists import Labels
 from cairn.services.sync.sliding.request import Extensions
@@ -52,7 +52,7 @@ class AccountExtensions:
         """The extensions, and whether they hold news."""
         if not (wanted.to_device.enabled or wanted.e2ee.enabled or wanted.account_data.enabled):
             return {}, False
-        previous = self._last
+        previous, is_first = self._last, ACCOUNT_STREAM not in token.streams
         changes = await self._changes(wanted, token)
         extensions: JsonObject = {}
         has_news = bool(changes.to_device)
@@ -65,7 +65,9 @@ class AccountExtensions:
             has_news |= previous is not None and _key_counts(previous) != extensions["e2ee"]
         if wanted.account_data.enabled:
             entries, user_id = changes.account_data, self._watcher.reader.user_id
-            if new_rooms:
+            if is_first:
+                entries = with_defaults(user_id, entries)
+            elif new_rooms:
                 entries = await self._call(room_account_data, user_id, new_rooms) + entries
             extensions["account_data"] = _account_data(entries)
             has_news |= bool(entries)

@@ -217,6 +217,8 @@ class _Connection:
         for room_id, result in rooms.items():
             tail = self._reader.tails.get(room_id)
             result["bump_stamp"] = (tail.card if tail else self._selection.cards[room_id]).bumped_ms
+            if unread := self._rooms.unread.get(room_id):
+                result["notification_count"], result["highlight_count"] = unread.totals()
             result["is_dm"] = room_id in self._account.labels.direct
         if self._has_slid_meanwhile(harvest):
             self._shape = None

@@ -1,0 +1,47 @@
+"""Reading and setting presence."""
+
+import asyncio
+from typing import Annotated, Literal
+
+import msgspec
+
+from cairn.api.client.auth import authenticate, authenticate_as
+from cairn.api.http import Reply, Request, route
+from cairn.rooms.client.companions import shared_rooms
+from cairn.rooms.client.presence import (
+    MAX_STATUS_CHARS,
+    OFFLINE,
+    PresenceSettings,
+    presence_content,
+    read_presence,
+    set_presence,
+)
+from cairn.services.accounts.limits import Rate
+
+STATUS = "/_matrix/client/v3/presence/{user_id}/status"
+CHANGES = Rate(0.2, 10)
+
+
+class _Status(msgspec.Struct):
+    presence: Literal["online", "unavailable", "offline"]
+    status_msg: Annotated[str, msgspec.Meta(max_length=MAX_STATUS_CHARS)] | None = None
+
+
+@route("GET", STATUS)
+async def get_status(request: Request, user_id: str) -> Reply:
+    who, call = await authenticate(request), request.front.cluster.call
+    presence, theirs, ours = await asyncio.gather(
+        call(read_presence, user_id), call(shared_rooms, user_id), call(shared_rooms, who.user_id)
+    )
+    if user_id != who.user_id and set(theirs).isdisjoint(ours):
+        return {"presence": OFFLINE}
+    return presence_content(presence)
+
+
+@route("PUT", STATUS)
+async def put_status(request: Request, user_id: str) -> Reply:
+    await authenticate_as(request, user_id, CHANGES)
+    body = await request.json(_Status)
+    if request.front.settings.of(PresenceSettings).enabled:
+        await request.front.cluster.call(set_presence, user_id, body.presence, body.status_msg)
+    return {}

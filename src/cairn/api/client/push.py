@@ -1,0 +1,150 @@
+"""Push rules, pushers and the list of notifications."""
+
+import time
+from typing import Annotated, Literal
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec import Meta
+
+from cairn.api.client.auth import authenticate
+from cairn.api.http import Reply, Request, route
+from cairn.protocol.canonical import JsonObject, encode_checked
+from cairn.protocol.errors import invalid_param, missing_param
+from cairn.rooms.client.default_rules import RuleSet
+from cairn.rooms.client.push_rules import Actions, rule_set
+from cairn.services.push import inbox, pushers, rules
+from cairn.services.push.gateway import NOTIFY_PATH
+from cairn.services.push.notifier import token_for_now
+
+RULES = "/_matrix/client/v3/pushrules"
+RULE = RULES + "/global/{kind}/{rule_id}"
+MAX_PUSHER_BYTES = 8192
+
+
+class _Enabled(msgspec.Struct):
+    enabled: bool
+
+
+class _Actions(msgspec.Struct):
+    actions: Actions
+
+
+class _Pusher(msgspec.Struct, omit_defaults=True):
+    kind: Literal["http"] | None
+    app_id: Annotated[str, Meta(max_length=64)]
+    pushkey: Annotated[str, Meta(max_length=512)]
+    app_display_name: str | None = None
+    device_display_name: str | None = None
+    lang: str | None = None
+    data: JsonObject | None = None
+    profile_tag: str | None = None
+    append: bool = False
+
+
+@route("GET", RULES + "/")
+async def all_rules(request: Request) -> Reply:
+    return {"global": await _rules(request)}
+
+
+@route("GET", RULES + "/global/")
+async def global_rules(request: Request) -> Reply:
+    return await _rules(request)
+
+
+@route("GET", RULE)
+async def get_rule(request: Request, kind: str, rule_id: str) -> Reply:
+    found = await _rules(request)
+    return rules.find_rule(found, kind, rule_id) if rule_id else found[rules.checked_kind(kind)]
+
+
+@route("PUT", RULE)
+async def put_rule(request: Request, kind: str, rule_id: str) -> Reply:
+    who = await authenticate(request)
+    encoded = rules.encode_rule(kind, rule_id, await request.json(rules.NewRule))
+    before, after = request.param("before") or None, request.param("after") or None
+    await request.front.cluster.call(rules.put_rule, who.user_id, kind, encoded, before, after)
+    return {}
+
+
+@route("DELETE", RULE)
+async def delete_rule(request: Request, kind: str, rule_id: str) -> Reply:
+    who = await authenticate(request)
+    await request.front.cluster.call(rules.delete_rule, who.user_id, kind, rule_id)
+    return {}
+
+
+@route("GET", RULE + "/{field}")
+async def get_field(request: Request, kind: str, rule_id: str, field: str) -> Reply:
+    rule = rules.find_rule(await _rules(request), kind, rule_id)
+    return {field: rule[_checked_field(field)]}
+
+
+@route("PUT", RULE + "/{field}")
+async def put_field(request: Request, kind: str, rule_id: str, field: str) -> Reply:
+    who = await authenticate(request)
+    fields: JsonObject
+    if _checked_field(field) == "enabled":
+        fields = {field: (await request.json(_Enabled)).enabled}
+    else:
+        fields = {field: rules.checked_actions((await request.json(_Actions)).actions)}
+    encoded = rules.encode_part(fields)
+    await request.front.cluster.call(rules.amend_rule, who.user_id, kind, rule_id, encoded)
+    return {}
+
+
+@route("GET", "/_matrix/client/v3/pushers")
+async def list_pushers(request: Request) -> Reply:
+    who = await authenticate(request)
+    found = await request.front.cluster.call(pushers.read_pushers, who.user_id)
+    return {"pushers": [msgspec.Raw(pusher.shown) for pusher in found]}
+
+
+@route("POST", "/_matrix/client/v3/pushers/set")
+async def set_pusher(request: Request) -> Reply:
+    who, call = await authenticate(request), request.front.cluster.call
+    body = await request.json(_Pusher, limit=MAX_PUSHER_BYTES)
+    if body.kind is None:
+        await call(pushers.remove_pusher, who.user_id, body.app_id, body.pushkey)
+        return {}
+    url, is_shared, body.append = _gateway_of(body), body.append, False
+    shown = encode_checked(msgspec.to_builtins(body), strict=False)
+    pusher = pushers.Pusher(body.app_id, body.pushkey, who.device_id, int(time.time()), url, shown)
+    await call(pushers.claim_pushkey, body.pushkey, body.app_id, who.user_id, is_shared)
+    await call(
+        pushers.add_pusher, who.user_id, pusher, await token_for_now(request.front, who.user_id)
+    )
+    return {}
+
+
+@route("GET", "/_matrix/client/v3/notifications")
+async def notifications(request: Request) -> Reply:
+    who = await authenticate(request)
+    start, limit = request.param("from"), request.count("limit", 50)
+    only_highlights = request.param("only") == "highlight"
+    return await inbox.notifications(request.front, who.user_id, start, limit, only_highlights)
+
+
+async def _rules(request: Request) -> RuleSet:
+    who = await authenticate(request)
+    return rule_set(who.user_id, await request.front.cluster.call(rules.read_rules, who.user_id))
+
+
+def _checked_field(field: str) -> str:
+    if field not in ("enabled", "actions"):
+        raise invalid_param("Only a rule's enabled and actions can be read or set alone")
+    return field
+
+
+def _gateway_of(pusher: _Pusher) -> str:
+    for name in ("app_display_name", "device_display_name", "lang", "data"):
+        if getattr(pusher, name) is None:
+            raise missing_param(name)
+    url = (pusher.data or {}).get("url")
+    try:
+        parts = urlsplit(url if isinstance(url, str) else "")
+        if parts.scheme in ("http", "https") and parts.hostname and parts.path == NOTIFY_PATH:
+            return str(url)
+    except ValueError:
+        pass
+    raise invalid_param(f"data.url must be an HTTP URL with the path {NOTIFY_PATH}")

@@ -1,0 +1,84 @@
+"""What an event means for notifications, worked out once for everyone with the predefined rules."""
+
+from cairn.protocol import names
+from cairn.protocol.canonical import JsonObject, decode_object
+from cairn.protocol.client_format import client_event
+from cairn.protocol.identifiers import is_event_id
+from cairn.rooms.client.news import Viewer
+from cairn.rooms.client.push_rules import (
+    HIGHLIGHT,
+    NOTIFY,
+    SILENT,
+    Occasion,
+    level_of,
+    rules_of,
+)
+from cairn.rooms.client.updates import MAIN_THREAD, Alert, Line
+from cairn.rooms.model import Entry, Found
+from cairn.rooms.room import Room
+
+MAX_MENTIONS = 200
+_PLAIN_LEVELS = {"m.room.message": NOTIFY, "m.room.encrypted": NOTIFY, names.MEMBER: SILENT}
+_NOBODY = "@"
+
+
+def alert_of(room: Room, entry: Entry) -> Alert:
+    event = entry.event
+    alert = Alert(entry.position, entry.number, event.sender, SILENT, room.member_count("join"))
+    json, level = event.json, _PLAIN_LEVELS.get(event.type)
+    # Most events need no parsing: canonical JSON can spell these names in only one way.
+    if level is not None and not (
+        b'"m.mentions":{"' in json or b'"rel_type"' in json or b'"m.notice"' in json
+    ):
+        alert.level = level
+        return alert
+    form = client_event(event)
+    mentions = _object(form["content"], "m.mentions")
+    if mentions.get("room") is True:
+        powers = room.power_levels(entry.state_before)
+        alert.may_call_room = powers.user(event.sender) >= powers.needed_to_notify()
+    if isinstance(user_ids := mentions.get("user_ids"), list):
+        suffix = ":" + room.shard.server_name
+        local = [user for user in user_ids if isinstance(user, str) and user.endswith(suffix)]
+        alert.mentions = tuple(local[:MAX_MENTIONS])
+    alert.level = level_of(rules_of(_NOBODY, b"").actions(occasion_of(alert, form)))
+    alert.thread = _thread_of(room, form["content"])
+    return alert
+
+
+def occasion_of(alert: Alert, event: JsonObject) -> Occasion:
+    return Occasion(event, alert.member_count, alert.may_call_room)
+
+
+def has_stock_rules(viewer: Viewer, room_id: str) -> bool:
+    return not viewer.rules or rules_of(viewer.user_id, viewer.rules).is_stock_in(room_id)
+
+
+def level_in_line(viewer: Viewer, room_id: str, line: Line) -> int:
+    if has_stock_rules(viewer, room_id) and viewer.user_id not in line.alert.mentions:
+        return line.alert.level
+    event = decode_object(line.json) | {"room_id": room_id}
+    return level_of(rules_of(viewer.user_id, viewer.rules).actions(occasion_of(line.alert, event)))
+
+
+def may_highlight(alert: Alert) -> bool:
+    return bool(alert.mentions) or alert.level == HIGHLIGHT
+
+
+def _thread_of(room: Room, content: JsonObject) -> str:
+    """An edit of, or a reaction to, an event in a thread is in that thread too."""
+    relation = _object(content, "m.relates_to")
+    target = relation.get("event_id")
+    if relation.get("rel_type") != "m.thread" and isinstance(target, str):
+        found = room.lookup(target)
+        relation = (
+            _object(found.entry.event.content, "m.relates_to") if isinstance(found, Found) else {}
+        )
+        target = relation.get("event_id")
+    is_in_thread = relation.get("rel_type") == "m.thread" and is_event_id(target)
+    return str(target) if is_in_thread else MAIN_THREAD
+
+
+def _object(content: JsonObject, name: str) -> JsonObject:
+    value = content.get(name)
+    return value if isinstance(value, dict) else {}

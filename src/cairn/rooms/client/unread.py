@@ -1,0 +1,220 @@
+"""A member's unread notifications in a room.
+
+An ordinary event writes nothing here, however many members it notifies. Counts come from the
+room's newest events when someone asks, and stop at a hundred, which clients show as "99+". Only
+mentions are stored, so that one still counts when it is further back than that.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import msgspec
+from lru import LRU
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import Keep, Records, Retention
+from cairn.protocol import names
+from cairn.protocol.client_format import client_event
+from cairn.rooms.client.alerts import alert_of, has_stock_rules, may_highlight, occasion_of
+from cairn.rooms.client.news import MAX_UNREAD, Unread, Viewer
+from cairn.rooms.client.push_rules import HIGHLIGHT, SILENT, Actions, level_of, rules_of
+from cairn.rooms.client.receipts import own_receipts
+from cairn.rooms.client.sight import Sight, is_withheld
+from cairn.rooms.client.summary import NAME, setting
+from cairn.rooms.client.updates import Alert
+from cairn.rooms.model import Entry
+from cairn.rooms.observers import on_redaction
+from cairn.rooms.registry import open_room
+from cairn.rooms.room import Room
+
+MAX_SCANNED = 2 * MAX_UNREAD
+MAX_CACHED_ROOMS = 256
+MAX_MENTIONS_KEPT = 20
+EVERYONE = ""
+"""Stands for all members among mentions, and for all threads among receipts."""
+
+MENTIONS = Records(
+    79,
+    "mentions",
+    list[Alert],
+    Retention(Keep.EXPIRES, f"A local member's last {MAX_MENTIONS_KEPT} in each room."),
+)
+
+
+Cutoff = tuple[int, str, int]
+"""A place in the list of a user's notifications: a time, a room and a position."""
+
+
+class Notification(msgspec.Struct, array_like=True):
+    room_id: str
+    position: int
+    ts: int
+    event: bytes
+    actions: Actions
+    is_read: bool
+    sender_name: str | None
+    room_name: str | None
+
+    def cutoff(self) -> Cutoff:
+        return self.ts, self.room_id, self.position
+
+
+@dataclass(slots=True)
+class _Recent:
+    after: int
+    through: int
+    alerts: list[Alert]
+
+
+class _Cache:
+    def __init__(self, shard: Shard) -> None:
+        self.rooms: LRU[str, _Recent] = LRU(MAX_CACHED_ROOMS)
+        self.redactions = 0
+
+
+def remember_mentions(room: Room, alert: Alert) -> None:
+    if not may_highlight(alert):
+        return
+    for user_id in [EVERYONE] if alert.level == HIGHLIGHT else set(alert.mentions):
+        if user_id == EVERYONE or room.membership(user_id) == "join":
+            kept = MENTIONS.get(room.shard, room.room_id, user_id) or []
+            own = msgspec.structs.replace(alert, mentions=(user_id,))
+            MENTIONS.put(room.shard, room.room_id, user_id, value=[*kept, own][-MAX_MENTIONS_KEPT:])
+
+
+@on_redaction
+def _forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
+    cache = room.shard.local(_Cache)
+    cache.redactions += 1
+    cache.rooms.pop(room.room_id, None)
+
+
+def unread_in(sight: Sight, through: int) -> Unread:
+    unread = Unread(through)
+    marks = _read_marks(sight)
+    for alert, level, is_read in _notifying(sight, marks, marks[EVERYONE], through):
+        if not is_read:
+            unread.add(alert, level)
+    return unread
+
+
+@operation
+def read_notifications(
+    shard: Shard, index: int, viewer: Viewer, room_ids: list[str], since: int, limit: int
+) -> list[Notification]:
+    """Up to `limit` of each room's newest after a position."""
+    found: list[Notification] = []
+    for room_id in room_ids:
+        if (room := open_room(shard, room_id)) and (sight := Sight(room, viewer)).is_joined:
+            after = max(since, sight.standing.position)
+            notifying = list(_notifying(sight, _read_marks(sight), after, room.position))
+            for alert, _, is_read in notifying[-limit:]:
+                if (entry := room.entry(alert.number)) and sight.sees(entry):
+                    found.append(_notification(sight, entry, alert, is_read))
+        shard.pause()
+    return found
+
+
+@operation
+def list_notifications(
+    shard: Shard,
+    index: int,
+    viewer: Viewer,
+    room_ids: list[str],
+    before: Cutoff | None,
+    least_level: int,
+    limit: int,
+) -> list[Notification]:
+    """The newest of all these rooms together."""
+    newest: list[Notification] = []
+    for room_id in room_ids:
+        for found in read_notifications(shard, index, viewer, [room_id], 0, MAX_SCANNED):
+            is_earlier = before is None or found.cutoff() < before
+            if is_earlier and level_of(found.actions) >= least_level:
+                newest.append(found)
+        newest = sorted(newest, key=Notification.cutoff)[-limit:]
+    return newest
+
+
+def _read_marks(sight: Sight) -> dict[str, int]:
+    """How far the viewer has read in each thread, and under `EVERYONE` in all of them."""
+    marks = {EVERYONE: sight.standing.position}
+    for receipt in own_receipts(sight.room, sight.viewer.user_id):
+        marks[receipt.thread_id] = max(marks.get(receipt.thread_id, 0), receipt.read_position)
+    return marks
+
+
+def _notifying(
+    sight: Sight, marks: dict[str, int], after: int, through: int
+) -> Iterator[tuple[Alert, int, bool]]:
+    """Alerts with their level and whether they are read, oldest first."""
+    room, viewer = sight.room, sight.viewer
+    if room.position <= after:
+        return
+    recent = [alert for alert in _recent(room, after) if after < alert.position <= through]
+    # To speak in a thread is to have read it.
+    for alert in recent:
+        if alert.sender == viewer.user_id:
+            marks[alert.thread] = max(marks.get(alert.thread, 0), alert.position)
+    older = _older_mentions(sight, after, recent[0].position) if recent else []
+    is_stock = has_stock_rules(viewer, room.room_id)
+    for index, alert in enumerate(older + recent):
+        if alert.sender == viewer.user_id or alert.sender in viewer.ignored:
+            continue
+        level = alert.level
+        if not is_stock or viewer.user_id in alert.mentions or index < len(older):
+            entry = room.entry(alert.number)
+            level = level_of(_actions(viewer, entry, alert)) if entry else SILENT
+        if level != SILENT:
+            yield alert, level, alert.position <= max(marks[EVERYONE], marks.get(alert.thread, 0))
+
+
+def _older_mentions(sight: Sight, after: int, before: int) -> list[Alert]:
+    shard, room_id = sight.room.shard, sight.room.room_id
+    rows = [MENTIONS.get(shard, room_id, user) or [] for user in (EVERYONE, sight.viewer.user_id)]
+    older = [alert for row in rows for alert in row if after < alert.position < before]
+    return sorted(older, key=lambda alert: alert.position)
+
+
+def _recent(room: Room, after: int) -> list[Alert]:
+    cache = room.shard.local(_Cache)
+    known = cache.rooms.get(room.room_id)
+    if known is None or (after < known.after and len(known.alerts) < MAX_SCANNED):
+        known = _Recent(after, after, [])
+    if known.through < room.position:
+        through, end, redactions = room.position, room.end, cache.redactions
+        stop = room.cursor_at(known.through)
+        entries = room.timeline(end, MAX_SCANNED, backwards=True, stop=stop).entries
+        fresh = [
+            alert_of(room, entry)
+            for entry in reversed(entries)
+            if not (entry.redacted_by or is_withheld(room, entry))
+        ]
+        known = _Recent(known.after, through, (known.alerts + fresh)[-MAX_SCANNED:])
+        if redactions == cache.redactions:
+            cache.rooms[room.room_id] = known
+    return known.alerts
+
+
+def _actions(viewer: Viewer, entry: Entry, alert: Alert) -> Actions:
+    if entry.redacted_by:
+        return []
+    occasion = occasion_of(alert, client_event(entry.event))
+    return rules_of(viewer.user_id, viewer.rules).actions(occasion)
+
+
+def _notification(sight: Sight, entry: Entry, alert: Alert, is_read: bool) -> Notification:
+    room, event = sight.room, entry.event
+    member = room.state_event((names.MEMBER, event.sender))
+    name = None if member is None else member.content.get("displayname")
+    return Notification(
+        room.room_id,
+        entry.position,
+        event.origin_server_ts,
+        sight.render(entry),
+        _actions(sight.viewer, entry, alert),
+        is_read,
+        name if isinstance(name, str) else None,
+        setting(room, NAME, "name"),
+    )

@@ -1,0 +1,1 @@
+"""Push rules, and sending notifications to push gateways."""

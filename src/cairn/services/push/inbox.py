@@ -1,0 +1,55 @@
+"""`/notifications`: the recent events of a user's rooms that their rules notify of."""
+
+import asyncio
+from collections import defaultdict
+
+import msgspec
+from msgspec import Raw
+
+from cairn.accounts.memberships import rooms_of
+from cairn.protocol.canonical import JsonObject
+from cairn.rooms.client.news import Viewer
+from cairn.rooms.client.push_rules import HIGHLIGHT, NOTIFY
+from cairn.rooms.client.unread import Cutoff, Notification, list_notifications
+from cairn.services.front import Front
+from cairn.services.history.viewers import read_preferences
+from cairn.services.sync.tokens import from_text, to_text
+
+PREFIX = "n1"
+MAX_LIMIT = 100
+
+_decoder = msgspec.msgpack.Decoder(Cutoff)
+
+
+async def notifications(
+    front: Front, user_id: str, start: str | None, limit: int, only_highlights: bool
+) -> JsonObject:
+    before = from_text(start, PREFIX, _decoder) if start else None
+    limit, least = max(1, min(limit, MAX_LIMIT)), HIGHLIGHT if only_highlights else NOTIFY
+    viewer = Viewer(user_id, "", *await read_preferences(front, user_id))
+    rooms: dict[int, list[str]] = defaultdict(list)
+    for room_id in await front.cluster.call(rooms_of, user_id):
+        rooms[front.cluster.shard_of(room_id)].append(room_id)
+    pages = await asyncio.gather(
+        *[
+            front.cluster.call(
+                list_notifications, shard, viewer, room_ids, before, least, limit + 1
+            )
+            for shard, room_ids in rooms.items()
+        ]
+    )
+    found = sorted((n for page in pages for n in page), key=Notification.cutoff, reverse=True)
+    reply: JsonObject = {"notifications": [_shown(n) for n in found[:limit]]}
+    if len(found) > limit:
+        reply["next_token"] = PREFIX + to_text(found[limit - 1].cutoff())
+    return reply
+
+
+def _shown(notification: Notification) -> JsonObject:
+    return {
+        "actions": notification.actions,
+        "event": Raw(notification.event),
+        "read": notification.is_read,
+        "room_id": notification.room_id,
+        "ts": notification.ts,
+    }

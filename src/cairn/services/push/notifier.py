@@ -1,0 +1,162 @@
+"""Sending notifications. For each user who has a pusher, one front syncs on their behalf.
+
+So a room's shard does nothing for push. The token is stored after each round of sending, which
+makes delivery at least once. A gateway that stays down misses what it was owed.
+"""
+
+import asyncio
+import logging
+import time
+
+from cairn.accounts.errands import doorbell_of
+from cairn.accounts.memberships import Membership, all_memberships
+from cairn.protocol.canonical import decode_json
+from cairn.protocol.errors import MatrixError
+from cairn.rooms.client.catch_up import current_position
+from cairn.rooms.client.filters import EventFilter
+from cairn.rooms.client.news import View
+from cairn.rooms.client.push_rules import SILENT, Actions, Occasion, level_of, rules_of
+from cairn.rooms.client.unread import read_notifications
+from cairn.services.front import Front, standing
+from cairn.services.push import gateway
+from cairn.services.push.pushers import PUSHED_USERS, read_progress, save_progress
+from cairn.services.sync.hub import Hub
+from cairn.services.sync.rooms import Harvest, RoomReader, Scope
+from cairn.services.sync.tokens import Token, parse_token
+from cairn.services.sync.watcher import Watcher
+from cairn.storage.errors import Unavailable
+
+logger = logging.getLogger(__name__)
+
+ADOPT_INTERVAL_S = 0.5
+REST_S = 1.0
+"""Between one user's rounds."""
+SAVE_INTERVAL_S = 3600.0
+MAX_PER_ROOM = 5
+"""Of the notifications from one room in one round, the newest are sent."""
+MAX_STARTING = 16
+
+_COUNTS_ONLY = View(0, EventFilter(types=()), EventFilter(types=()), keys=frozenset())
+
+
+async def token_for_now(front: Front, user_id: str) -> str:
+    held = await front.cluster.call(all_memberships, user_id)
+    shards = list({front.cluster.shard_of(r) for r, m in held.items() if m.membership == "join"})
+    positions = await asyncio.gather(*[front.cluster.call(current_position, s) for s in shards])
+    known = max((membership.position for membership in held.values()), default=0)
+    return Token(known, shards=dict(zip(shards, positions, strict=True))).text()
+
+
+@standing
+class Notifier:
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        count = front.cluster.shard_count
+        self._keys = [doorbell_of(index, count) for index in range(count)]
+        self._running: dict[str, dict[str, asyncio.Task[None]]] = {}
+        self._starting = asyncio.Semaphore(MAX_STARTING)
+        self._feed = front.feeds.open(PUSHED_USERS, self._on_users, lambda _: None)
+        front.tasks.repeat(self._adopt, ADOPT_INTERVAL_S)
+
+    async def _adopt(self) -> None:
+        fronts = sorted(self._front.cluster.view.fronts())
+        for index, key in enumerate(self._keys):
+            if fronts and fronts[index % len(fronts)] == self._front.name:
+                self._running.setdefault(key, {})
+            elif key in self._running:
+                self._on_users(key, {}, is_first=True)
+                del self._running[key]
+                self._feed.drop(key)
+        await self._feed.follow(list(self._running))
+
+    def _on_users(self, key: str, users: dict[str, bool], is_first: bool) -> None:
+        if (running := self._running.get(key)) is None:
+            return
+        for user_id, is_pushed in (
+            dict.fromkeys(running if is_first else (), False) | users
+        ).items():
+            if is_pushed and user_id not in running:
+                running[user_id] = self._front.tasks.spawn(self._serve(user_id))
+            elif not is_pushed and user_id in running:
+                running.pop(user_id).cancel()
+
+    async def _serve(self, user_id: str) -> None:
+        hub = self._front.service(Hub)
+        while not hub.is_stopping:
+            courier = _Courier(hub, user_id)
+            try:
+                async with self._starting:
+                    await courier.start()
+                await courier.run()
+            except (Unavailable, MatrixError) as error:
+                logger.info("Notifications for %s are delayed: %s", user_id, error)
+            finally:
+                courier.close()
+            await asyncio.sleep(REST_S)
+
+
+class _Courier:
+    def __init__(self, hub: Hub, user_id: str) -> None:
+        self._hub = hub
+        self._call = hub.front.cluster.call
+        self._user_id = user_id
+        self._watcher = Watcher(hub, user_id, "")
+        self._rooms = RoomReader(self._watcher, Scope(lambda _: _COUNTS_ONLY))
+        self._sent: dict[str, int] = {}
+        """A shard's notifications can run ahead of the token, and must not be sent again."""
+        self._badge = 0
+
+    async def start(self) -> None:
+        progress = await self._call(read_progress, self._user_id)
+        await self._hub.prepare(self._watcher.reader)
+        self._rooms.resume(parse_token(progress) if progress else None, full_state=False)
+
+    async def run(self) -> None:
+        saved_at = time.monotonic()
+        while not self._hub.is_stopping:
+            await self._hub.prepare(self._watcher.reader)
+            before = dict(self._rooms.token.shards)
+            harvest = await self._rooms.harvest(is_strict=False)
+            if await self._notify(harvest, before) or time.monotonic() > saved_at + SAVE_INTERVAL_S:
+                await self._call(save_progress, self._user_id, self._rooms.token.text())
+                saved_at = time.monotonic()
+            await asyncio.sleep(REST_S)
+            await self._watcher.wait(SAVE_INTERVAL_S)
+
+    def close(self) -> None:
+        self._rooms.stop()
+        self._watcher.close()
+
+    async def _notify(self, harvest: Harvest, before: dict[int, int]) -> bool:
+        messages = [self._invite(room_id, held) for room_id, held in harvest.outside.items()]
+        for excerpt in harvest.joined:
+            messages += await self._from_room(excerpt.news.room_id, before)
+        due = [message for message in messages if message is not None]
+        tails = self._watcher.reader.tails
+        badge = sum(u.totals()[0] for room, u in self._rooms.unread.items() if room in tails)
+        if badge < self._badge and not due:
+            due.append(gateway.Message({}, []))
+        self._badge = badge
+        if due:
+            await gateway.deliver(self._hub.front, self._user_id, due, badge)
+        return bool(due)
+
+    async def _from_room(self, room_id: str, before: dict[int, int]) -> list[gateway.Message]:
+        shard, unread = self._hub.front.cluster.shard_of(room_id), self._rooms.unread.get(room_id)
+        since = max(before.get(shard, 0), self._sent.get(room_id, 0))
+        if unread is None or unread.latest() <= since:
+            return []
+        viewer = self._rooms.viewer
+        found = await self._call(read_notifications, shard, viewer, [room_id], since, MAX_PER_ROOM)
+        self._sent[room_id] = max((notification.position for notification in found), default=since)
+        return [gateway.message_for(n) for n in found if not n.is_read]
+
+    def _invite(self, room_id: str, held: Membership) -> gateway.Message | None:
+        reader = self._watcher.reader
+        if held.membership != "invite" or held.sender in reader.ignored:
+            return None
+        event = decode_json(held.shown)[-1] | {"room_id": room_id, "event_id": held.event_id}
+        actions: Actions = rules_of(self._user_id, reader.rules).actions(Occasion(event, 0, False))
+        if level_of(actions) == SILENT:
+            return None
+        return gateway.Message(event | {"user_is_target": True}, actions)

@@ -1,0 +1,61 @@
+"""Presence as one syncing device takes part in it."""
+
+import time
+
+import msgspec
+
+from cairn.rooms.client.filters import EventFilter
+from cairn.rooms.client.presence import (
+    OFFLINE,
+    REPORT_INTERVAL_S,
+    PresenceSettings,
+    introduce,
+    note_syncing,
+    presence_content,
+)
+from cairn.rooms.client.updates import Presence
+from cairn.services.front import Front
+
+LINGER_S = 2.0
+"""Presence alone ends a long-poll only after this long. It usually leaves with other news."""
+
+
+class Attendance:
+    def __init__(self, front: Front, user_id: str, wanted: EventFilter) -> None:
+        self.pending: dict[str, Presence] = {}
+        self._front = front
+        self._user_id = user_id
+        self._wanted = wanted
+        self._is_enabled = front.settings.of(PresenceSettings).enabled
+        self._state = OFFLINE
+        self._report_at = 0.0
+
+    def report(self, state: str) -> None:
+        """Say that the device is syncing. Nothing waits for this."""
+        if state != self._state or time.monotonic() > self._report_at:
+            self._state, self._report_at = state, time.monotonic() + REPORT_INTERVAL_S
+            if state != OFFLINE and self._is_enabled:
+                self._front.tasks.spawn(
+                    self._front.cluster.call(note_syncing, self._user_id, state)
+                )
+
+    def enter(self, room_ids: list[str]) -> None:
+        if self._state != OFFLINE and self._is_enabled:
+            self._front.tasks.spawn(self._front.cluster.call(introduce, self._user_id, room_ids))
+
+    def add(self, updates: list[Presence], ignored: frozenset[str]) -> None:
+        """One change comes through each shared room, and those need not keep in step."""
+        for update in updates:
+            user_id, old = update.user_id, self.pending.get(update.user_id)
+            is_newer = old is None or old.active_ms <= update.active_ms
+            if is_newer and user_id not in ignored and self._wanted.allows("m.presence", user_id):
+                self.pending[user_id] = update
+
+    def take(self) -> list[bytes]:
+        pending, self.pending = self.pending, {}
+        return [
+            msgspec.json.encode(
+                {"type": "m.presence", "sender": user_id, "content": presence_content(presence)}
+            )
+            for user_id, presence in pending.items()
+        ]

@@ -1,0 +1,192 @@
+import asyncio
+
+import pytest
+from aiohttp import web
+
+from cairn.rooms.client.default_rules import default_rules
+from cairn.rooms.client.push_rules import Occasion, Rules
+from tests.client.readers import room_filter, section
+
+
+def mention(member):
+    return {"msgtype": "m.text", "body": "look", "m.mentions": {"user_ids": [member.user_id]}}
+
+
+async def counts(member, room):
+    """What a running sync says, which a first sync must say too."""
+    live = section(await member.now(), room)["unread_notifications"]
+    member.since = None
+    assert section(await member.now(), room)["unread_notifications"] == live
+    return live["notification_count"], live["highlight_count"]
+
+
+@pytest.fixture
+async def room(ada, bob):
+    room = await ada.create_room(name="Kiln")
+    await ada.say(room, "before bob joined")
+    await bob.join(room)
+    await bob.now()
+    return room
+
+
+@pytest.fixture
+async def gateway():
+    received = asyncio.Queue()
+
+    async def notify(request):
+        notification = (await request.json())["notification"]
+        received.put_nowait(notification)
+        keys = [device["pushkey"] for device in notification["devices"]]
+        return web.json_response({"rejected": [key for key in keys if "stale" in key]})
+
+    application = web.Application()
+    application.router.add_post("/_matrix/push/v1/notify", notify)
+    runner = web.AppRunner(application)
+    await runner.setup()
+    await web.TCPSite(runner, "127.0.0.1", 0).start()
+    yield f"http://127.0.0.1:{runner.addresses[0][1]}/_matrix/push/v1/notify", received
+    await runner.cleanup()
+
+
+async def add_pusher(member, url, pushkey, **data):
+    body = {"kind": "http", "app_id": "test", "pushkey": pushkey, "data": {"url": url, **data}}
+    body |= {"app_display_name": "Test", "device_display_name": "Phone", "lang": "en"}
+    return await member.request("POST", "/pushers/set", body)
+
+
+async def pushkeys(member):
+    return [pusher["pushkey"] for pusher in (await member.call("GET", "pushers"))["pushers"]]
+
+
+@pytest.mark.parametrize(
+    ("pattern", "body", "expected"),
+    [
+        ("ex*ple", "An example event.", True),
+        ("ex*ple", "exple", True),
+        ("ex*ple", "An exciting triple-whammy", True),
+        ("ex*ple", "examples", False),
+        ("cake", "pancake CAKE", True),
+        ("cake", "pancake", False),
+        ("c?ke", "coke", True),
+        ("a*" * 100 + "b", "a " * 30_000, False),
+    ],
+    ids=range(8),
+)
+def test_keywords_match_whole_words(pattern, body, expected):
+    rule = {"rule_id": "k", "default": False, "enabled": True, "actions": ["notify"]}
+    rules = Rules(default_rules("@a:b") | {"content": [rule | {"pattern": pattern}]})
+    event = {"room_id": "!r:b", "type": "other", "content": {"body": body}}
+    assert bool(rules.actions(Occasion(event, 3, may_call_room=False))) == expected
+
+
+async def test_counts_rise_with_messages_and_fall_with_receipts(ada, bob, room):
+    first, _ = await ada.say(room, "a", "b")
+    await ada.send(room, {"msgtype": "m.notice", "body": "quiet"})
+    assert await counts(bob, room) == (2, 0)
+    last = await ada.send(room, mention(bob))
+    assert await counts(bob, room) == (3, 1)
+    await bob.act(room, "receipt", "m.read", first)
+    assert await counts(bob, room) == (2, 1)
+    await ada.call("PUT", "rooms", room, "redact", last, "1", body={})
+    assert await counts(bob, room) == (1, 0)
+    await bob.say(room, "speaking counts as reading")
+    assert await counts(bob, room) == (0, 0)
+
+
+async def test_a_mention_outlasts_the_newest_events(ada, bob, room):
+    await ada.send(room, mention(bob))
+    await asyncio.gather(*[ada.say(room, *"0123456789") for _ in range(25)])
+    assert await counts(bob, room) == (100, 1)
+
+
+async def test_threads_are_counted_apart(ada, bob, room):
+    (root,) = await ada.say(room, "root")
+    in_thread = {"m.relates_to": {"rel_type": "m.thread", "event_id": root}}
+    reply = await ada.send(room, mention(bob) | in_thread)
+    threaded = room_filter(timeline={"unread_thread_notifications": True})
+    found = section(await bob.now(threaded), room)
+    assert found["unread_notifications"] == {"notification_count": 1, "highlight_count": 0}
+    assert found["unread_thread_notifications"][root]["highlight_count"] == 1
+    await bob.act(room, "receipt", "m.read", reply, thread_id=root)
+    assert await counts(bob, room) == (1, 0)
+
+
+async def test_rules_are_edited_synced_and_obeyed(ada, bob, room):
+    async def put(*path, **body):
+        await bob.call("PUT", "pushrules", "global", *path, body=body)
+
+    await put("room", room, actions=[])
+    await put("content", "cake", pattern="cake", actions=["notify", {"set_tweak": "highlight"}])
+    await put("content", "tea", pattern="tea", actions=["notify"])
+    await put("content", "tea", "enabled", enabled=False)
+    (synced,) = (await bob.now())["account_data"]["events"]
+    assert synced["content"] == await bob.call("GET", "pushrules", "")
+    assert [rule["rule_id"] for rule in synced["content"]["global"]["content"]] == ["tea", "cake"]
+    for text, expected in (("muted", (0, 0)), ("tea", (0, 0)), ("some cake?", (1, 1))):
+        await ada.say(room, text)
+        assert await counts(bob, room) == expected
+    await bob.call("DELETE", "pushrules", "global", "content", "cake")
+    assert (await bob.request("GET", "/pushrules/global/content/cake")).status == 404
+    refused = await bob.request("PUT", "/pushrules/global/override/.m.rule.x", {"actions": []})
+    assert refused.status == 400
+
+
+async def test_notifications_are_listed_in_pages(ada, bob, room):
+    ids = [*await ada.say(room, "a", "b"), await ada.send(room, mention(bob))]
+    await bob.act(room, "receipt", "m.read", ids[0])
+
+    async def page(**query):
+        reply = (await bob.ask("GET", "/_matrix/client/v3/notifications", **query)).ok()
+        listed = [(n["event"]["event_id"], n["read"]) for n in reply["notifications"]]
+        return listed, reply.get("next_token")
+
+    newest, token = await page(limit=2)
+    assert newest == [(ids[2], False), (ids[1], False)]
+    assert await page(from_=token) == ([(ids[0], True)], None)
+    assert await page(only="highlight") == ([(ids[2], False)], None)
+
+
+async def test_a_gateway_hears_of_messages_and_invites(ada, bob, room, gateway):
+    url, received = gateway
+    await ada.say(room, "before the pusher")
+    (await add_pusher(bob, url, bob.user_id)).ok()
+    event_id = await ada.send(room, mention(bob))
+    async with asyncio.timeout(30):
+        pushed = await received.get()
+        assert (pushed["event_id"], pushed["room_name"]) == (event_id, "Kiln")
+        assert pushed["devices"][0]["tweaks"] == {"sound": "default", "highlight": True}
+        assert pushed["counts"] == {"unread": 2}
+        await bob.act(room, "receipt", "m.read", event_id)
+        assert (await received.get())["counts"] == {"unread": 0}
+        (await add_pusher(bob, url, bob.user_id, format="event_id_only")).ok()
+        other = await ada.create_room(invite=[bob.user_id])
+        invite = await received.get()
+        assert invite["room_id"] == other
+        assert "content" not in invite
+
+
+async def test_pushers_end_when_rejected_or_taken_over(ada, bob, room, gateway):
+    url, _ = gateway
+    assert (await add_pusher(bob, "file:///_matrix/push/v1/notify", "key")).status == 400
+    for member in (bob, ada):
+        (await add_pusher(member, url, room)).ok()
+    assert (await pushkeys(ada), await pushkeys(bob)) == ([room], [])
+    (await add_pusher(bob, url, "stale")).ok()
+    await ada.say(room, "hello")
+    async with asyncio.timeout(30):
+        while await pushkeys(bob):
+            await asyncio.sleep(0.1)
+
+
+async def test_presence_reaches_only_those_who_share_a_room(ada, bob, eve, room):
+    status = {"presence": "unavailable", "status_msg": "firing the kiln"}
+    await ada.call("PUT", "presence", ada.user_id, "status", body=status)
+    (event,) = (await bob.sync())["presence"]["events"]
+    assert event["sender"] == ada.user_id
+    assert status.items() <= event["content"].items()
+    await ada.sync(0, presence="online")
+    assert (await bob.sync())["presence"]["events"][0]["content"]["presence"] == "online"
+    seen = await bob.call("GET", "presence", ada.user_id, "status")
+    assert seen["status_msg"] == "firing the kiln"
+    assert await eve.call("GET", "presence", ada.user_id, "status") == {"presence": "offline"}
+    assert "presence" not in await eve.now()
