@@ -36,7 +36,7 @@ class Chatter:
         self.waits: list[tuple[float, float]] = []
         """For each send, when it began and how long it took."""
         self.retries: list[str] = []
-        self._federation = federation
+        self.federation = federation
         self._old = old
         self._room_count = rooms
         self._rooms: dict[str, Room] = {}
@@ -50,11 +50,11 @@ class Chatter:
         self._is_running = False
 
     async def set_up(self) -> None:
-        self._peer = await self._federation.add_server()
+        self._peer = await self.federation.add_server()
         self.writer = await Client(self._old).register("writer")
         self._founder = await Client(self._old).register("founder")
         self._reader = await Client(self._old).register("reader")
-        link = self._federation.link(self._peer, self._old)
+        link = self.federation.link(self._peer, self._old)
         for _ in range(self._room_count):
             room_id = await self.writer.create_room()
             await self._reader.join(room_id)
@@ -98,7 +98,7 @@ class Chatter:
         if not self.retries and set(joined["joined_rooms"]) != self._created:
             found.append("rooms were created twice, or lost")
         found += [f"{room} was lost" for room in self._created - set(joined["joined_rooms"])]
-        return [*found, *self._federation.commons.faults]
+        return [*found, *self.federation.commons.faults]
 
     def close(self) -> None:
         for task in self._tasks:
@@ -153,7 +153,7 @@ class Chatter:
         event = room.add(self._peer.signer, self._peer.user("guest"), "m.room.message", content)
 
         def send(target: Target) -> Awaitable[dict[str, str]]:
-            link = self._federation.link(self._peer, target)
+            link = self.federation.link(self._peer, target)
             link.on_retry = self.retries.append
             return link.send([event])
 

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 
 from sim.matrix.events import Event, server_of
 from sim.remote.room import Room
@@ -19,7 +20,7 @@ def conflicts(room: Room, server_name: str) -> Iterator[str]:
     for transaction, event_ids in by_transaction.items():
         if transaction is not None and len(event_ids) > 1:
             yield f"transaction {transaction} was signed as {event_ids}"
-    for earlier, later in zip(messages, messages[1:], strict=False):
+    for earlier, later in pairwise(messages):
         if not _descends(room, later, earlier):
             yield f"neither of {earlier.id} and {later.id} descends from the other"
 

@@ -163,7 +163,7 @@ class Gate:
     async def _stop_when_idle(self) -> None:
         while self._writes:
             await asyncio.sleep(RETRY_S)
-        self._front.stop()
+        self._front.tasks.cancel()
 
     async def _relay(self, index: int, name: str, body: Raw) -> Raw:
         """Background work stays behind, as the new cluster does its own. So do feeds."""

@@ -10,10 +10,11 @@ from cairn.cluster.access import Access
 from cairn.cluster.tasks import Tasks
 from cairn.move import custody, pairing, source, target, tunnel
 from cairn.move.channel import Gateway, Peer
-from cairn.move.cutover import Departure, Phase
+from cairn.move.cutover import Arrival, Departure, Phase
 from cairn.move.driver import Driver
 from cairn.move.pairing import ARRIVAL_PORT, DEPARTURE_PORT, Farewell
 from cairn.move.state import HURRIED_POLL_S, Watch
+from cairn.move.waking import wake_peers
 from cairn.services.front import Front
 from cairn.storage.errors import Unavailable
 
@@ -95,13 +96,18 @@ class Usher:
             invitation = await pairing.stored_invitation(access.log)
             self._retire(Farewell(invitation, standing.departure.handover))
         else:
-            if standing.arrival and not self._has_started:
-                custody.install(access.home, standing.arrival)
             if not self._has_started:
-                self._has_started = True
-                self._front.start()
+                self._take_up_service(standing.arrival)
             self._enter(Stage.SEALED if standing.phase is Phase.SEALED else Stage.SERVING)
             await self._match_departure(standing.departure)
+
+    def _take_up_service(self, arrival: Arrival | None) -> None:
+        if arrival is not None:
+            custody.install(self._access.home, arrival)
+        self._has_started = True
+        self._front.start()
+        if self.stage is Stage.STANDING_BY:
+            self._front.tasks.spawn(wake_peers(self._front))
 
     async def _match_departure(self, departure: Departure | None) -> None:
         """The gateway is open only while a move lasts, and only to that move's secret."""

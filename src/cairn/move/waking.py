@@ -1,0 +1,49 @@
+"""After a cutover, tells peers that the server is up.
+
+A peer that met an error may have stopped sending for ten minutes or more. Synapse ends that wait on
+any signed request from us, whatever the answer, so each gets one question that changes nothing.
+"""
+
+import asyncio
+import contextlib
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard
+from cairn.federation.client import endpoint
+from cairn.federation.errors import RemoteError
+from cairn.rooms.registry import open_room, room_ids
+from cairn.services.federation.outside import remote
+from cairn.services.front import Front
+
+SETTLING_S = 2.0
+"""The requests that the cutover held go first."""
+CALLS_AT_ONCE = 32
+ANSWER_TIMEOUT_S = 5.0
+
+
+@operation
+def peers_of_shard(shard: Shard, index: int) -> set[str]:
+    servers: set[str] = set()
+    for room_id in room_ids(shard):
+        if room := open_room(shard, room_id):
+            servers.update(room.joined_servers)
+        shard.pause()
+    return servers - {shard.server_name}
+
+
+async def wake_peers(front: Front) -> None:
+    await asyncio.sleep(SETTLING_S)
+    if front.cluster.view.fronts()[:1] != [front.name]:
+        return
+    servers: set[str] = set()
+    for index in range(front.cluster.shard_count):
+        servers |= await front.cluster.call(peers_of_shard, index)
+
+    async def wake_each() -> None:
+        while servers:
+            server = servers.pop()
+            uri = endpoint("v1/query/profile", query={"user_id": f"@_:{server}"})
+            with contextlib.suppress(RemoteError):
+                await remote(front).call_raw(server, "GET", uri, timeout_s=ANSWER_TIMEOUT_S)
+
+    await asyncio.gather(*[wake_each() for _ in range(CALLS_AT_ONCE)])

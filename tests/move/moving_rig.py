@@ -1,0 +1,58 @@
+"""Two running clusters with traffic between them and a scripted peer."""
+
+import asyncio
+import contextlib
+
+from sim.moving.chatter import Chatter
+from sim.remote.federation import Federation
+from sim.target import Target
+
+in_thread = asyncio.to_thread
+
+
+async def start_pair(start_cairn, old=None, new=None):
+    """The new cluster is not told the server's name."""
+    return await asyncio.gather(
+        in_thread(start_cairn, **(old or {})), in_thread(start_cairn, standby=True, **(new or {}))
+    )
+
+
+def target_of(cluster, old):
+    return Target(old.server_name, (cluster.federation_url,), cluster.authority.certificate)
+
+
+async def move(old, *arguments):
+    return await in_thread(old.report, "move", *map(str, arguments))
+
+
+async def refusal(cluster, *arguments):
+    result = await in_thread(cluster.run, "move", *map(str, arguments), check=False)
+    assert result.returncode != 0
+    assert "Traceback" not in result.stderr
+    return " ".join(result.stderr.split())
+
+
+@contextlib.asynccontextmanager
+async def chatting(old, **options):
+    with Federation(old.authority.issue(), Target.of(old)) as federation:
+        chatter = Chatter(federation, Target.of(old), **options)
+        try:
+            await chatter.set_up()
+            chatter.start()
+            yield chatter
+        finally:
+            chatter.close()
+
+
+def files_holding(directory, secret):
+    found = []
+    for path in directory.rglob("*"):
+        with contextlib.suppress(OSError):
+            if path.is_file() and secret in path.read_bytes():
+                found.append(path)
+    return found
+
+
+def tracebacks(*clusters):
+    logs = [cluster.log.read_text() for cluster in clusters]
+    return [log[log.index("Traceback") - 300 :][:3000] for log in logs if "Traceback" in log]

@@ -1,0 +1,58 @@
+"""Moves between running clusters, with traffic to both."""
+
+import asyncio
+import time
+
+import pytest
+
+from tests.move.moving_rig import (
+    chatting,
+    files_holding,
+    in_thread,
+    move,
+    start_pair,
+    target_of,
+    tracebacks,
+)
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ({"nodes": 1, "engine": "sqlite"}, {"nodes": 3, "engine": "rocksdb"}),
+        ({"nodes": 3, "engine": "rocksdb"}, {"nodes": 3, "engine": "sqlite"}),
+    ],
+    ids=["1 to 3", "3 to 3"],
+)
+async def test_no_request_fails_and_the_old_cluster_can_be_erased(start_cairn, old, new):
+    old, new = await start_pair(start_cairn, old, new)
+    key = (old.data / "secrets/signing.key").read_bytes()
+    async with chatting(old) as chatter:
+        await asyncio.sleep(2)
+        status = await move(old, "start", "--to", new.data)
+        assert status["is_caught_up"]
+        assert status["copied_bytes"] == status["total_bytes"] > 0
+        chatter.targets.append(target_of(new, old))
+
+        rehearsal = await move(old, "cutover", "--rehearse")
+        assert rehearsal["phase"] == "copying"
+        assert rehearsal["pause_s"] > 0
+        assert not (new.data / "secrets/signing.key").exists()
+        await asyncio.sleep(1)
+
+        began = time.monotonic()
+        status = await move(old, "cutover")
+        assert (status["phase"], status["is_active"]) == ("handed over", True)
+        await asyncio.sleep(2)
+        await chatter.stop()
+        print(rehearsal["pause_s"], status["pause_s"], chatter.longest_wait(began))
+        assert chatter.retries == []
+
+        assert (new.data / "secrets/signing.key").read_bytes() == key
+        assert files_holding(old.data, key.split()[-1]) == []
+        await in_thread(old.erase, *await in_thread(old.nodes))
+        assert await chatter.faults(target_of(new, old)) == []
+        async with asyncio.timeout(30):
+            while not chatter.federation.commons.requests["query"]:
+                await asyncio.sleep(0.1)
+    assert tracebacks(old, new) == []
