@@ -70,8 +70,9 @@ class Archiver:
             or self._log.is_crowded()
         )
         if is_due:
-            while self.manifest.trimmed < self._recent_heads[0]:
-                await self._trim(self._recent_heads[0])
+            through = holding.sequence if self._log.is_crowded() else self._recent_heads[0]
+            while self.manifest.trimmed < through:
+                await self._trim(through)
             self._segment_due = time.monotonic() + SEGMENT_MAX_AGE_S
 
     async def _trim(self, through: int) -> None:
