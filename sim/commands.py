@@ -76,6 +76,8 @@ def part(rates: tuple[float, ...], index: int, start_at: float, out: Path, **giv
     with options.prepare(index) as (fleet, _):
         tallies = parts.follow(fleet, stages, options.drain)
     parts.save(out, options.spec, index, len(options.host_list), stages, tallies)
+    if len(tallies) < len(stages):
+        raise click.ClickException(f"late for stage {len(tallies) + 1}; earlier ones are saved")
 
 
 @cli.command()
@@ -86,6 +88,8 @@ def merge(files: tuple[Path, ...]) -> None:
         spec, (warmup, *stages) = parts.merge(files)
     except ValueError as error:
         raise click.ClickException(str(error)) from None
+    if not stages:
+        raise click.ClickException("the run ended after its warm-up")
     _conclude(spec, "external", [warmup], stages, must_complete=True)
 
 
@@ -104,7 +108,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
     try:
         cli(prog_name="python -m sim")
-    except (GeneratorError, LaunchError, TimeoutError) as error:
+    except (GeneratorError, LaunchError) as error:
         sys.exit(f"Error: {error}")
 
 

@@ -1,5 +1,6 @@
 """Contents of events and EDUs, about as large and as compressible as real ones."""
 
+import hashlib
 import itertools
 import random
 import time
@@ -28,13 +29,13 @@ def message(rng: random.Random, marker: str, sender: str, encrypted: bool) -> tu
     if not encrypted:
         words = rng.choices(_WORDS, cum_weights=_WORD_WEIGHTS, k=rng.randint(1, 22))
         return "m.room.message", {"msgtype": "m.text", "body": f"{marker} {' '.join(words)}"}
-    device = random.Random(sender)
+    device = hashlib.shake_128(sender.encode()).digest(69)
     return "m.room.encrypted", {
         "algorithm": "m.megolm.v1.aes-sha2",
         "ciphertext": marker + encode_base64(rng.randbytes(_CIPHERTEXT_BYTES - _MARKER_BYTES)),
-        "device_id": device.randbytes(5).hex().upper(),
-        "sender_key": encode_base64(device.randbytes(32)),
-        "session_id": encode_base64(device.randbytes(32)),
+        "device_id": device[:5].hex().upper(),
+        "sender_key": encode_base64(device[5:37]),
+        "session_id": encode_base64(device[37:]),
     }
 
 

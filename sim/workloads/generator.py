@@ -96,6 +96,7 @@ class Generator:
             room
             for room, log in self._logs()
             if len(log.fates) == self._witness.events_seen(room.plan.members[0], room.graph.id)
+            and not any(voice.is_waiting for voice in room.voices)
         ]
         busiest = sorted(settled, key=lambda room: room.plan.number)[:_AUDITED_ROOMS]
         await self._population.each(busiest, self._audit_state)

@@ -47,10 +47,11 @@ def timetable(start: float, loads: Sequence[tuple[float, float]], drain: float) 
 
 
 def follow(fleet: Fleet, stages: Sequence[Stage], drain_seconds: float) -> list[Tally]:
+    """Ends at the first stage that this machine is late for: starting it would be a burst."""
     tallies = []
     for stage in stages:
-        if (late := time.time() - stage.start) > 0:
-            raise TimeoutError(f"this machine was {late:.1f} s late for stage {stage.number}")
+        if time.time() > stage.start:
+            break
         fleet.offer(stage)
         time.sleep(max(0.0, stage.start + stage.seconds + drain_seconds - time.time()))
         tallies.append(fleet.finish())
@@ -65,15 +66,17 @@ def save(
 
 
 def merge(paths: Sequence[Path]) -> tuple[Spec, list[Json]]:
-    """The report of each stage, from the files of all the machines."""
+    """The report of each stage, that all the machines ran, from their files."""
     parts = [msgspec.msgpack.decode(zlib.decompress(p.read_bytes()), type=Part) for p in paths]
     first = parts[0]
     if any((p.format, p.spec, p.stages) != (_FORMAT, first.spec, first.stages) for p in parts):
         raise ValueError("these files are not from one run")
     if sorted(part.index for part in parts) != list(range(first.count)):
         raise ValueError(f"the run had {first.count} parts, and each is needed once")
-    by_stage = zip(*(part.tallies for part in parts), strict=True)
+    if not all(part.tallies for part in parts):
+        raise ValueError("a machine was not set up by the start time")
+    by_stage = zip(*(part.tallies for part in parts), strict=False)
     return first.spec, [
         report(stage, combine(tallies))
-        for stage, tallies in zip(first.stages, by_stage, strict=True)
+        for stage, tallies in zip(first.stages, by_stage, strict=False)
     ]

@@ -148,12 +148,10 @@ class Traffic:
         built: list[_Built] = []
         pdus: list[Event] = []
         edus: list[Json] = []
-        spoken: set[Voice] = set()
         for send in sends:
             voice = send.voice
             tips = list(voice.room.graph.tips.values())[:MAX_PARENTS]
-            parents = [voice.last] if voice in spoken or send.twist is Twist.FORK else tips
-            spoken.add(voice)
+            parents = [voice.last] if voice.is_waiting or send.twist is Twist.FORK else tips
             built.append(self._build(send, parents))
             if send.twist is Twist.WITHHELD_PARENT:
                 self._tally.count("withheld")
@@ -211,6 +209,7 @@ class Traffic:
         for item in built:
             room = item.send.voice.room
             room.graph.publish(item.event)
+            item.send.voice.answered = item.event
             if item.event.id not in errors:
                 self._tally.transaction_reply.record(elapsed - item.send.due)
                 self.logs[room].confirm(item.number, Fate.REMOTE, item.digest)

@@ -43,8 +43,14 @@ class Voice:
         self.room = room
         self.link = link
         self.last: Event = room.graph.state[MEMBER, resident]
+        self.answered = self.last
+        """The newest event whose transaction has ended."""
         self._present = [_User(resident)]
         self._departed: list[_User] = []
+
+    @property
+    def is_waiting(self) -> bool:
+        return self.last is not self.answered
 
     def someone(self, rng: random.Random) -> str:
         return rng.choice(self._present).id
