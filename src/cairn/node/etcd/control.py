@@ -39,8 +39,14 @@ class Control:
 
     async def read(self, key: bytes) -> bytes | None:
         """Succeeds only if there is a quorum, and this member has all that it has committed."""
-        reply = await _call(self._keys.Txn, _read_request(key), QUICK_TIMEOUT_S)
-        return next((row.value for row in reply.responses[0].response_range.kvs), None)
+        request = rpc.RangeRequest(key=key)
+        # A full etcd refuses every transaction, and a barred one refuses every plain read.
+        if has_alarm(await self.status(), "CORRUPT"):
+            wrapped = rpc.TxnRequest(success=[rpc.RequestOp(request_range=request)])
+            reply = (await _call(self._keys.Txn, wrapped)).responses[0].response_range
+        else:
+            reply = await _call(self._keys.Range, request)
+        return next((row.value for row in reply.kvs), None)
 
     async def seats(self) -> list[Seat]:
         reply = await _call(self._cluster.MemberList, rpc.MemberListRequest())
@@ -91,11 +97,6 @@ def is_leader(status: Any) -> bool:
 
 def has_alarm(status: Any, kind: str) -> bool:
     return any(kind in error for error in status.errors)
-
-
-def _read_request(key: bytes) -> Any:
-    """A transaction, since a plain read is refused while writes are barred."""
-    return rpc.TxnRequest(success=[rpc.RequestOp(request_range=rpc.RangeRequest(key=key))])
 
 
 async def _call(method: Any, request: Any, timeout_s: float = CALL_TIMEOUT_S) -> Any:

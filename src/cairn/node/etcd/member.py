@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable
 
 from cairn.cluster.access import Access
+from cairn.cluster.allowances import allowances
 from cairn.cluster.roster import ROSTER_KEY, NodeEntry
 from cairn.cluster.rpc import Server
 from cairn.cluster.tasks import Tasks
@@ -83,7 +84,9 @@ class Member:
         if self._process.is_running:
             with contextlib.suppress(Unavailable):
                 status = await self._control.status()
-                has_leader, leads = bool(status.leader), is_leader(status) and self.is_voting
+                # A learner never stands for election, so it never notices that its leader is gone.
+                has_leader = bool(status.leader) and not status.isLearner
+                leads = is_leader(status) and self.is_voting
         return Standing(self._phase, has_leader, leads, self._access.charter.roster)
 
     async def testimony(self) -> Testimony:
@@ -96,7 +99,8 @@ class Member:
         if plan != endorsed and time.monotonic() < until:
             return False
         self._endorsed = (plan, max(until, time.monotonic() + seconds))
-        if isinstance(plan, Reseed):
+        # A learner may have been promoted unawares, and the plan has not counted on its vote.
+        if isinstance(plan, Reseed) or self._phase is Phase.LEARNING:
             await self._process.kill()
         return True
 
@@ -220,7 +224,7 @@ class Member:
     async def _keep_small(self) -> None:
         if self.is_voting:
             await asyncio.to_thread(purge_released_files, self._process.data)
-            await shrink_database(self._control, self._process.quota_bytes)
+            await shrink_database(self._control, allowances(self._access.charter).log)
 
     def _is_wanted(self) -> bool:
         return self._access.charter.roster.find(self._entry.name) is not None

@@ -9,7 +9,6 @@ import time
 from collections.abc import Awaitable, Callable, Mapping
 
 from cairn.cluster.access import Access
-from cairn.cluster.allowances import allowances
 from cairn.cluster.roster import ROSTER_KEY
 from cairn.node.children import Child
 from cairn.node.directories import NodeDirectory
@@ -35,7 +34,6 @@ class EtcdProcess:
     ) -> None:
         find_etcd()
         self.data = directory.etcd
-        self.quota_bytes = allowances(access.charter).log
         self._access = access
         self._directory = directory
         self._on_line = on_line
@@ -120,7 +118,6 @@ class EtcdProcess:
 
     async def _start(self, peers: Mapping[str, str], *flags: str) -> None:
         await self.kill()
-        self.quota_bytes = allowances(self._access.charter).log
         self._child = Child(
             etcd_program(self._access, self._directory, peers, *flags), self._on_line
         )

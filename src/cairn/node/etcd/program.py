@@ -11,6 +11,7 @@ from cairn.node.etcd.binary import find_etcd
 from cairn.node.ports import bind_address
 from cairn.storage.logs.etcd import REQUIRED_FLAGS
 
+QUOTA_FACTOR = 2
 SNAPSHOT_ENTRIES = 1000
 """Write-ahead files can be deleted only behind a snapshot."""
 
@@ -32,9 +33,9 @@ def etcd_program(
         "pre-vote": "true",
         # The supervisors decide which changes of membership are safe.
         "strict-reconfig-check": "false",
-        "quota-backend-bytes": allowances(charter).log,
+        "quota-backend-bytes": _quota_bytes(access, directory),
         "snapshot-count": SNAPSHOT_ENTRIES,
-        "max-wals": 0,
+        "max-wals": 0,  # See `upkeep.purge_released_files`.
         "max-snapshots": 2,
         "enable-v2": "false",
         "enable-grpc-gateway": "false",
@@ -45,6 +46,13 @@ def etcd_program(
     arguments = [f"--{name}={value}" for name, value in options.items()]
     command = [find_etcd(), *arguments, *REQUIRED_FLAGS, *flags]
     return Program("etcd", command, environment={"GOMAXPROCS": "4"})
+
+
+def _quota_bytes(access: Access, directory: NodeDirectory) -> int:
+    """Not what bounds the log: etcd 3.4 exempts nested transactions. Writers hold back instead."""
+    database = directory.etcd / "member" / "snap" / "db"
+    size = database.stat().st_size if database.exists() else 0
+    return QUOTA_FACTOR * max(allowances(access.charter).log, size)
 
 
 def _tls_options(access: Access, directory: NodeDirectory) -> dict[str, object]:

@@ -14,12 +14,12 @@ DEFRAGMENT_CHANCE = 0.2
 """Members grow in step, and each stalls while it shrinks. So they draw lots in each round."""
 
 
-async def shrink_database(control: Control, quota_bytes: int) -> None:
+async def shrink_database(control: Control, allowance_bytes: int) -> None:
     """Free pages are used again, so a rewrite pays only after a burst has passed."""
     status = await control.status()
-    is_wasteful = status.dbSize > max(quota_bytes // 4, 3 * status.dbSizeInUse)
-    is_near_quota = status.dbSize > max(quota_bytes * 0.9, 1.3 * status.dbSizeInUse)
-    if (is_wasteful or is_near_quota) and random.random() < DEFRAGMENT_CHANCE:
+    is_wasteful = status.dbSize > max(allowance_bytes // 4, 3 * status.dbSizeInUse)
+    is_too_large = status.dbSize > max(allowance_bytes, 1.3 * status.dbSizeInUse)
+    if (is_wasteful or is_too_large) and random.random() < DEFRAGMENT_CHANCE:
         logger.info("Shrinking the log from %d bytes to %d", status.dbSize, status.dbSizeInUse)
         await control.defragment()
 

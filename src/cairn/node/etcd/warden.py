@@ -1,6 +1,7 @@
 """The duties of the supervisor whose member leads. Being the only one, it needs no shared lock."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable, Iterable
 from typing import Any
@@ -35,7 +36,7 @@ class Warden:
         self._lock = asyncio.Lock()
         self._clock = asyncio.get_running_loop().time
         self._reserved_until = 0.0
-        self._last_revision = self._compacted = 0
+        self._compacted = 0
 
     async def admit(self, node: NodeEntry) -> Admission:
         async with self._lock:
@@ -64,16 +65,16 @@ class Warden:
         status = await self._control.status()
         if not is_leader(status):
             return
+        await self._compact(status)
+        if has_alarm(status, "NOSPACE"):
+            # Members shrink their own files. One that is still too large raises it again.
+            await self._control.clear_quota_alarms()
         async with self._lock:
             roster, seats = await self._take_stock()
             if step := tidying_step(seats, _addresses(roster)):
                 await self._take(step)
             elif has_alarm(status, "CORRUPT"):
                 await self._end_reseeding(roster, seats)
-        if has_alarm(status, "NOSPACE"):
-            # Members shrink their own files. One that is still too large raises it again.
-            await self._control.clear_quota_alarms()
-        await self._compact(status)
 
     async def _take_stock(self) -> tuple[Roster, list[Seat]]:
         """The read comes first, as it brings this member's list of seats up to date."""
@@ -101,11 +102,11 @@ class Warden:
             await self._take(step)
 
     async def _compact(self, status: Any) -> None:
-        """Nothing reads old revisions, so each is kept for one round only."""
-        revision, self._last_revision = self._last_revision, status.header.revision
-        if revision > self._compacted:
+        """Nothing reads or watches old revisions."""
+        if (revision := status.header.revision) > self._compacted:
             self._compacted = revision
-            await self._control.compact(revision)
+            with contextlib.suppress(Unavailable):  # Refused if done already, or writes are barred.
+                await self._control.compact(revision)
 
     async def _phases(self, nodes: Iterable[NodeEntry]) -> dict[str, Phase]:
         answers = await ask_each(nodes, lambda at: self._access.dialer.call(at, standing))
