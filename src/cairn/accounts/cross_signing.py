@@ -5,7 +5,7 @@ to the signer, so it is kept on the signer's shard.
 """
 
 from cairn.accounts.device_keys import (
-    MAX_KEY_BYTES,
+    MAX_SIGNED_KEY_BYTES,
     device_keys_of,
     keep_signatures,
     put_device_keys,
@@ -112,6 +112,10 @@ def trusted_keys(shard: Shard, user_id: str, others: list[str]) -> dict[str, byt
     return {other: key for other in others if (key := TRUSTED.get(shard, user_id, other))}
 
 
+def is_signing_key(shard: Shard, user_id: str, name: str) -> bool:
+    return name in map(public_key_of, signing_keys_of(shard, user_id).values())
+
+
 def forget_signing_keys(shard: Shard, user_id: str) -> None:
     SIGNING_KEYS.delete_under(shard, user_id)
 
@@ -156,7 +160,7 @@ def _countersign(
         raise invalid_signature("The key has no valid signature by a key that may sign it")
     for key_id, signature in offered.items():
         key = with_signature(key, user_id, key_id, signature)
-    if len(encode_canonical(key)) > 8 * MAX_KEY_BYTES:
+    if len(encode_canonical(key)) > MAX_SIGNED_KEY_BYTES:
         raise too_large("The key has too many signatures")
     return key
 

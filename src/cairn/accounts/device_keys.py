@@ -1,9 +1,12 @@
 """The identity keys that a user's devices publish."""
 
+from typing import ClassVar
+
 from cairn.accounts.device_lists import device_changed
 from cairn.accounts.one_time_keys import Keys, add_keys
 from cairn.accounts.sessions import DEVICES
 from cairn.cluster.operations import command
+from cairn.cluster.settings import Section
 from cairn.cluster.shard import Shard
 from cairn.cluster.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
@@ -11,6 +14,16 @@ from cairn.protocol.errors import forbidden
 from cairn.protocol.signing import signatures_by, signed_bytes
 
 MAX_KEY_BYTES = 8 << 10
+MAX_SIGNED_KEY_BYTES = 64 << 10
+"""A key with the signatures that have since been added to it."""
+
+
+class DeviceSettings(Section, frozen=True):
+    table: ClassVar[str] = "devices"
+
+    share_names: bool = False
+    """Tell other servers the names of members' devices."""
+
 
 DEVICE_KEYS = Records(105, "device keys", bytes, Retention(Keep.FLOOR, "Until logout, 8 KiB each."))
 
@@ -38,13 +51,18 @@ def device_keys_of(shard: Shard, user_id: str, device_id: str) -> JsonObject | N
 
 def put_device_keys(shard: Shard, user_id: str, device_id: str, keys: JsonObject) -> None:
     DEVICE_KEYS.put(shard, user_id, device_id, value=encode_canonical(keys))
-    device_changed(shard, user_id, device_id, {"keys": keys})
+    device_changed(shard, user_id, device_id, device_details(shard, user_id, device_id))
 
 
-def key_details(shard: Shard, user_id: str, device_id: str) -> JsonObject:
-    """What other servers are told of a device. Its name is not among it."""
-    keys = device_keys_of(shard, user_id, device_id)
-    return {} if keys is None else {"keys": keys}
+def device_details(shard: Shard, user_id: str, device_id: str) -> JsonObject:
+    """What other servers are told of a device."""
+    details: JsonObject = {}
+    if keys := device_keys_of(shard, user_id, device_id):
+        details["keys"] = keys
+    device = DEVICES.get(shard, user_id, device_id)
+    if device and device.name and shard.settings.of(DeviceSettings).share_names:
+        details["device_display_name"] = device.name
+    return details
 
 
 def keep_signatures(new: JsonObject, old: JsonObject | None, user_id: str) -> JsonObject:
@@ -52,7 +70,8 @@ def keep_signatures(new: JsonObject, old: JsonObject | None, user_id: str) -> Js
     if old is None or signed_bytes(old) != signed_bytes(new) or not signatures_by(old, user_id):
         return new
     own = signatures_by(old, user_id) | signatures_by(new, user_id)
-    return new | {"signatures": new.get("signatures", {}) | {user_id: own}}
+    merged = new | {"signatures": new.get("signatures", {}) | {user_id: own}}
+    return merged if len(encode_canonical(merged)) <= MAX_SIGNED_KEY_BYTES else new
 
 
 def forget_device_keys(shard: Shard, user_id: str, device_id: str) -> None:

@@ -4,7 +4,8 @@ from collections.abc import Callable
 
 import msgspec
 
-from cairn.accounts.device_keys import forget_device_keys, key_details
+from cairn.accounts.cross_signing import is_signing_key
+from cairn.accounts.device_keys import device_details, forget_device_keys
 from cairn.accounts.device_lists import device_changed
 from cairn.accounts.one_time_keys import forget_keys
 from cairn.accounts.sessions import DEVICES, MAX_DEVICES, SESSIONS, Device, Sessions, list_devices
@@ -32,6 +33,8 @@ def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | Non
         account = require_account(shard, user_id)
         if account.is_deactivated or password_hash not in (None, account.password_hash):
             raise forbidden("Invalid username or password")
+        if is_signing_key(shard, user_id, new.device_id):
+            raise forbidden("That device ID is the name of a cross-signing key")
         devices = list_devices(shard, user_id)
         old = devices.get(new.device_id)
         device = Device(new.token_hash, old.name if old else new.name, now_ms(), new.address)
@@ -40,7 +43,9 @@ def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | Non
         update = Sessions(account.is_admin, started, [old.token_hash] if old else [])
         SESSIONS.publish(shard, user_id, update, urgent=True)
         if old is None:
-            device_changed(shard, user_id, new.device_id, {})
+            device_changed(
+                shard, user_id, new.device_id, device_details(shard, user_id, new.device_id)
+            )
             if len(devices) >= MAX_DEVICES:
                 remove_devices(shard, user_id, [min(devices, key=lambda d: devices[d].seen_ms)])
 
@@ -75,7 +80,7 @@ def rename_device(shard: Shard, user_id: str, device_id: str, name: str | None) 
     if name is not None and name != device.name:
         device.name = name
         DEVICES.put(shard, user_id, device_id, value=device)
-        device_changed(shard, user_id, device_id, key_details(shard, user_id, device_id))
+        device_changed(shard, user_id, device_id, device_details(shard, user_id, device_id))
 
 
 def _remove(shard: Shard, user_id: str, device_id: str) -> None:

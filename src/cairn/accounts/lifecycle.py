@@ -2,7 +2,7 @@
 
 from cairn.accounts import account_data
 from cairn.accounts.backups import delete_all_backups
-from cairn.accounts.cross_signing import TRUSTED, forget_signing_keys
+from cairn.accounts.cross_signing import TRUST_QUOTA, TRUSTED, forget_signing_keys
 from cairn.accounts.device_lists import OWN_CHANGES
 from cairn.accounts.devices import NewDevice, remove_other_devices, sign_in
 from cairn.accounts.errands import Errand, add_errand
@@ -72,7 +72,8 @@ def deactivate(shard: Shard, user_id: str, erase: bool) -> None:
     delete_all_backups(shard, user_id)
     for records in (account_data.POSITIONS, account_data.ENTRIES, FILTERS, TRUSTED, OWN_CHANGES):
         purge(shard, records, user_id)
-    USED.delete(shard, user_id, account_data.QUOTA.name)
+    for quota in (account_data.QUOTA, TRUST_QUOTA):
+        USED.delete(shard, user_id, quota.name)
 
 
 @command

@@ -5,7 +5,6 @@ from collections import Counter
 import msgspec
 from xxhash import xxh3_64_digest
 
-from cairn.accounts.sessions import DEVICES
 from cairn.accounts.stream import announce
 from cairn.cluster.operations import command
 from cairn.cluster.shard import Shard
@@ -82,13 +81,13 @@ def add_keys(shard: Shard, user_id: str, device_id: str, one_time: Keys, fallbac
 
 @command
 def claim_keys(shard: Shard, user_id: str, algorithms: dict[str, str]) -> dict[str, Keys]:
-    """A key of the given algorithm for each device that has one."""
-    return {
-        device_id: key
-        for device_id, algorithm in algorithms.items()
-        if DEVICES.get(shard, user_id, device_id)
-        and (key := _claim(shard, user_id, device_id, algorithm))
-    }
+    """A key of the given algorithm for each device that has one. A fault may waste some."""
+    claimed = {}
+    for device_id, algorithm in algorithms.items():
+        if key := _claim(shard, user_id, device_id, algorithm):
+            claimed[device_id] = key
+        shard.pause()
+    return claimed
 
 
 def forget_keys(shard: Shard, user_id: str, device_id: str) -> None:

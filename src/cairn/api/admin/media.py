@@ -71,5 +71,6 @@ def _shown(medium: str, file: File, is_quarantined: bool) -> JsonObject:
         "media_length": file.size,
         "upload_name": file.name,
         "created_ts": file.used_ms,
+        "last_access_ts": None,
         "quarantined_by": "an admin" if is_quarantined else None,
     }

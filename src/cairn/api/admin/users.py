@@ -1,6 +1,7 @@
 """Managing accounts, at the paths that Synapse's admin tools use."""
 
 import heapq
+from importlib.metadata import version
 
 import msgspec
 
@@ -46,6 +47,13 @@ class Deactivation(msgspec.Struct):
 
 class Standing(msgspec.Struct):
     admin: bool
+
+
+@route("GET", V1 + "/server_version")
+async def get_server_version(request: Request) -> Reply:
+    """Tools call this first, to see that they have found the API."""
+    await require_admin(request)
+    return {"server_version": f"Cairn {version('cairn-homeserver')}"}
 
 
 @route("GET", V2 + "/users")

@@ -20,8 +20,8 @@ from cairn.services.accounts.scatter import scatter
 from cairn.services.front import Front
 
 MAX_RESULTS = 100
-MAX_SCANNED = 500
-"""Rows of the index that one search reads on a shard."""
+MAX_SCANNED = 2000
+"""Rows of the index that one search reads, over all shards."""
 MAX_ROOMS_CHECKED = 50
 
 
@@ -64,7 +64,8 @@ def match_users(
     shard: Shard, index: int, words: list[str], searcher: str, own_rooms: list[str], limit: int
 ) -> tuple[list[Match], bool]:
     """The best matches on this shard, and whether some were left out."""
-    scanned = list(islice(users_with_word(shard, max(words, key=len)), MAX_SCANNED))
+    share = max(MAX_SCANNED // shard.host.shard_count, limit)
+    scanned = list(islice(users_with_word(shard, max(words, key=len)), share))
     shared, matches = set(own_rooms), []
     for user_id in set(scanned):
         profile = decode_object(PROFILES.get(shard, user_id) or b"{}")
@@ -76,7 +77,7 @@ def match_users(
             sample = [] if shares else rooms[:MAX_ROOMS_CHECKED]
             matches.append(Match(user_id, name, avatar, theirs.issuperset(words), shares, sample))
         shard.pause()
-    is_cut = len(scanned) == MAX_SCANNED or len(matches) > limit
+    is_cut = len(scanned) == share or len(matches) > limit
     return sorted(matches, key=Match.rank)[:limit], is_cut
 
 

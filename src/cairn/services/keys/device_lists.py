@@ -4,7 +4,7 @@ import asyncio
 
 import msgspec
 
-from cairn.accounts.device_keys import key_details
+from cairn.accounts.device_keys import device_details
 from cairn.accounts.device_lists import (
     DEVICE_UPDATE,
     LISTENERS,
@@ -81,7 +81,7 @@ def queue_introduction(shard: Shard, user_id: str, servers: list[str]) -> None:
     if device_id := next(iter(list_devices(shard, user_id)), None):
         version = VERSIONS.get(shard, user_id) or 0
         update = {"user_id": user_id, "device_id": device_id, "stream_id": version, "prev_id": []}
-        content = update | key_details(shard, user_id, device_id)
+        content = update | device_details(shard, user_id, device_id)
         queue_edu(shard, servers, DEVICE_UPDATE, content, subject=f"{DEVICE_UPDATE} {user_id}")
 
 

@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Raw
 
 from cairn.accounts.cross_signing import MASTER, SELF_SIGNING, USER_SIGNING, trusted_keys
+from cairn.accounts.device_keys import DeviceSettings
 from cairn.accounts.key_queries import PublishedKeys, published_keys
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.signing import signatures_by, signed_bytes, with_signature
@@ -51,10 +52,12 @@ async def query_keys(front: Front, requester: str, wanted: Wanted, timeout_ms: i
 
 
 async def local_keys(front: Front, wanted: Wanted, requester: str | None = None) -> Found:
-    """With no `requester` it is for another server, which is not told devices' names."""
+    """With no `requester` it is for another server."""
     found = Found()
     for batch in await scatter(front, published_keys, filter(front.is_local, wanted)):
         for user_id, keys in batch.items():
+            if requester is None:
+                _hide_names(front, keys)
             _add_published(found, user_id, keys, set(wanted[user_id]), requester)
     return found
 
@@ -63,7 +66,11 @@ async def device_list(front: Front, user_id: str) -> JsonObject:
     """A local user's whole list, as another server fetches it after missing an update."""
     [batch] = await scatter(front, published_keys, [user_id])
     keys = batch[user_id]
-    devices = [{"device_id": name, "keys": Raw(key)} for name, (key, _) in keys.devices.items()]
+    _hide_names(front, keys)
+    devices = [
+        {"device_id": device_id, "keys": Raw(key), **_naming(name)}
+        for device_id, (key, name) in keys.devices.items()
+    ]
     signing = {f"{u}_key": Raw(key) for u, key in keys.signing.items() if u != USER_SIGNING}
     return {"user_id": user_id, "stream_id": keys.version, "devices": devices, **signing}
 
@@ -72,7 +79,7 @@ def _add_published(
     found: Found, user_id: str, keys: PublishedKeys, devices: set[str], requester: str | None
 ) -> None:
     found.device_keys[user_id] = {
-        device_id: _with_name(key, name if requester else None)
+        device_id: _with_name(key, name)
         for device_id, (key, name) in keys.devices.items()
         if not devices or device_id in devices
     }
@@ -83,9 +90,18 @@ def _add_published(
         shown[usage][user_id] = decode_object(keys.signing[usage])
 
 
+def _hide_names(front: Front, keys: PublishedKeys) -> None:
+    if not front.settings.of(DeviceSettings).share_names:
+        keys.devices = {device_id: (key, None) for device_id, (key, _) in keys.devices.items()}
+
+
+def _naming(name: str | None) -> JsonObject:
+    return {} if name is None else {"device_display_name": name}
+
+
 def _with_name(key: bytes, name: str | None) -> Raw:
     """Stored keys are JSON objects that are never empty and have no `unsigned`."""
-    unsigned = msgspec.json.encode({} if name is None else {"device_display_name": name})
+    unsigned = msgspec.json.encode(_naming(name))
     return Raw(b'%s,"unsigned":%s}' % (key[:-1], unsigned))
 
 

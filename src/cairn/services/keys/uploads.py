@@ -5,7 +5,7 @@ from typing import Any
 import msgspec
 
 from cairn.accounts.cross_signing import set_signing_keys, sign_own_key, sign_user
-from cairn.accounts.device_keys import MAX_KEY_BYTES, upload_keys
+from cairn.accounts.device_keys import MAX_KEY_BYTES, MAX_SIGNED_KEY_BYTES, upload_keys
 from cairn.accounts.one_time_keys import MAX_KEYS
 from cairn.protocol.canonical import JsonObject, encode_canonical, encode_checked
 from cairn.protocol.errors import MatrixError, bad_json, invalid_param, not_found, too_large
@@ -89,7 +89,7 @@ async def upload_signatures(
 async def _store_signature(
     front: Front, signer: str, user_id: str, name: str, key: JsonObject, master: JsonObject | None
 ) -> None:
-    encoded = _encoded(key, JsonObject, 8 * MAX_KEY_BYTES)
+    encoded = _encoded(key, JsonObject, MAX_SIGNED_KEY_BYTES)
     if user_id == signer:
         await front.cluster.call(sign_own_key, signer, name, encoded)
     elif master is None:

@@ -1,0 +1,122 @@
+"""What is stored for a user goes again, by age, by count or with the account."""
+
+import pytest
+
+from cairn.accounts import backups, to_device
+from cairn.accounts.account_data import write_account_data
+from cairn.accounts.changes import account_changes
+from cairn.accounts.device_keys import upload_keys
+from cairn.accounts.devices import NewDevice, sign_in
+from cairn.accounts.filters import store_filter
+from cairn.accounts.lifecycle import create_account, deactivate
+from cairn.accounts.media import cache, files, writing
+from cairn.accounts.sessions import MAX_DEVICES, list_devices
+from cairn.accounts.users import Account
+from cairn.cluster.blobs import listed_blobs
+from cairn.cluster.shard import now_ms
+from cairn.cluster.tables import TABLES
+from tests.rigs.local import LocalCluster
+
+ADA = "@ada:cairn.test"
+DAY_MS = 86_400_000
+
+
+def device(name):
+    return NewDevice(name, name.encode(), None, "")
+
+
+@pytest.fixture
+async def local(tmp_path):
+    async with LocalCluster(tmp_path, shards=1, budget=2_000_000) as local:
+        await local.call(create_account, ADA, Account(0), "Ada", device("A"))
+        yield local
+
+
+def advance(monkeypatch, by_ms):
+    for module in (to_device, cache, files, writing):
+        monkeypatch.setattr(module, "now_ms", lambda: now_ms() + by_ms)
+
+
+async def inbox(local):
+    return (await local.call(account_changes, ADA, "A", 0)).to_device
+
+
+async def test_a_full_or_old_inbox_loses_its_oldest(local, monkeypatch):
+    monkeypatch.setattr(to_device, "MAX_INBOX_BYTES", 3)
+    for message in (b"1", b"2", b"3", b"4", b"5"):
+        advance(monkeypatch, int(message) * DAY_MS)
+        await local.call(to_device.deliver_messages, ADA, message, {"A": message})
+    assert await inbox(local) == [b"3", b"4", b"5"]
+    advance(monkeypatch, 94 * DAY_MS + DAY_MS // 2)
+    await local.on_shard(0, to_device.expire_messages)
+    assert await inbox(local) == [b"5"]
+    assert await local.on_shard(0, lambda shard: list(to_device.DELIVERED.under(shard))) == []
+
+
+async def test_one_device_too_many_signs_the_longest_unused_out(local):
+    for number in range(MAX_DEVICES):
+        await local.call(sign_in, ADA, device(f"B{number}"), None)
+    assert (await local.call(list_devices, ADA)).keys() == {f"B{n}" for n in range(MAX_DEVICES)}
+
+
+async def test_deactivation_leaves_nothing_private(local):
+    await local.call(upload_keys, ADA, "A", b'{"keys":{}}', {"a:1": b'"k"'}, {"a:2": b'"k"'})
+    await local.call(write_account_data, ADA, "", "kind", b"{}")
+    await local.call(store_filter, ADA, b"{}")
+    await local.call(to_device.deliver_messages, ADA, b"t", {"A": b"{}"})
+    version = await local.call(backups.create_backup, ADA, "a", b"{}")
+    key = backups.RoomKey("!r", "s", (False, 0, 0), b"{}")
+    await local.call(backups.add_room_keys, ADA, version, [key])
+    await local.call(deactivate, ADA, True)
+    await local.on_shard(0, backups.empty_discarded_backups)
+
+    def used_tables(shard):
+        return {
+            TABLES[n].name for n in range(90, 140) if n in TABLES and any(TABLES[n].under(shard))
+        }
+
+    assert await local.on_shard(0, used_tables) == {
+        "accounts",
+        "account errands",
+        "device list versions",
+        "key backup numbers",
+        "profiles",
+        "quotas",
+        "to-device transactions",
+    }
+
+
+async def write(local, name, is_last=True, uploader=""):
+    draft = writing.Draft(name, f"far.test/{name}", "", files.File("a/b", None, uploader))
+    await local.call(writing.write_chunk, 0, draft, 0, bytes(40_000), is_last)
+
+
+async def is_held(local, name):
+    return (await local.call(files.find_file, 0, f"far.test/{name}", ""))[0] is not None
+
+
+async def test_the_cache_drops_the_least_recently_used_and_never_an_upload(local, monkeypatch):
+    await write(local, "upload", uploader=ADA)
+    await write(local, "read again")
+    await write(local, "forgotten")
+    advance(monkeypatch, DAY_MS)
+    assert await is_held(local, "read again")
+    await write(local, "new")
+    advance(monkeypatch, DAY_MS + 2 * cache.GRACE_MS)
+    await local.on_shard(0, cache.trim_media_cache)
+    held = [await is_held(local, name) for name in ("upload", "read again", "forgotten", "new")]
+    assert held == [True, True, False, True]
+    advance(monkeypatch, 92 * DAY_MS)
+    await local.on_shard(0, cache.trim_media_cache)
+    assert await local.call(files.media_usage, 0) == files.Usage(40_000, 0)
+    assert len(await local.on_shard(0, listed_blobs)) == 1
+
+
+async def test_an_upload_that_was_cut_off_is_freed(local, monkeypatch):
+    await write(local, "half", is_last=False, uploader=ADA)
+    await local.on_shard(0, writing.expire_unfinished_media)
+    assert await local.call(files.media_usage, 0) == files.Usage(40_000, 0)
+    advance(monkeypatch, writing.DRAFT_LIFETIME_MS + 1)
+    await local.on_shard(0, writing.expire_unfinished_media)
+    assert await local.call(files.media_usage, 0) == files.Usage(0, 0)
+    assert await local.on_shard(0, listed_blobs) == {}

@@ -1,0 +1,98 @@
+"""Fetching files from a server that is old, odd or broken."""
+
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from cairn.cluster.shard import now_ms
+from tests.accounts.members import operator, register
+
+DATA = random.Random(5).randbytes(3 << 20)
+SIGNED = "/_matrix/federation/v1/media/download/file"
+MULTIPART = "multipart/mixed; boundary=edge"
+
+
+def multipart(headers=b"Content-Type: text/plain\r\n", data=DATA, end=b"\r\n--edge--\r\n"):
+    metadata = b"--edge\r\nContent-Type: application/json\r\n\r\n{}\r\n"
+    return MULTIPART, metadata + b"--edge\r\n" + headers + b"\r\n" + data + end
+
+
+@pytest.fixture
+def peer(authority):
+    """Serves `peer.files`, a content type and body by path, and lists what was `asked`."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            path = self.path.partition("?")[0]
+            server.asked.append(path)
+            unknown = "application/json", b'{"errcode":"M_UNRECOGNIZED"}'
+            content_type, body = server.files.get(path, unknown)
+            self.send_response(200 if path in server.files else 404)
+            self.send_header("Content-Type", content_type)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        context = authority.issue().server_context()
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        server.files, server.asked = {}, []
+        server.name = f"127.0.0.1:{server.server_port}"
+        server.medium = f"{server.name}/file"
+        threading.Thread(target=server.serve_forever, args=(0.05,)).start()
+        yield server
+        server.shutdown()
+
+
+def test_a_file_is_cached_until_it_is_evicted(cairn, peer):
+    user = register(cairn)
+    peer.files[SIGNED] = multipart()
+    with ThreadPoolExecutor(8) as pool:
+        assert all(r.content == DATA for r in pool.map(user.download, [peer.medium] * 8))
+    assert len(peer.asked) <= 2, "Each of the two fronts may fetch it once"
+    peer.files[SIGNED] = multipart(data=b"fetched again")
+    assert user.download(peer.medium).content == DATA
+    purge = f"/_synapse/admin/v1/purge_media_cache?before_ts={now_ms() + 1}"
+    assert operator(cairn).ok("POST", purge)["deleted"] >= 1
+    assert user.download(peer.medium).content == b"fetched again"
+
+
+def test_a_location_is_followed(cairn, peer):
+    peer.files[SIGNED] = multipart(f"Location: https://{peer.name}/cdn\r\n".encode(), b"")
+    peer.files["/cdn"] = "image/png", DATA
+    response = register(cairn).download(peer.medium)
+    assert response.content == DATA and response.headers["Content-Type"] == "image/png"
+
+
+def test_an_old_server_is_asked_at_the_old_path(cairn, peer):
+    peer.files[f"/_matrix/media/v3/download/{peer.medium}"] = "text/plain", DATA
+    assert register(cairn).download(peer.medium).content == DATA
+
+
+BROKEN = {
+    "cut off": lambda: multipart(end=b""),
+    "shorter than declared": lambda: multipart(b"Content-Length: 4000000\r\n", end=b""),
+    "one part": lambda: (MULTIPART, b"--edge\r\n\r\n{}\r\n--edge--\r\n"),
+    "no boundary": lambda: ("multipart/mixed", multipart()[1]),
+    "not multipart": lambda: ("text/plain", b"text"),
+    "too large": lambda: multipart(data=bytes(51 << 20)),
+}
+
+
+@pytest.mark.parametrize("fault", BROKEN)
+def test_a_broken_answer_is_neither_served_nor_cached(cairn, peer, fault):
+    user = register(cairn)
+    peer.files[SIGNED] = BROKEN[fault]()
+    assert user.download(peer.medium).status_code == 502
+    peer.files[SIGNED] = multipart(data=b"mended")
+    assert user.download(peer.medium).content == b"mended"
+
+
+def test_a_quarantined_file_is_not_fetched(cairn, peer):
+    peer.files[SIGNED] = multipart()
+    operator(cairn).ok("POST", f"/_synapse/admin/v1/media/quarantine/{peer.medium}")
+    assert register(cairn).download(peer.medium).status_code == 404
+    assert peer.asked == []
