@@ -8,12 +8,12 @@ from cairn.cluster import directory
 from cairn.cluster.directory import Head
 from cairn.cluster.records import encode_record
 from cairn.cluster.replica import Replica, extend_digest
-from cairn.cluster.shard import CROWDED_BYTES, MAX_STEP_BYTES, Batch, Shard
+from cairn.cluster.shard import Batch, Shard
 from cairn.storage.errors import Unavailable
-from cairn.storage.log import MAX_COMMIT_BYTES, Change, Log, single
+from cairn.storage.log import Change, Log, single
 
-FULL_ROUND_BYTES = MAX_COMMIT_BYTES - CROWDED_BYTES - MAX_STEP_BYTES - (1 << 20)
-"""Below this, one more shard's batch still fits in the transaction."""
+FULL_ROUND_BYTES = 512 << 10
+"""Small, as etcd keeps its last 5,000 transactions in memory. One more batch of any size fits."""
 
 
 @dataclass(slots=True)

@@ -149,7 +149,8 @@ class Feed(Generic[T]):
             if time.monotonic() > deadline:
                 raise Unavailable(f"No owner is serving {self._topic.name}")
             if starting := self._start([key for key in keys if key not in self._shard_of]):
-                await asyncio.shield(asyncio.gather(*starting))
+                for task in (await asyncio.wait(starting))[0]:
+                    task.result()
             else:
                 await asyncio.sleep(rest_s)
                 rest_s = min(rest_s * 2, LEASE_POLL_S)

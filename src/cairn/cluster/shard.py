@@ -30,7 +30,7 @@ from cairn.storage.vault import Vault
 T = TypeVar("T")
 
 SLICE_S = 0.004
-CROWDED_BYTES = 2 << 20
+CROWDED_BYTES = 1 << 20
 """With this much uncommitted, operations queue until the next commit takes it."""
 MAX_STEP_BYTES = 4 << 20
 """The most that an operation may write between two pauses."""
