@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -62,7 +63,7 @@ async def test_a_rolling_restart_needs_no_failover(start_cairn):
     print(f"Longest wait: {notes.longest_wait_s:.2f} s")
 
 
-async def test_up_restarts_workers_and_erased_nodes(start_cairn):
+async def test_up_restarts_workers_and_erased_nodes(start_cairn, tmp_path):
     server = start_cairn(nodes=3, settings={"up.restart_nodes": "true"})
     notes = await Notes(server).register()
     await notes.write()
@@ -77,6 +78,10 @@ async def test_up_restarts_workers_and_erased_nodes(start_cairn):
 
     server.erase(second)
     await status_when(server, lambda s: s["healthy"] and s["nodes"][1]["pid"] != second.pid)
+    await notes.check()
+
+    shutil.move(first.directory, tmp_path / "pulled from under it")
+    await status_when(server, lambda s: s["healthy"] and s["nodes"][0]["pid"] != first.pid)
     await notes.check()
 
 

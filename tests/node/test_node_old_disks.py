@@ -66,6 +66,19 @@ async def test_an_old_disk_catches_up_before_it_votes(start_cairn, tmp_path):
     await notes.check()
 
 
+async def test_half_that_never_stopped_need_not_wait_for_everyone(start_cairn, tmp_path):
+    server = start_cairn(nodes=4)
+    notes = await Notes(server).register()
+    a, b, *_ = server.nodes()
+    copy_disk(server, a, tmp_path / "old")
+    await notes.write()
+    server.kill(a, b)
+    roll_back(a, tmp_path / "old")
+    server.restart(a)
+    await status_when(server, lambda status: status["ready"])
+    await notes.check()
+
+
 async def test_all_nodes_die_and_one_is_declared_lost(start_cairn):
     server = start_cairn(nodes=3)
     notes = await Notes(server).register()

@@ -69,8 +69,6 @@ def _override(tables: Tables, override: str, sections: Mapping[str, type[Section
         raise SetupError(f"--set takes TABLE.KEY=VALUE, such as registration.open=true: {name}")
     table, _, rest = name.partition(".")
     key, _, entry = rest.partition(".")
-    if table not in sections and table in ("registration", "limits", "history", "federation"):
-        return
     kind = _field_type(sections, table, key)
     values = tables.setdefault(table, {})
     if not entry:

@@ -69,7 +69,7 @@ class Supervisor:
         await self._open_ports()
         self._tasks.repeat(self._follow_log, FOLLOW_INTERVAL_S)
         self._workers.start()
-        self._tasks.repeat(self._obey_roster, FOLLOW_INTERVAL_S)
+        self._tasks.repeat(self._check_place, FOLLOW_INTERVAL_S)
         logger.info("Started as process %d", os.getpid())
 
         is_gentle = await self._stop
@@ -81,6 +81,8 @@ class Supervisor:
         if files:
             files.close()
         await self._access.close()
+        if self._has_lost_directory():
+            raise SetupError(f"{self._directory.path} was erased while the node was running.")
 
     async def report(self) -> NodeReport:
         prefix, workers = f"{self._entry.name}/", self._workers
@@ -129,9 +131,15 @@ class Supervisor:
         if not self._stop.done():
             self._stop.set_result(is_gentle)
 
-    async def _obey_roster(self) -> None:
+    def _has_lost_directory(self) -> bool:
+        return self._directory.run.holder() != os.getpid()
+
+    async def _check_place(self) -> None:
+        """Stop, or shed shards, if this node is no longer what it was when it started."""
         entry = self._access.charter.roster.find(self._entry.name)
-        if entry is None or entry.generation != self._entry.generation:
+        if self._has_lost_directory():
+            self._request_stop(False)
+        elif entry is None or entry.generation != self._entry.generation:
             if not self._stop.done():
                 logger.warning("This node has been %s", "replaced" if entry else "removed")
             self._request_stop(True)
