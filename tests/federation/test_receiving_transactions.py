@@ -1,11 +1,12 @@
 import copy
+import dataclasses
 
 import orjson
 import pytest
 
 from sim.matrix.signing import Signer
 from sim.remote.federation import Federation
-from sim.remote.history import HISTORY_ENDPOINTS
+from sim.remote.history import HISTORY_ENDPOINTS, ROOM_READS
 from sim.remote.link import Link
 from sim.servers.ports import free_port
 from sim.target import Target
@@ -87,6 +88,32 @@ async def test_a_gap_is_closed_by_walking_back(scene, peers, refused):
     assert await bodies(scene.alice, scene.room.id) == [str(n) for n in range(count) if n % 10]
     assert await scene.alice.state(scene.room.id) == {k: e.id for k, e in scene.room.state.items()}
     assert peers.commons.requests["get_missing_events"] < 40
+
+
+async def test_a_peer_that_gives_few_missing_events_is_asked_for_history(scene, peers, monkeypatch):
+    generous = ROOM_READS["get_missing_events"]
+
+    def like_synapse(read):
+        return generous(dataclasses.replace(read, body=read.body | {"limit": 20}))
+
+    monkeypatch.setitem(ROOM_READS, "get_missing_events", like_synapse)
+    events = [scene.say(n) for n in range(500)]
+    assert await scene.link.send(events[-1:]) == {}
+    await scene.alice.wait_for_event(scene.room.id, events[-1].id)
+    assert await bodies(scene.alice, scene.room.id) == [str(n) for n in range(500)]
+    assert peers.commons.requests["get_missing_events"] == 2
+
+
+async def test_a_forged_parent_does_not_hold_up_its_descendants(scene, peers):
+    carol = scene.join("carol")
+    impostor = Signer(scene.peer.name)
+    impostor.signature = Signer(scene.peer.name, seed=5).signature
+    scene.room.add(impostor, scene.bob, "m.room.message", text("forged"))
+    last = scene.say("last")
+    assert await scene.link.send([last]) == {}
+    await scene.alice.wait_for_event(scene.room.id, last.id)
+    assert await bodies(scene.alice, scene.room.id) == ["last"]
+    assert carol.state_key in await scene.alice.state(scene.room.id)
 
 
 async def test_an_event_waits_for_the_keys_of_a_server_that_is_down(scene, peers):

@@ -105,10 +105,39 @@ async def test_a_short_list_says_so_and_can_be_accepted(cairn, scene):
     await compact(cairn, scene.room.id, keep=10)
     reply = await scene.link.read("backfill", scene.room.id, v=events[-1].id, limit=100)
     await verified_notice(scene, reply)
-    assert ids(scene, reply.ok()["pdus"]) == [event.id for event in events[-10:][::-1]]
-    (boundary,) = events[-10].parents
+    listed = ids(scene, reply.ok()["pdus"])
+    assert listed == [event.id for event in events[::-1][: len(listed)]]
+    assert 10 <= len(listed) <= 12  # A cut keeps its extremity and that event's parent listable.
+    (boundary,) = events[-len(listed)].parents
+    assert (await scene.link.read("event", scene.room.get(boundary).parents[0])).status == 404
     assert ids(scene, (await scene.link.read("event", boundary)).ok()["pdus"]) == [boundary]
     assert (await scene.link.read("state_ids", scene.room.id, event_id=boundary)).ok()
+
+
+async def test_a_crowd_of_readers_is_served_in_full_during_a_cut(cairn, scene, peers):
+    events = [scene.say(n) for n in range(600)]
+    await scene.link.send_all(events)
+    servers = [await peers.add_server() for _ in range(40)]
+    for server in servers:
+        await peers.link(server).join(scene.room.id, server.user("reader"), omit_members=True)
+
+    async def read(link, newest):
+        link.on_retry = pytest.fail
+        reply = await link.read("backfill", scene.room.id, v=events[newest].id, limit=50)
+        listed = ids(scene, reply.json().get("pdus", []))
+        assert listed == [event.id for event in events[newest : newest - len(listed) : -1]]
+        assert len(listed) == 50 or await verified_notice(scene, reply)
+        return len(listed)
+
+    async def crowd():
+        starts = range(60, 600, 60)
+        return await asyncio.gather(*[read(peers.link(s), n) for s in servers for n in starts])
+
+    cutting = asyncio.create_task(compact(cairn, scene.room.id, keep=300))
+    while not cutting.done():
+        await crowd()
+    await cutting
+    assert {0, 50} < set(await crowd())
 
 
 async def test_an_outsider_cannot_tell_what_exists(cairn, scene, peers):

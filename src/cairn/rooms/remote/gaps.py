@@ -8,13 +8,12 @@ import msgspec
 from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.cluster.tables import Keep, Records, Retention
-from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.rooms.model import START, Missing, StateVersion, Verdict
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.remote.inbox import Held, Inbox
 from cairn.rooms.remote.intents import join_under_way
-from cairn.rooms.remote.receiving import is_passing
+from cairn.rooms.remote.receiving import release_children, verdict_on
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
 
@@ -96,6 +95,7 @@ def stash(
     if not inbox.has_space(room_id, origin, PULLED_SHARE):
         return None
     offered = {event.event_id: event for event in events}
+    new = set(room.unknown_among(offered))
     still_wanted, stashed, pending, is_news = {}, set(), list(wanted.items()), False
     while pending:
         event_id, child = pending.pop()
@@ -103,8 +103,10 @@ def stash(
             still_wanted[event_id] = child
         elif event_id not in stashed:
             stashed.add(event_id)
-            parents = room.missing_for([offered[event_id]]).parents
-            is_news |= inbox.add(origin, offered[event_id])
+            event = offered[event_id]
+            is_inner = new.issuperset(event.prev_events)
+            parents = event.prev_events if is_inner else room.missing_for([event]).parents
+            is_news |= inbox.add(origin, event)
             pending += [(parent, event_id) for parent in parents]
             shard.pause()
     return Stashed(list(stashed), is_news, still_wanted)
@@ -188,18 +190,12 @@ def _judge(
     room: Room, inbox: Inbox, held: Held, event: Event, states: Mapping[str, StateVersion]
 ) -> Missing | None:
     with room.writing():
-        try:
-            outcome = room.receive(event, states) if is_allowed(room, held.origin) else None
-        except MatrixError as refusal:
-            if is_passing(refusal):
-                raise
-            outcome = None
+        outcome = verdict_on(room, event, states) if is_allowed(room, held.origin) else None
         if isinstance(outcome, Missing):
             return outcome
         inbox.remove(held)
-    for child in inbox.awaited.pop(event.event_id, []):
-        if child.origin != held.origin:
-            inbox.call_for_work(child.room_id, child.origin)
+        if event.event_id in inbox.awaited:
+            release_children(room, inbox, event.event_id)
     return None
 
 

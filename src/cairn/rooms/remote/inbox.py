@@ -21,6 +21,8 @@ from cairn.protocol.events import Event
 
 GRACE_S = 0.05
 """A missing parent is usually on its way from another server."""
+SECOND_IN_LINE_S = 1.0
+"""The grace for an event whose parent is in the inbox too, and so is being seen to."""
 FIRST_REST_S, LONGEST_REST_S = 1.0, 6 * 3600.0
 CLAIM_S = 10.0
 IDLE_POLL_S = 5.0
@@ -62,6 +64,7 @@ class Inbox:
     def __init__(self, shard: Shard) -> None:
         self.awaited: LRU[str, list[Held]] = LRU(MAX_AWAITED)
         """Who waits for a parent. What this forgets is found by the next drain."""
+        self.recently_held: LRU[str, bool] = LRU(MAX_AWAITED)
         self._shard = shard
         self._trays: dict[tuple[str, str], _Tray] = {
             parts_of(key, str, str): _Tray(size) for key, size in TRAY_BYTES.under(shard)
@@ -110,11 +113,13 @@ class Inbox:
             UNVERIFIED.delete(self._shard, room_id, origin, event_id)
             self._resize(room_id, origin, -len(json))
 
-    def call_for_work(self, room_id: str, origin: str | None = None) -> None:
+    def call_for_work(
+        self, room_id: str, origin: str | None = None, grace_s: float = GRACE_S
+    ) -> None:
         """Have a front look at a tray soon, or at all of a room's trays."""
         keys = [(room_id, origin)] if origin else [k for k in self._trays if k[0] == room_id]
         for tray in filter(None, map(self._trays.get, keys)):
-            delay_s = FIRST_REST_S if tray.rest_s and origin else GRACE_S
+            delay_s = FIRST_REST_S if tray.rest_s and origin else grace_s
             tray.due_at, tray.has_news = min(tray.due_at, time.monotonic() + delay_s), True
         self._announce()
 
@@ -156,7 +161,7 @@ class Inbox:
     def _resize(self, room_id: str, origin: str, change: int) -> None:
         tray = self._trays.get((room_id, origin))
         if tray is None:
-            tray = self._trays[room_id, origin] = _Tray(due_at=time.monotonic() + GRACE_S)
+            tray = self._trays[room_id, origin] = _Tray(due_at=time.monotonic() + SECOND_IN_LINE_S)
         tray.size += change
         self._size += change
         if tray.size:

@@ -1,5 +1,6 @@
 """Taking the events of a transaction: each gets its verdict, or a place in the inbox."""
 
+from collections.abc import Mapping
 from itertools import islice
 
 from cairn.cluster.operations import operation
@@ -7,9 +8,9 @@ from cairn.cluster.shard import Shard
 from cairn.cluster.tables import parts_of
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
-from cairn.rooms.model import Missing
+from cairn.rooms.model import Missing, Received, StateVersion, Verdict
 from cairn.rooms.registry import open_room
-from cairn.rooms.remote.inbox import UNVERIFIED, Inbox, held_as
+from cairn.rooms.remote.inbox import GRACE_S, SECOND_IN_LINE_S, UNVERIFIED, Inbox, held_as
 from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
@@ -84,18 +85,25 @@ def _receive(shard: Shard, origin: str, event: Event) -> str | None:
     if not is_allowed(room, origin):
         return SHUT_OUT
     with room.writing():
-        try:
-            outcome = room.receive(event)
-        except MatrixError as refusal:
-            if is_passing(refusal):
-                raise
-            return refusal.message
+        outcome = verdict_on(room, event)
         if isinstance(outcome, Missing):
             hold(inbox, origin, event, outcome.parents)
             return None
         if event.event_id in inbox.awaited:
-            _release_children(room, inbox, event.event_id)
+            release_children(room, inbox, event.event_id)
     return None if outcome.number else outcome.reason
+
+
+def verdict_on(
+    room: Room, event: Event, parent_states: Mapping[str, StateVersion] | None = None
+) -> Received | Missing:
+    """Like `room.receive`, but an event that is refused outright disturbs no other."""
+    try:
+        return room.receive(event, parent_states) if parent_states else room.receive(event)
+    except MatrixError as refusal:
+        if is_passing(refusal):
+            raise
+        return Received(Verdict.REJECTED, 0, refusal.message)
 
 
 def is_passing(refusal: MatrixError) -> bool:
@@ -109,10 +117,12 @@ def hold(inbox: Inbox, origin: str, event: Event, missing_parents: list[str]) ->
     held = held_as(origin, event)
     for parent in missing_parents:
         inbox.awaited[parent] = [held, *inbox.awaited.get(parent, ())][:MAX_WAITING_CHILDREN]
-    inbox.call_for_work(event.room_id, origin)
+    is_second = bool(missing_parents) and all(p in inbox.recently_held for p in missing_parents)
+    inbox.recently_held[event.event_id] = True
+    inbox.call_for_work(event.room_id, origin, SECOND_IN_LINE_S if is_second else GRACE_S)
 
 
-def _release_children(room: Room, inbox: Inbox, event_id: str) -> None:
+def release_children(room: Room, inbox: Inbox, event_id: str) -> None:
     """Judge what was waiting only for this event. A long queue is left to a drain."""
     waiting = inbox.awaited.pop(event_id)
     for _ in range(MAX_RELEASED):
@@ -121,7 +131,7 @@ def _release_children(room: Room, inbox: Inbox, event_id: str) -> None:
         held = waiting.pop()
         room.shard.pause()
         child = inbox.get(held) if held.room_id == room.room_id else None
-        if child is not None and not isinstance(room.receive(child), Missing):
+        if child is not None and not isinstance(verdict_on(room, child), Missing):
             inbox.remove(held)
             waiting += inbox.awaited.pop(child.event_id, [])
     inbox.call_for_work(room.room_id)

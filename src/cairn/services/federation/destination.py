@@ -40,9 +40,10 @@ FIRST_RETRY_S, LAST_RETRY_S = 0.25, 5.0
 MAX_QUEUED = 10_000
 MAX_MENTIONS = 500
 MERGE_ABOVE = 20
-TRANSACTIONS_PER_S = 200
+TRANSACTIONS_PER_S = 100
 """Past this rate a front lingers, so that each transaction carries more."""
-LONGEST_LINGER_S = 1.5
+LONGEST_LINGER_S = 2.0
+QUIET_DESTINATIONS = 2
 WRITE_OFF_INTERVAL_S = 1.0
 
 
@@ -71,8 +72,8 @@ class Dispatch:
 
     def linger_s(self) -> float:
         # The spread keeps an event in a large room from starting all its requests at one instant.
-        usual_s = min(self.lingering / TRANSACTIONS_PER_S * 1.5, LONGEST_LINGER_S)
-        return usual_s * random.uniform(0.3, 1.0)
+        usual_s = min(self.lingering / TRANSACTIONS_PER_S / 0.75, LONGEST_LINGER_S)
+        return usual_s * random.uniform(0.5, 1.0)
 
     def sign(self, pdu: Pdu) -> bytes:
         return self.signer.pdu(pdu.event, ROOM_VERSIONS[pdu.version])
@@ -192,7 +193,7 @@ class Destination:
     async def _linger(self) -> None:
         self._dispatch.lingering += 1
         try:
-            if self._dispatch.lingering > 1:
+            if self._dispatch.lingering > QUIET_DESTINATIONS:
                 await self._rest(self._dispatch.linger_s())
             else:
                 await asyncio.sleep(0)

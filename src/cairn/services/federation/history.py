@@ -26,6 +26,7 @@ T = TypeVar("T")
 READS_PER_ORIGIN = 3
 READS_PER_SHARD = 2
 """From one front. Live events reach a shard without queueing here, so they outrank history."""
+HEAD_START_S = 0.2
 CACHED_PAGES = 16
 SLICE_EVENTS = 100
 MAX_STARTS = 100
@@ -50,17 +51,23 @@ class History:
         self._shards = [
             asyncio.Semaphore(READS_PER_SHARD) for _ in range(front.cluster.shard_count)
         ]
+        self._last_shard: LRU[str, int] = LRU(10_000)
         self._page_reads = SharedWork[_Page]()
         self._pages: LRU[tuple[object, ...], _Page] = LRU(CACHED_PAGES)
 
     async def event(self, origin: str, event_id: str) -> JsonObject:
         """The request names no room, so "not found" takes the word of every shard."""
+
+        def ask(index: int) -> asyncio.Task[tuple[Reading, bool]]:
+            return asyncio.create_task(self._call(reading.read_event, index, origin, event_id))
+
         async with self._places_of(origin):
-            asked = [
-                asyncio.ensure_future(self._call(reading.read_event, index, origin, event_id))
-                for index in range(self._front.cluster.shard_count)
-            ]
+            # A server that fetches single events has usually just asked about their room.
+            likely = self._last_shard.get(origin)
+            asked = [] if likely is None else [ask(likely)]
             try:
+                if not (asked and await _finds_soon(asked[0])):
+                    asked += [ask(index) for index in range(len(self._shards)) if index != likely]
                 return await self._first_to_know(asked, event_id)
             finally:
                 for question in asked:
@@ -225,7 +232,8 @@ class History:
         )
 
     async def _in_turn(self, origin: str, room_id: str, read: Callable[[], Awaitable[T]]) -> T:
-        async with self._places_of(origin), self._shards[self._front.cluster.shard_of(room_id)]:
+        index = self._last_shard[origin] = self._front.cluster.shard_of(room_id)
+        async with self._places_of(origin), self._shards[index]:
             return await read()
 
     def _places_of(self, origin: str) -> asyncio.Semaphore:
@@ -242,6 +250,11 @@ class History:
 
     def _envelope(self) -> JsonObject:
         return {"origin": self._front.server_name, "origin_server_ts": now_ms()}
+
+
+async def _finds_soon(question: asyncio.Task[tuple[Reading, bool]]) -> bool:
+    await asyncio.wait([question], timeout=HEAD_START_S)
+    return question.done() and bool(question.result()[0].version)
 
 
 async def stream_object(

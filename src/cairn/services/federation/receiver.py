@@ -75,6 +75,13 @@ class Receiver:
             if is_passing(refusal):
                 raise
             logger.info("An %s from %s was refused: %s", edu_type, origin, refusal.message)
+        except (ValueError, TypeError, OverflowError, RecursionError):
+            # The sender would repeat this for ever, so find the culprit and leave only that out.
+            if len(contents) == 1:
+                logger.exception("An %s from %s could not be handled", edu_type, origin)
+                return
+            for content in contents:
+                await self._handle_edus(origin, edu_type, [content])
 
     async def _handle_loose_edus(self, origin: str, contents: dict[str, list[JsonObject]]) -> None:
         try:
