@@ -140,13 +140,15 @@ async def test_a_crash_at_any_step_of_a_merge_loses_nothing(local, small_parts, 
     async def put(name, data):
         await real_put(name, data)
         puts.append(name)
-        if len(puts) == fatal_put:
+        # From here on, as a snapshot or a background merge may be the one to make this put.
+        if len(puts) >= fatal_put:
             raise Unavailable("Crashed")
 
     local.vault.put = put
     with pytest.raises(Unavailable):
         await local.do(PLAIN.sweep)
     await local.reopen(0)
+    local.vault.put = real_put
     assert await local.do(partial(everything, PLAIN)) == model
     await local.do(PLAIN.sweep)
     assert await local.do(partial(everything, PLAIN)) == model
