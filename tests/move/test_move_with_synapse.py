@@ -10,7 +10,7 @@ import nio
 
 from tests.move.moving_rig import in_thread, move, start_pair
 
-CHECKPOINTS = "/_matrix/client/unstable/coop.kettleworth/rooms/{}/checkpoints"
+CHECKPOINTS = "/_matrix/client/unstable/coop.kettleworth.compaction/rooms/{}/checkpoints"
 
 
 class Member:
@@ -70,13 +70,16 @@ async def test_nobody_notices_a_cutover(start_cairn, start_synapse):
         room_id = (
             await ada.client.room_create(alias="a", preset=nio.RoomPreset.public_chat)
         ).room_id
-        for number in range(-20, 0):
-            await ada.say(room_id, number)
         assert isinstance(await bob.client.join(f"#a:{old.server_name}"), nio.JoinResponse)
-        await in_thread(old.run, "compact", "--keep-newest", "10")
         for member in (ada, bob):
             while room_id not in member.client.rooms:
                 await member.client.sync(1000)
+        earlier = [await ada.say(room_id, number) for number in range(-20, 0)]
+        for member in (ada, bob):
+            while earlier[-1] not in member.heard:
+                await member.hear(room_id)
+            member.heard.clear()
+        await in_thread(old.run, "compact", "--keep-newest", "10")
         token = ada.client.next_batch
         page = [
             e.source["event_id"]
