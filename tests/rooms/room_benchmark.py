@@ -1,6 +1,7 @@
 """What a room costs its owner, in one process with the real log, engine and vault.
 
     python -m tests.rooms.room_benchmark messages
+    python -m tests.rooms.room_benchmark forks
     python -m tests.rooms.room_benchmark members --events 2000000
     python -m tests.rooms.room_benchmark late --events 50000 --changes 100000
 
@@ -14,7 +15,8 @@ import json
 import random
 import tempfile
 import time
-from itertools import islice
+from collections import deque
+from itertools import cycle, islice
 
 import psutil
 
@@ -26,6 +28,7 @@ from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, Branch, full_resolution, new_room, receive, say, state_ids
 
 CHUNK, TRANSACTION, IN_FLIGHT = 10_000, 50, 10
+MAX_LAG = 4
 
 
 def user(number):
@@ -101,6 +104,21 @@ async def messages(bench, options):
     report("local", {"cpu_us_per_event": round((time.thread_time() - start) * 100, 1)})
 
 
+def racing(branch, chance):
+    """Each sender has yet to hear of the last few events. A quarter change a membership."""
+    views, users = deque([set(branch.parents)], maxlen=MAX_LAG + 1), cycle(range(5000))
+    while True:
+        branch.parents = parents = sorted(chance.choice(views))[:10]
+        is_member = chance.random() < 0.25
+        event = branch.member(user(next(users)), n=branch.depth) if is_member else branch.say()
+        views.append(views[-1] - set(parents) | {event.event_id})
+        yield event
+
+
+async def forks(bench, options):
+    report("forks", await bench.feed(racing(await bench.start(), bench.chance), options.events))
+
+
 async def members(bench, options):
     branch = await bench.start()
     events = churn(branch, bench.chance, 0, options.events // 10)
@@ -138,7 +156,7 @@ async def late(bench, options):
 
 
 async def main():
-    scenarios = {"messages": messages, "members": members, "late": late}
+    scenarios = {"messages": messages, "forks": forks, "members": members, "late": late}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=scenarios)
     parser.add_argument("--events", type=int, default=50_000)

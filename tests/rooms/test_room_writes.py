@@ -11,6 +11,7 @@ from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import open_room, room_for_import
 from cairn.rooms.resolution.replay import Replay
+from cairn.rooms.schema import STAGED
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_benchmark import churn, user
 from tests.rooms.room_rig import (
@@ -26,7 +27,7 @@ from tests.rooms.room_rig import (
     whole_timeline,
 )
 
-EVE = "@eve:b.test"
+EVE, FAR = "@eve:b.test", "@far:c.test"
 
 
 def test_a_refused_event_of_ours_stores_nothing(on_shard):
@@ -98,7 +99,7 @@ def test_a_state_and_its_chain_can_be_paged_after_the_room_moves_on(on_shard):
         changes = churn(Branch(room), random.Random(1), 0, 30)
         receive(room, *islice(changes, 100))
         state = room.current
-        receive(room, *islice(changes, 100))
+        receive(room, *islice(changes, 600))
         numbers, links = sorted(number for _, number in room.state_items(state)), whole(room, state)
         assert [link.number for link in links if link.in_state] == numbers
         chain = room.auth_chain([room.event(number) for number in numbers])
@@ -140,13 +141,14 @@ def resident(name, shard):
     """What a join brings, twice over, from a room that changed in between."""
     room, joins = new_room(shard, name=name), []
     branch = Branch(room)
+    receive(room, branch.member(ADA, "leave"))
     for turn in range(2):
-        receive(room, *islice(churn(branch, random.Random(turn), turn * 9, 9), 12))
+        receive(room, *islice(churn(branch, random.Random(turn), turn * 9, 9, bans=0), 12))
         before = state_ids(room)
         events = [room.event(link.number) for link in whole(room, room.current)]
-        receive(room, join := branch.member(BEN))
+        receive(room, join := branch.member(FAR))
         joins.append((room.version, events[::-1], before, join, state_ids(room)))
-        receive(room, branch.member(BEN, "leave"))
+        receive(room, branch.member(FAR, "leave"))
     return joins
 
 
@@ -158,6 +160,25 @@ def import_join(version, events, before, join, _, shard):
         for event_id in before.values():
             room.import_state(join.event_id, [event_id])
         room.finish_import(join)
+
+
+async def test_the_later_of_two_joins_at_once_does_not_undo_the_first(tmp_path):
+    def answers(shard):
+        room = new_room(shard)
+        receive(room, Branch(room).member(ADA, "leave"))
+        events = [room.event(link.number) for link in whole(room, room.current)]
+        joins = [Branch(room).member(name) for name in (BEN, "@cy:cairn.test")]
+        return [(room.version, events, state_ids(room), join, None) for join in joins]
+
+    def join_both(both, shard):
+        for answer in both:
+            import_join(*answer, shard)
+        upkeep.clear_finished_imports(shard)
+        assert list(STAGED.under(shard)) == []
+        assert open_room(shard, answer[3].room_id).member_count("join") == 2
+
+    async with LocalCluster(tmp_path) as local:
+        await local.on_shard(1, partial(join_both, await local.on_shard(0, answers)))
 
 
 async def test_joining_and_rejoining_survive_a_crash_at_any_step(tmp_path, monkeypatch):

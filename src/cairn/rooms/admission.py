@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
+from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.names import CREATE, StateKey
 from cairn.rooms import current, redactions
 from cairn.rooms.arrival import Arrival
@@ -184,6 +185,8 @@ def _move_tips(
     tip = Tip(number, event.event_id, event.depth, outcome.after)
     if outcome.is_tip:
         head.tips.append(tip)
+    if 1 < len(head.tips) <= MAX_CITED_PARENTS and head.target is None:
+        room.resolvers.remember_tips(each.number for each in head.tips)
     if is_own or (head.own_tip is not None and head.own_tip.number in outcome.covered):
         head.own_tip = tip
     return changes

@@ -20,7 +20,9 @@ def apply(
     """Move the trunk and its indexes. The caller saves the head, and then calls `announce`."""
     applied = room.history.advance(changes, event_id)
     difference = {change.key: (change.old, change.new) for change in applied}
-    room.resolvers.follow_current(difference, room.graph.follow_current(difference.values()))
+    counts = room.graph.follow_current(difference.values())
+    room.resolvers.follow_current(difference, counts)
+    room.chains.follow_current(difference, counts)
     for change in applied:
         room.roster.apply(change)
     return applied

@@ -34,10 +34,9 @@ _PLACE = (1 << LINE_SHIFT) - 1
 _VALUE = struct.Struct(">QI")
 """An event number, and the trunk version since which the key has had it."""
 _ABSENT = (0, 0)
+_FEW_NUMBERS = 64
 
 Difference = dict[StateKey, tuple[int, int]]
-_Span = tuple[StateVersion, StateVersion]
-"""The versions after the first, up to the second, on one line."""
 
 
 class Newest(Struct, gc=False):
@@ -54,13 +53,15 @@ _MEMBERSHIPS = (None, "join", "leave", "invite", "ban", "knock")
 
 
 class _Line:
-    def __init__(self, parent: StateVersion, start: StateVersion) -> None:
-        self.parent = parent
+    def __init__(self, ancestry: tuple[StateVersion, ...], start: StateVersion) -> None:
+        self.ancestry = ancestry
+        self.parent = ancestry[-1]
         self.indexed = start
         self.values: dict[StateKey, list[tuple[StateVersion, int]]] = {}
 
 
-_lines: Cache[int, _Line] = Cache(1024)
+_lines: Cache[int, _Line] = Cache(4096)
+_recent_changes: Cache[int, list[int]] = Cache(20_000)
 _newest: Cache[tuple[int, StateKey], Newest] = Cache(60_000)
 
 
@@ -126,8 +127,9 @@ class StateHistory:
     def difference(self, old: StateVersion, new: StateVersion) -> Difference:
         """Takes time that follows the path between the two versions."""
         net: dict[int, int] = {}
-        for sign, spans in zip((-1, 1), self._path(old, new), strict=True):
-            for span in spans:
+        left, right = self._parting(old, new)
+        for sign, (first, *rest) in ((-1, left), (1, right)):
+            for span in [(min(left[0], right[0]), first), *((at & ~_PLACE, at) for at in rest)]:
                 for _, numbers in self._changes(*span):
                     self._shard.pause()
                     for removed, added in zip(numbers[::2], numbers[1::2], strict=True):
@@ -147,7 +149,18 @@ class StateHistory:
         """How many versions lie between two: a guess at the cost of their difference."""
         if one >> LINE_SHIFT == other >> LINE_SHIFT:
             return abs(one - other)
-        return sum(last - first for spans in self._path(one, other) for first, last in spans)
+        left, right = self._parting(one, other)
+        distance = abs(left[0] - right[0])
+        for version in left[1:] + right[1:]:
+            distance += version & _PLACE
+        return distance
+
+    def towards(self, start: StateVersion, goal: StateVersion, stride: int) -> StateVersion:
+        """A version on the way. Only the trunk is taken in strides."""
+        here, there = self._ancestry(start)[0], self._ancestry(goal)[0]
+        if abs(there - here) <= stride:
+            return goal
+        return here + stride if there > here else here - stride
 
     # Writing.
 
@@ -169,7 +182,7 @@ class StateHistory:
             _newest.put((self._owner, key), new)
             applied.append(StateChange(key, old.number, number, old.membership, membership))
         numbers = [number for change in applied for number in (change.old, change.new)]
-        CHANGES.put(shard, self._key(version), pack_numbers(numbers))
+        self._save_changes(version, numbers)
         self._head.current = version
         return applied
 
@@ -189,16 +202,21 @@ class StateHistory:
         while batch := list(islice(pending, CHANGES_PER_VERSION)):
             numbers = [number for key, new in batch for number in (self.get(parent, key), new)]
             version += 1
-            CHANGES.put(self._shard, self._key(version), pack_numbers(numbers))
+            self._save_changes(version, numbers)
             self._shard.pause()
         return version
+
+    def _save_changes(self, version: StateVersion, numbers: list[int]) -> None:
+        CHANGES.put(self._shard, self._key(version), pack_numbers(numbers))
+        if len(numbers) <= _FEW_NUMBERS:
+            _recent_changes.put(self._owner + version, numbers)
 
     def _branch(self, parent: StateVersion) -> StateVersion:
         self._head.lines += 1
         line = self._head.lines
         LINES.put(self._shard, self._key(line), parent.to_bytes(8))
         save_head(self._shard, self._prefix, self._head)
-        _lines.put(self._owner + line, _Line(parent, line << LINE_SHIFT))
+        _lines.put(self._owner + line, _Line(self._ancestry(parent), line << LINE_SHIFT))
         return line << LINE_SHIFT
 
     # The trunk.
@@ -242,7 +260,7 @@ class StateHistory:
             parent = LINES.get(self._shard, self._key(number))
             if parent is None:
                 raise ValueError(f"{self._head.room_id} has no state version {version}")
-            line = _Line(int.from_bytes(parent), number << LINE_SHIFT)
+            line = _Line(self._ancestry(int.from_bytes(parent)), number << LINE_SHIFT)
             _lines.put(self._owner + number, line)
         return line
 
@@ -263,6 +281,9 @@ class StateHistory:
 
     def _changes(self, after: StateVersion, last: StateVersion) -> Iterator[tuple[int, list[int]]]:
         """Each version in the span, with its old and new event numbers in turn."""
+        while after < last and (numbers := _recent_changes.get(self._owner + after + 1)):
+            after += 1
+            yield after, numbers
         while after < last:
             start, end = self._key(after + 1), self._key(last + 1)
             if after + 1 < last:
@@ -275,21 +296,15 @@ class StateHistory:
                 after = int.from_bytes(key[-8:])
                 yield after, unpack_numbers(data)
 
-    def _ancestry(self, version: StateVersion) -> list[StateVersion]:
+    def _ancestry(self, version: StateVersion) -> tuple[StateVersion, ...]:
         """The last version on each line from the trunk to this one."""
-        ancestry = [version]
-        while ancestry[-1] > _PLACE:
-            ancestry.append(self._line(ancestry[-1]).parent)
-        return ancestry[::-1]
+        return (*self._line(version).ancestry, version) if version > _PLACE else (version,)
 
-    def _path(self, one: StateVersion, other: StateVersion) -> tuple[list[_Span], list[_Span]]:
-        """The spans that lead to each of two versions from their last common ancestor."""
+    def _parting(
+        self, one: StateVersion, other: StateVersion
+    ) -> tuple[tuple[StateVersion, ...], tuple[StateVersion, ...]]:
+        """Both ancestries, from the last line that they share."""
         left, right = self._ancestry(one), self._ancestry(other)
         while left[1:] and right[1:] and left[1] >> LINE_SHIFT == right[1] >> LINE_SHIFT:
             left, right = left[1:], right[1:]
-        common = min(left[0], right[0])
-
-        def spans(ancestry: list[StateVersion]) -> list[_Span]:
-            return [(common, ancestry[0]), *((last & ~_PLACE, last) for last in ancestry[1:])]
-
-        return spans(left), spans(right)
+        return left, right

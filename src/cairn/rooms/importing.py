@@ -3,17 +3,19 @@
 from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING
 
-from cairn.cluster.tables import key_of
+from cairn.cluster.tables import PAGE_ROWS, key_of
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.errors import MatrixError, bad_json, forbidden
 from cairn.protocol.events import Event
 from cairn.protocol.names import StateKey
+from cairn.rooms import ingest
 from cairn.rooms.arrival import check_auth_events, identify
 from cairn.rooms.head import IMPORTED, save_head
-from cairn.rooms.model import Entry, StateVersion
+from cairn.rooms.model import Entry, Received, StateVersion, Verdict
 from cairn.rooms.record import KEPT, PLACED
 from cairn.rooms.schema import NUMBER_BYTES, STAGED
-from cairn.rooms.settling import settle
+from cairn.rooms.settling import settle, towards_import
+from cairn.storage.engine import prefix_end
 
 if TYPE_CHECKING:
     from cairn.rooms.room import Room
@@ -33,7 +35,9 @@ def begin(room: "Room", join_id: str) -> None:
     settle(room)
     room.head.importing = None
     save_head(room.shard, room.prefix, room.head)
-    clear_stage(room)
+    start: bytes | None = room.prefix
+    while start and (start := clear_some_staged(room, start)):
+        room.shard.pause()
     room.head.importing = join_id
     save_head(room.shard, room.prefix, room.head)
 
@@ -59,8 +63,11 @@ def finish(room: "Room", join: Event) -> Entry:
         )
         if reason is not None:
             raise forbidden(reason)
-        room.head.join, room.head.target = join, IMPORTED
-        save_head(room.shard, room.prefix, room.head)
+        if room.is_joined:
+            _join_beside_our_members(room, join)
+        else:
+            room.head.join, room.head.target = join, IMPORTED
+            save_head(room.shard, room.prefix, room.head)
         settle(room)
     entry = room.entry(room.events.require(join.event_id))
     if entry is None:
@@ -88,7 +95,20 @@ def _staged_event(room: "Room", key: StateKey) -> Event | None:
     return None if number is None else room.event(int.from_bytes(number[:NUMBER_BYTES]))
 
 
-def clear_stage(room: "Room") -> None:
-    for key, _ in STAGED.under(room.shard, room.prefix):
+def clear_some_staged(room: "Room", start: bytes) -> bytes | None:
+    """Gives the last key that was deleted, or None if there are no more."""
+    rows = STAGED.scan(room.shard, max(start, room.prefix), prefix_end(room.prefix), PAGE_ROWS)
+    for key, _ in rows:
         STAGED.delete(room.shard, key)
-        room.shard.pause()
+    return rows[-1][0] if rows else None
+
+
+def _join_beside_our_members(room: "Room", join: Event) -> None:
+    """Another join finished first. Replacing the state could undo it, so this is only a gap."""
+    changes = {key: number for key, number, _ in towards_import(room)}
+    states = dict.fromkeys(join.prev_events, room.history.derive(room.current, changes))
+    outcome = ingest.receive(room, join, states)
+    room.head.importing = None
+    save_head(room.shard, room.prefix, room.head)
+    if isinstance(outcome, Received) and outcome.verdict is not Verdict.ACCEPTED:
+        raise forbidden(outcome.reason or "The room's state does not allow the join")

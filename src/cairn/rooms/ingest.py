@@ -107,7 +107,10 @@ def _judge(room: "Room", event: Event, supplied: States) -> Arrival | Received |
         return Missing(
             [each for each in arrival.absent_parents if each not in supplied], missing_auth
         )
-    arrival.before = state_before(room, states)
+    before = None
+    if len(states) > 1 and not arrival.absent_parents:
+        before = room.resolvers.recall(parent.number for parent in arrival.parents)
+    arrival.before = state_before(room, states) if before is None else before
     check_state(room, arrival, arrival.before, Verdict.REJECTED)
     if room.head.gaps:
         arrival.children = room.order.waiting_children(arrival.fingerprint)

@@ -38,6 +38,7 @@ from cairn.rooms.model import (
     StateVersion,
     Unknown,
 )
+from cairn.rooms.resolution.chains import Chains
 from cairn.rooms.resolution.pool import Resolvers
 from cairn.rooms.roster import Roster
 from cairn.rooms.settling import settle
@@ -63,6 +64,7 @@ class Room:
         self.history = StateHistory(shard, prefix, head, self.graph)
         self.order = Timeline(shard, prefix, head, self.events)
         self.roster = Roster(shard, prefix, head)
+        self.chains = Chains(shard, self.graph, self.history)
         self.resolvers = Resolvers(shard, self.events, self.graph, self.history)
 
     # The room as it is now.
@@ -150,7 +152,8 @@ class Room:
     def finish_import(self, join: Event) -> Entry:
         """Make the imported state current and the join the only extremity. Harmless to repeat.
 
-        Raises a 403, and changes nothing, if that state does not allow the join.
+        Raises a 403 if that state does not allow the join. If one of our users is in the room by
+        now, the join is taken like any event across a gap.
         """
         return importing.finish(self, join)
 
@@ -295,10 +298,10 @@ class Room:
     def state_and_chain(self, state: StateVersion, after: int, limit: int) -> list[ChainLink]:
         """A page of a whole state and its auth chain, by rising number. Empty only at the end.
 
-        Every event comes after those it cites. Memory does not grow with the room. Pauses.
+        Every event comes after those it cites. Memory does not grow with the room. It pauses, and
+        must not be called inside `writing()`.
         """
-        with self.writing():
-            return self.resolvers.state_and_chain(state, after, limit)
+        return self.chains.page(state, after, limit, self.writing)
 
     # Members.
 

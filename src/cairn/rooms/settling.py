@@ -29,7 +29,7 @@ def settle(room: "Room") -> None:
     if target is None:
         return
     if target == IMPORTED:
-        _apply_in_slices(room, _towards_import(room))
+        _apply_in_slices(room, towards_import(room))
         _place_join(room)
         return
     difference = room.history.difference(head.current, target)
@@ -54,7 +54,7 @@ def _apply_in_slices(room: "Room", remaining: Iterator[_Change]) -> None:
         room.shard.pause()
 
 
-def _towards_import(room: "Room") -> Iterator[_Change]:
+def towards_import(room: "Room") -> Iterator[_Change]:
     shard, prefix, version = room.shard, room.prefix, room.head.current
     for key, _ in room.state_items(version):
         shard.pause()

@@ -7,10 +7,11 @@ from cairn.cluster.operations import job
 from cairn.cluster.shard import Shard
 from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.importing import clear_stage
+from cairn.rooms.importing import clear_some_staged
 from cairn.rooms.registry import OpenRooms
 from cairn.rooms.room import Room
 from cairn.rooms.schema import PREFIX_BYTES, STAGED
+from cairn.storage.engine import prefix_end
 
 MERGE_EVENT = "org.matrix.dummy_event"
 """What Synapse sends for the same purpose, so clients already ignore it."""
@@ -43,10 +44,9 @@ def merge(room: Room) -> None:
 
 @job(60.0)
 def release_resolvers(shard: Shard) -> None:
-    for room in shard.local(OpenRooms).recent.values():
-        if not room.resolvers.was_used:
-            room.resolvers.forget()
-        room.resolvers.was_used = False
+    for room in list(shard.local(OpenRooms).recent.values()):
+        room.resolvers.forget_if_idle()
+        room.chains.forget_if_idle()
 
 
 @job(10.0)
@@ -57,5 +57,7 @@ def clear_finished_imports(shard: Shard) -> None:
         room = shard.local(OpenRooms).by_prefix(prefix := rows[0][0][:PREFIX_BYTES])
         with room.writing():
             if room.head.importing is None:
-                clear_stage(room)
-        start = (int.from_bytes(prefix) + 1).to_bytes(PREFIX_BYTES)
+                start = clear_some_staged(room, start) or start
+            else:
+                start = prefix_end(prefix)
+        shard.pause()

@@ -25,6 +25,10 @@ class Fork:
         fork.version, fork.values, fork.counts = self.version, {**self.values}, {**self.counts}
         return fork
 
+    def get(self, key: StateKey) -> int:
+        number = self.values.get(key)
+        return self._history.newest(key).number if number is None else number
+
     def count(self, number: int) -> int:
         count = self.counts.get(number)
         return self._graph.count(number) if count is None else count
@@ -35,7 +39,7 @@ class Fork:
         difference = history.difference(self.version, version)
         for key, (_, new) in difference.items():
             tick()
-            note(self.values, key, new, history.get(history.current, key))
+            note(self.values, key, new, history.newest(key).number)
         crossed = []
         for number, (old, new) in graph.recount(difference.values(), self.count, tick).items():
             tick()

@@ -18,6 +18,7 @@ from cairn.rooms.resolution.ranking import MainlineOrder, PowerOrder
 from cairn.rooms.resolution.replay import AFTER_POWER, FIRST, LAST, Replay
 from cairn.rooms.resolution.subgraph import Subgraph
 
+LARGE = 200
 MAX_SPARE_FORKS = 2
 WORTH_SPARING = 1000
 """A fork this large is kept as a duplicate, which changes no result, rather than copied again."""
@@ -32,6 +33,8 @@ class Resolver:
         self.result: dict[StateKey, int] = {}
         """Where the resolved state differs from the current one."""
         self.conflicted: dict[StateKey, tuple[int, ...]] = {}
+        self.size = 0
+        """A measure of the work of making it again, as of the last update."""
         self.idle_changes = 0
         self._events = events
         self._history = history
@@ -48,8 +51,8 @@ class Resolver:
         self._rest = MainlineOrder(events, graph, self._replay, tick)
 
     @property
-    def size(self) -> int:
-        return len(self._full_set) + max(len(fork.values) for fork in self.forks)
+    def is_large(self) -> bool:
+        return self.size > LARGE
 
     def cost(self, states: set[StateVersion]) -> int:
         """Roughly how many changes `update` would have to follow."""
@@ -61,6 +64,7 @@ class Resolver:
         self.idle_changes = 0
         keys, crossed = self._move_forks(states)
         changed = self._find_conflicts(keys)
+        self.size = len(self.conflicted) + len(self.forks[0].values)
         if self._kind is Resolution.V1:
             self._resolve_in_full(keys)
             return
@@ -183,13 +187,10 @@ class Resolver:
             note(self.result, key, number, self._current(key))
 
     def _current(self, key: StateKey) -> int:
-        return self._history.get(self._history.current, key)
+        return self._history.newest(key).number
 
     def _unconflicted(self, key: StateKey) -> int:
-        if key in self.conflicted:
-            return 0
-        number = self.forks[0].values.get(key)
-        return self._current(key) if number is None else number
+        return 0 if key in self.conflicted else self.forks[0].get(key)
 
     def _base(self, key: StateKey) -> int:
         return 0 if self._kind is Resolution.V2_1 else self._unconflicted(key)
