@@ -35,9 +35,9 @@ class Health:
         return [n for n in self.roster.storage() if not (self.reports[n.name] or n.is_leaving)]
 
     def spare_nodes(self) -> int:
-        """How many more storage nodes can fail before the log loses its majority."""
+        """How many more storage nodes can fail. None is promised while a repair is under way."""
         voting = sum(1 for report in self.reports.values() if report and report.is_voting)
-        return max(0, voting - len(self.roster.storage()) // 2 - 1)
+        return 0 if self.unrepaired else max(0, voting - len(self.roster.storage()) // 2 - 1)
 
     def obstacles(self) -> list[str]:
         """What keeps the cluster from being ready, in words."""
