@@ -13,7 +13,7 @@ from cairn.rooms.compaction.operations import compact_room, expire_anchors, recl
 from cairn.rooms.compaction.settings import HistorySettings
 from cairn.rooms.compaction.surveying import Ages
 from cairn.services.budget.meter import Meter
-from cairn.services.budget.policy import choose_cut, choose_horizon
+from cairn.services.budget.policy import choose_cut, choose_horizon, share_to_cut
 from cairn.services.front import Front
 
 logger = logging.getLogger(__name__)
@@ -28,7 +28,7 @@ async def free_space(front: Front, meter: Meter, wanted: int) -> bool:
             return True
     rooms = await meter.ages()
     latest_ms = now_ms() - int(front.settings.of(HistorySettings).min_age * 1000)
-    cut = choose_cut(rooms, wanted / max(1, layers["messages"]), latest_ms)
+    cut = choose_cut(rooms, share_to_cut(wanted, layers["messages"]), latest_ms)
     if cut.rooms:
         logger.info("Compacting %d rooms to free %s", len(cut.rooms), format_size(wanted))
 

@@ -17,6 +17,7 @@ logger = logging.getLogger(__name__)
 
 TICK_S = 0.25
 REVIEW_INTERVAL_S = 600.0
+STILL_FALLING = 0.01
 MIN_SETTLING_S, MAX_SETTLING_S = 3.0, 120.0
 SETTLING_BYTES_PER_S = 2_000_000_000
 """A larger disk takes longer to give space back and to be measured."""
@@ -27,7 +28,7 @@ class Governor:
     def __init__(self, front: Front) -> None:
         self._front = front
         self._meter = Meter(front)
-        self._budget_bytes = 0
+        self._budget_bytes = self._data_bytes = 0
         self._is_shrinking = False
         """The server was found over its budget, and there is still history to free."""
         self._round: asyncio.Task[None] | None = None
@@ -43,6 +44,7 @@ class Governor:
             self._budget_bytes = 0
             return
         gauge, view = await self._meter.read(), self._front.cluster.view
+        self._data_bytes = gauge.data
         if view.budget_bytes != self._budget_bytes:
             self._budget_bytes, self._is_shrinking = view.budget_bytes, gauge.data > gauge.space
         if not gauge.excess():
@@ -56,8 +58,13 @@ class Governor:
     async def _free(self, gauge: Gauge) -> None:
         if not await free_space(self._front, self._meter, gauge.excess()):
             self._is_shrinking = False
-        settling_s = gauge.data / SETTLING_BYTES_PER_S
-        await asyncio.sleep(min(max(settling_s, MIN_SETTLING_S), MAX_SETTLING_S))
+        settling_s = min(max(gauge.data / SETTLING_BYTES_PER_S, MIN_SETTLING_S), MAX_SETTLING_S)
+        while True:
+            # Another round before the space has all come back would free it twice over.
+            before = self._data_bytes
+            await asyncio.sleep(settling_s)
+            if self._data_bytes > before * (1 - STILL_FALLING):
+                return
 
     async def _announce(self, pressure: Pressure) -> None:
         log = self._front.service(Site).access.log

@@ -14,6 +14,7 @@ FREEING_LEAD_S, REFUSING_LEAD_S = 8.0, 4.0
 """How long it takes for freeing, or refusing, to show on disk."""
 MAX_LEAD_SHARE = 0.25
 ANCHOR_SHARE = 0.1
+SAFE_STEP = 0.2
 MIN_CUT_BYTES = 16_000
 """Below this much JSON, a cut's checkpoint and pinned events cost more than it frees."""
 
@@ -47,6 +48,12 @@ class Cut:
     before_ms: int
     rooms: list[str]
     """Those that free most come first."""
+
+
+def share_to_cut(wanted: int, message_bytes: int) -> float:
+    """A large excess is approached by halves. Part of it may be scratch, and a cut is for good."""
+    share = min(1.0, wanted / max(1, message_bytes))
+    return min(share, SAFE_STEP) + max(0.0, share - SAFE_STEP) / 2
 
 
 def choose_cut(rooms: Sequence[Ages], share: float, latest_ms: int) -> Cut:
