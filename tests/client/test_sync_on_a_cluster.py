@@ -11,9 +11,7 @@ EVERYTHING = room_filter(timeline={"limit": 1000})
 
 def through(server, node, member):
     """The same device, talking to one node."""
-    other = Member(
-        Target(server.server_name, (node["federation_url"],), server.authority.certificate)
-    )
+    other = Member(Target(server.server_name, (node["client_url"],), server.authority.certificate))
     other.access_token, other.user_id = member.access_token, member.user_id
     return other
 

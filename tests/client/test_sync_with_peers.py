@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from tests.client.readers import Mirror, bodies, ephemeral, section, timeline
+from tests.client.readers import Mirror, bodies, ephemeral, keys, section, timeline
 
 GAPS = "coop.kettleworth.gaps"
 
@@ -26,7 +26,7 @@ async def test_clients_end_with_the_resolved_state_whatever_the_forks(ada, peers
         for after in (False, True)
         for wanted in ({"limit": 2}, {"limit": 50}, {"not_types": ["k0"]})
     ]
-    events, began = list(room.tips.values()), room.tips and next(iter(room.tips.values()))
+    events = list(room.tips.values())
     live = mirrors[seed * 2]
     for _ in range(25):
         batch = []
@@ -40,7 +40,7 @@ async def test_clients_end_with_the_resolved_state_whatever_the_forks(ada, peers
                 {"n": len(events)},
                 state_key=None if kind == "message" else "",
                 parents=parents,
-                timestamp_ms=began.pdu["origin_server_ts"] + rng.randrange(1000),
+                timestamp_ms=events[0].pdu["origin_server_ts"] + rng.randrange(1000),
             )
             events.append(event)
             batch.append(event)
@@ -59,41 +59,30 @@ async def test_clients_end_with_the_resolved_state_whatever_the_forks(ada, peers
             assert set(order[index:]).isdisjoint(parents.get(event_id, ()))
 
 
-async def test_a_gap_is_marked_and_then_filled_in_place(ada, peers):
-    server, user, room = await joined_peer(peers, ada)
-    await ada.say(room.id, "early")
-    await ada.now()
-    texts = [str(number) for number in range(1500)]
-    events = [
-        room.add(server.signer, user, "m.room.message", {"msgtype": "m.text", "body": text})
-        for text in texts
-    ]
-    await peers.link(server).send(events[-1:])
-    await ada.wait_for_event(room.id, events[-1].id)
-    found = section(await ada.now(), room.id)["timeline"]
-    assert found["limited"]
-    assert bodies(found["events"])[-1] == texts[-1]
-    assert [text for text in bodies(await ada.history(room.id)) if text != "early"] == texts
-    assert timeline(await ada.now(), room.id) == []
+async def test_history_before_a_remote_join_is_fetched_or_else_marked(ada, start_synapse, enrol):
+    synapse = start_synapse()
+    sam = await enrol(synapse, "sam")
+    fetched, lost = [await sam.create_room(name="Kiln", invite=[ada.user_id]) for _ in range(2)]
+    invites = (await ada.now())["rooms"]["invite"]
+    assert ("m.room.name", "") in keys(invites[fetched]["invite_state"]["events"])
+    for room in (fetched, lost):
+        await sam.say(room, *"abc")
+        await ada.join(room)
+    found = section(await ada.now(), fetched)
+    assert [event["state_key"] for event in found["timeline"]["events"]] == [ada.user_id]
+    assert found["timeline"]["limited"]
+    assert ("m.room.name", "") in keys(found["state"]["events"])
 
+    pages = [page async for page in ada.pages(fetched, found["timeline"]["prev_batch"], limit=2)]
+    events = [event for page in pages for event in page["chunk"]]
+    assert (bodies(events), events[-1]["type"]) == (["c", "b", "a"], "m.room.create")
+    assert timeline(await ada.now(), fetched) == []
 
-async def test_a_gap_that_nobody_fills_is_shown_to_people(ada, peers):
-    server, user, room = await joined_peer(peers, ada)
-    await ada.say(room.id, "early")
-    events = [
-        room.add(server.signer, user, "m.room.message", {"msgtype": "m.text", "body": str(number)})
-        for number in range(1500)
-    ]
-    await peers.link(server).send(events[-1:])
-    await ada.wait_for_event(room.id, events[-1].id)
-    peers.kill(server)
-    pages = [page async for page in ada.pages(room.id, limit=1000)]
-    assert any(gap["reason"] == "missing" for page in pages for gap in page.get(GAPS, ()))
-    texts = [text for page in pages for text in bodies(page["chunk"])]
-    assert texts[0] == "1499"
-    assert texts[-3].isdigit()
-    assert texts[-2].startswith("Some messages are missing")
-    assert texts[-1] == "early"
+    synapse.stop()
+    pages = [page async for page in ada.pages(lost)]
+    assert [gap["reason"] for gap in pages[0][GAPS]] == ["missing"]
+    (notice,) = bodies(event for page in pages for event in page["chunk"])
+    assert notice.startswith("Some messages are missing")
 
 
 async def test_typing_receipts_and_presence_arrive_only_from_their_own_server(ada, peers):

@@ -1,0 +1,85 @@
+"""What syncing costs. Run it with `python -m tests.client.measure_sync [ROOMS [HUGE_MEMBERS]]`."""
+
+import asyncio
+import statistics
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from sim.remote.federation import Federation
+from sim.servers.authority import Authority
+from sim.target import Target
+from tests.client.readers import LAZY, SLIDING, Member, room_filter
+from tests.rigs.cairn import running_cairn
+
+HUGE_ROOMS = 10
+FILTER = room_filter(state=LAZY)
+STATE = [["m.room.name", ""], ["m.room.encryption", ""], ["m.room.member", "$LAZY"]]
+WINDOW = {"lists": {"all": {"ranges": [[0, 19]], "timeline_limit": 1, "required_state": STATE}}}
+
+
+async def furnish(owner, reader, count):
+    async def some(numbers):
+        rooms = []
+        for number in numbers:
+            rooms.append(await owner.create_room(name=f"Room {number}"))
+            await reader.join(rooms[-1])
+            await owner.say(rooms[-1], *"0123456789")
+        return rooms
+
+    batches = await asyncio.gather(*[some(range(first, count, 40)) for first in range(40)])
+    return [room for batch in batches for room in batch]
+
+
+async def crowd(peers, room_id, members):
+    server = await peers.add_server()
+    room = await peers.link(server).join(room_id, server.user("first"))
+    users = [server.user(f"u{number}") for number in range(members)]
+    joins = [room.add(server.signer, u, "m.room.member", {"membership": "join"}, u) for u in users]
+    await peers.link(server).send_all(joins)
+
+
+async def report(name, server, request, repeats):
+    times, cpu = [], server.cpu_seconds()
+    for _ in range(repeats):
+        began = time.perf_counter()
+        await request()
+        times.append(time.perf_counter() - began)
+    cpu = (server.cpu_seconds() - cpu) / repeats
+    first, median = times[0] * 1000, statistics.median(times) * 1000
+    print(f"{name}: first {first:.1f} ms, median {median:.1f} ms, server CPU {cpu * 1000:.1f} ms")
+
+
+async def measure(server, authority, room_count, huge_members):
+    owner, reader = [await Member(Target.of(server)).register(name) for name in ("ada", "bob")]
+    rooms = await furnish(owner, reader, room_count)
+    with Federation(authority.issue(), Target.of(server)) as peers:
+        await asyncio.gather(*[crowd(peers, room, huge_members) for room in rooms[:HUGE_ROOMS]])
+
+    async def window():
+        assert len((await reader.ask("POST", SLIDING, WINDOW)).ok()["rooms"]) == 20
+
+    async def first_sync():
+        reader.since = None
+        assert len((await reader.now(FILTER))["rooms"]["join"]) == room_count
+
+    async def one_message():
+        await owner.say(rooms[-1], "news")
+        assert len((await reader.now(FILTER))["rooms"]["join"]) == 1
+
+    await report("First sliding window", server, window, 5)
+    await report("First lazy sync", server, first_sync, 5)
+    await report("A send and the sync after it", server, one_message, 200)
+
+
+def main(room_count=1000, huge_members=5000):
+    with tempfile.TemporaryDirectory() as directory:
+        authority = Authority(Path(directory, "authority"))
+        settings = {"processes.fronts": "1", "processes.shard_workers": "3"}
+        with running_cairn(Path(directory, "cairn"), authority, settings=settings) as server:
+            asyncio.run(measure(server, authority, room_count, huge_members))
+
+
+if __name__ == "__main__":
+    main(*map(int, sys.argv[1:]))
