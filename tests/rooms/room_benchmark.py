@@ -11,6 +11,7 @@ the CPU time of the event loop's thread, so they include commits and leave out p
 
 import argparse
 import asyncio
+import gc
 import json
 import random
 import tempfile
@@ -21,6 +22,7 @@ from itertools import cycle, islice
 import psutil
 
 from cairn.cluster.sealed import settle, usage
+from cairn.node.assignment import GC_THRESHOLDS
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room
@@ -162,6 +164,8 @@ async def main():
     parser.add_argument("--events", type=int, default=50_000)
     parser.add_argument("--changes", type=int, default=100_000)
     options = parser.parse_args()
+    gc.freeze()
+    gc.set_threshold(*GC_THRESHOLDS)
     with tempfile.TemporaryDirectory() as directory:
         async with LocalCluster(directory, shards=1, budget=50 << 30) as local:
             await scenarios[options.scenario](Bench(local), options)

@@ -5,7 +5,8 @@ closed form: take the rank of the parent that goes last, drop its trailing eleme
 than the event's own priority, and append that priority. So a new event moves no other.
 
 The rest go by where their power levels meet the mainline. An event is numbered after all that it
-cites, so the meeting point's number can stand for its position, and survives a longer mainline.
+cites, so the meeting points sort by number. A rank holds only its meeting point's *tier* among
+those in use, counted from the oldest, which a longer mainline leaves as it is.
 """
 
 import heapq
@@ -18,8 +19,8 @@ from cairn.protocol.resolution import EventSource, power_rank
 from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.event_store import EventStore
 from cairn.rooms.outline import outline
+from cairn.rooms.resolution.edges import Citers
 from cairn.rooms.resolution.replay import Rank, Replay
-from cairn.rooms.resolution.subgraph import toggle
 
 
 class LazyId:
@@ -49,7 +50,7 @@ class PowerOrder:
         self._events = events
         self._graph = graph
         self._replay = replay
-        self._citers: dict[int, set[int]] = {}
+        self._citers = Citers()
 
     def update(self, changed: Iterable[int], full_set: set[int]) -> set[int]:
         """Follow changes to the full set. Gives the events that entered or left this order."""
@@ -67,7 +68,7 @@ class PowerOrder:
                 del self.ranks[number]
                 self._replay.remove(number)
             for cited in node.auth:
-                if toggle(self._citers, cited, number):
+                if self._citers.toggle(cited, number):
                     heapq.heappush(heap, -cited)
         self._rerank(turned)
         return turned
@@ -85,7 +86,7 @@ class PowerOrder:
                     continue
                 self.ranks[number] = rank
                 self._replay.put(number, rank)
-            for citer in self._citers.get(number, ()):
+            for citer in self._citers.of(number):
                 heapq.heappush(heap, citer)
 
     def _rank(self, number: int) -> Rank:
@@ -115,38 +116,46 @@ class MainlineOrder:
         self._graph = graph
         self._replay = replay
         self._tick = tick
-        self._groups: dict[int, set[int]] = {}
+        self._groups = Citers()
         """The events, by the power levels that they cite."""
+        self._tiers: dict[int, int] = {}
         self._top = self._unread = 0
         self._meetings: dict[int, int] = {0: 0}
         self._mainline: set[int] = set()
 
     def __contains__(self, number: int) -> bool:
-        return number in self._groups.get(self._graph.node(number).power_levels, ())
+        return number in self._groups.of(self._graph.node(number).power_levels)
 
     def add(self, number: int) -> None:
         node = self._graph.node(number)
-        toggle(self._groups, node.power_levels, number)
-        meeting = self._meeting(node.power_levels)
-        self._replay.put(number, (1, meeting, node.origin_server_ts, LazyId(self._events, number)))
+        if node.power_levels not in self._groups:
+            self._assign_tiers(node.power_levels)
+        self._groups.toggle(node.power_levels, number)
+        tier = self._tiers[node.power_levels]
+        self._replay.put(number, (1, tier, node.origin_server_ts, LazyId(self._events, number)))
 
     def discard(self, number: int) -> None:
         """The caller takes it out of the replay, unless it has a new rank there."""
-        toggle(self._groups, self._graph.node(number).power_levels, number)
+        self._groups.toggle(self._graph.node(number).power_levels, number)
 
     def set_top(self, power_levels: int) -> None:
-        if power_levels == self._top:
-            return
-        before = self._meetings
-        self._top = self._unread = power_levels
-        self._meetings, self._mainline = {0: 0}, set()
+        if power_levels != self._top:
+            self._top = self._unread = power_levels
+            self._meetings, self._mainline = {0: 0}, set()
+            self._assign_tiers()
+
+    def _assign_tiers(self, *joining: int) -> None:
+        meetings = {levels: self._meeting(levels) for levels in (*self._groups, *joining)}
+        order = {meeting: tier for tier, meeting in enumerate(sorted(set(meetings.values())))}
+        before, self._tiers = self._tiers, {levels: order[at] for levels, at in meetings.items()}
         for levels, group in self._groups.items():
-            if (meeting := self._meeting(levels)) != before[levels]:
+            if (tier := self._tiers[levels]) != before[levels]:
                 for number in group:
                     self._tick()
-                    self._replay.put(number, (1, meeting, *self._replay.steps[number].rank[2:]))
+                    self._replay.put(number, (1, tier, *self._replay.steps[number].rank[2:]))
 
     def _meeting(self, levels: int) -> int:
+        self._tick()
         branch = []
         while levels not in self._meetings:
             while self._unread >= levels:

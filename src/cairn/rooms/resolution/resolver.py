@@ -28,7 +28,7 @@ class Resolver:
     def __init__(
         self, events: EventStore, graph: AuthGraph, history: StateHistory, tick: Callable[[], None]
     ) -> None:
-        graph = graph.remembering()
+        graph = self._graph = graph.remembering()
         self.forks = [Fork(graph, history)]
         self.result: dict[StateKey, int] = {}
         """Where the resolved state differs from the current one."""
@@ -167,7 +167,8 @@ class Resolver:
         replay.run(AFTER_POWER)
         top = replay.written_before(POWER_LEVELS_KEY, AFTER_POWER)
         rest.set_top(top or self._base(POWER_LEVELS_KEY))
-        for number in joining:
+        # Oldest power levels first, so that a new tier moves no other.
+        for number in sorted(joining, key=lambda each: self._graph.node(each).power_levels):
             self._tick()
             rest.add(number)
         replay.run(LAST)

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable
 
 from cairn.protocol.names import StateKey
 from cairn.rooms.auth_graph import AuthGraph
+from cairn.rooms.resolution.edges import Citers
 
 _NEVER = 1 << 62
 
@@ -25,7 +26,7 @@ class Subgraph:
         self._key_floors: dict[StateKey, int] = {}
         """Floors only fall. One that is too low costs time, and changes no answer."""
         self._walked: set[int] = set()
-        self._citers: dict[int, set[int]] = {}
+        self._citers = Citers()
         """Among the walked events."""
         self._beneath: dict[StateKey, set[int]] = {}
         """Events at which the walk stopped, and goes on if a floor falls."""
@@ -62,7 +63,7 @@ class Subgraph:
             elif is_wanted != (number in self._walked):
                 self._walked ^= {number}
                 turned.append(number)
-                pending += (cited for cited in node.auth if toggle(self._citers, cited, number))
+                pending += (cited for cited in node.auth if self._citers.toggle(cited, number))
         return turned
 
     def _descend(self, doubtful: set[int]) -> set[int]:
@@ -79,17 +80,6 @@ class Subgraph:
             if is_member != (number in self.members):
                 self.members ^= {number}
                 changed.add(number)
-                for citer in self._citers.get(number, ()):
+                for citer in self._citers.of(number):
                     heapq.heappush(heap, citer)
         return changed
-
-
-def toggle(citers: dict[int, set[int]], cited: int, citer: int) -> bool:
-    """Add or remove an edge. True if `cited` gained its first citer or lost its last."""
-    if (known := citers.get(cited)) is None:
-        citers[cited] = {citer}
-        return True
-    known ^= {citer}
-    if not known:
-        del citers[cited]
-    return not known
