@@ -11,7 +11,7 @@ import orjson
 
 from sim.matrix.signing import Json
 from sim.target import Target
-from sim.wire.client import Response
+from sim.wire.client import HttpClient, Response
 from sim.wire.retry import persist
 
 _PASSWORD = "simulated member"
@@ -20,7 +20,7 @@ _PASSWORD = "simulated member"
 class Client:
     """One device. Requests are retried for `patience_seconds`; refusals raise `RefusedError`."""
 
-    def __init__(self, target: Target, first: int = 0) -> None:
+    def __init__(self, target: Target, http: HttpClient | None = None) -> None:
         self.user_id = ""
         self.device_id = ""
         self.access_token = ""
@@ -28,7 +28,7 @@ class Client:
         """Where the next `sync` starts."""
         self.patience_seconds = 60.0
         self.on_retry: Callable[[str], None] | None = None
-        self._http = target.connect(first)
+        self._http = http or target.connect()
         self._transaction_ids = itertools.count(time.time_ns() // 1000)
 
     async def request(self, method: str, path: str, body: Json | None = None) -> Response:

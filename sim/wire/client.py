@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import httptools
 import orjson
 
-_MAX_IDLE_CONNECTIONS = 8
+_MAX_IDLE_CONNECTIONS = 128
 _CONNECT_TIMEOUT_SECONDS = 10.0
 
 

@@ -43,7 +43,7 @@ class Generator:
                 for member, client in population.clients.items()
                 if self._reads(member)
             ]
-            await population.each(readers, Reader.catch_up)
+            await population.step("first syncs", readers, Reader.catch_up)
             links = {voice.link for room in population.rooms for voice in room.voices}
             await population.each(links, lambda link: link.send([]))
         for link in links:

@@ -6,6 +6,8 @@ work shows there. Each step needs only earlier steps of the others, so they cann
 
 import asyncio
 import random
+import sys
+import time
 from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from typing import TypeVar
 from urllib.parse import quote
@@ -20,7 +22,7 @@ from sim.target import Target
 from sim.wire.retry import persist
 from sim.workloads.spec import Site, Spec
 from sim.workloads.voices import LiveRoom, Voice
-from sim.workloads.world import RoomPlan, World, is_online
+from sim.workloads.world import ONLINE_ONE_IN, RoomPlan, World, is_online
 
 _Item = TypeVar("_Item")
 _POLL_SECONDS = 0.5
@@ -45,6 +47,7 @@ class Population:
         self.rooms: list[LiveRoom] = []
         self._spec = spec
         self._site = site
+        self._shared_http = [site.target.connect(node) for node in range(len(site.target.urls))]
         self._room_ids: dict[int, str] = {}
         self._signers: dict[int, Signer] = {}
 
@@ -56,14 +59,24 @@ class Population:
                 self.servers[number] = await self.federation.add_server(name)
         members = [m for m in range(census.members) if census.cell_of_member(m) in self.cells]
         own_rooms = [plan for plan in rooms if plan.cell in self.cells]
-        await self.each(members, self._register)
-        await self.each(own_rooms, self._create)
+        await self.step("accounts", members, self._register)
+        await self.step("rooms", own_rooms, self._create)
         joins = [(m, plan) for plan in rooms for m in plan.members[1:] if m in self.clients]
         random.Random(self._spec.seed).shuffle(joins)
-        await self.each(joins, lambda pair: self._join(*pair))
+        await self.step("local joins", joins, lambda pair: self._join(*pair))
         await self.each(self._site.server_names[-census.cells :], self._wait_for_server)
-        await self.each(own_rooms, self._federate)
+        await self.step("rooms federated", own_rooms, self._federate)
         self.rooms.sort(key=lambda room: room.plan.number)
+
+    async def step(
+        self, name: str, items: Collection[_Item], work: Callable[[_Item], Awaitable[object]]
+    ) -> None:
+        """`each`, with a line of progress from one process, which stands for the others."""
+        started = time.monotonic()
+        await self.each(items, work)
+        if 0 in self.cells:
+            seconds = time.monotonic() - started
+            print(f"  first process: {len(items)} {name} in {seconds:.1f} s", file=sys.stderr)
 
     async def each(
         self, items: Iterable[_Item], work: Callable[[_Item], Awaitable[object]]
@@ -77,9 +90,11 @@ class Population:
         await asyncio.gather(*(take_turns() for _ in range(self._spec.setup_concurrency)))
 
     async def _register(self, member: int) -> None:
-        client = Client(self._site.target, first=member // 5)
+        """Offline members share connections: a TLS handshake each would be most of the set-up."""
+        target, place = self._site.target, member // ONLINE_ONE_IN
+        shared = self._shared_http[member % len(self._shared_http)]
+        client = Client(target, target.connect(place) if is_online(member) else shared)
         self.clients[member] = await client.register(self._localpart(member))
-        self._rest(member)
 
     async def _create(self, plan: RoomPlan) -> None:
         steward = self.clients[plan.members[0]]
@@ -107,7 +122,6 @@ class Population:
                 break
             await asyncio.sleep(_POLL_SECONDS)
         response.ok()
-        self._rest(member)
 
     async def _wait_for_server(self, name: str) -> None:
         """The target will fetch keys from other processes' servers, and remembers a failure."""
@@ -161,11 +175,6 @@ class Population:
         if errors := await link.send(events):
             raise RuntimeError(f"the target refused events of the set-up: {errors}")
         await room.steward.wait_for_event(room.graph.id, events[-1].id, 120)
-
-    def _rest(self, member: int) -> None:
-        """Four members in five are offline, and must not each hold a connection."""
-        if not is_online(member) and self.world.census.members > 5000:
-            self.clients[member].close()
 
     def _localpart(self, member: int) -> str:
         return f"s{self._spec.seed}m{member}"
