@@ -77,8 +77,11 @@ def write_off(
 @operation
 def owed_to(shard: Shard, server: str) -> Owed:
     """The next part of what a server has missed. If that is nothing, its absence ends."""
-    rooms = islice(OWED_ROOMS.under(shard, server), ROOMS_PER_STEP)
-    edus = islice(PARKED_EDUS.under(shard, server), EDUS_PER_STEP)
+    edus = list(islice(PARKED_EDUS.under(shard, server), EDUS_PER_STEP))
+    # Room keys go before the messages that they decrypt.
+    rooms = islice(
+        OWED_ROOMS.under(shard, server), 0 if len(edus) == EDUS_PER_STEP else ROOMS_PER_STEP
+    )
     owed = Owed(
         {parts_of(key, str)[0]: farewell[0] if farewell else None for key, farewell in rooms},
         [(int.from_bytes(key), edu) for key, edu in edus],

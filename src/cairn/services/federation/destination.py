@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import time
 from collections import deque
@@ -53,6 +54,8 @@ class Parcel:
 
     shard: int
     number: int
+    arrival: int
+    """Its place among all that this front has read."""
     row: Pdu | DurableEdu
     json: bytes
 
@@ -178,8 +181,8 @@ class Destination:
         del edus[how_many_fit(edus, MAX_EDUS) :]
         durable_count = len(edus)
         # A room key must not be overtaken by the message that it decrypts.
-        pdu_limit = MAX_PDUS if durable_count == len(self.edus) else MAX_PDUS // 10
-        pdus = [parcel.json for parcel in islice(self.pdus, pdu_limit)]
+        barrier = self.edus[durable_count].arrival if durable_count < len(self.edus) else math.inf
+        pdus = [parcel.json for parcel in islice(self.pdus, MAX_PDUS) if parcel.arrival < barrier]
         del pdus[how_many_fit(pdus, MAX_PDUS) :]
         edus += self._take_mentions(MAX_EDUS - durable_count)
         transaction = self._dispatch.transactions.make(pdus, edus)

@@ -1,7 +1,7 @@
 """Reading an answer that holds a room's whole state, without holding it in memory.
 
 The answer goes to an unnamed scratch file and is indexed in place. Only a page of its events is
-ever parsed at once; the index costs about a hundred bytes an event.
+ever parsed at once; the index costs a few hundred bytes an event.
 """
 
 import asyncio

@@ -6,7 +6,7 @@ shards' cursors, which repeats at most the last few seconds. Receivers ignore re
 
 import asyncio
 import logging
-from itertools import chain
+from itertools import chain, count
 
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.remote.lanes import LANES, lane_of, share_lanes
@@ -60,6 +60,7 @@ class _Shift:
         self._lanes = mask.to_bytes(LANES // 8)
         self._dispatch = dispatch = Dispatch(front)
         self._destinations: dict[str, Destination] = {}
+        self._arrivals = count()
         shards = range(front.cluster.shard_count)
         self._read = [0 for _ in shards]
         self._read_earlier = self._read.copy()
@@ -103,7 +104,7 @@ class _Shift:
         work = 0
         for number, row, servers in pulled.rows:
             json = self._dispatch.sign(row) if isinstance(row, Pdu) else row.json
-            parcel = Parcel(index, number, row, json)
+            parcel = Parcel(index, number, next(self._arrivals), row, json)
             for server in servers:
                 self._destination(server).add(parcel)
             if (work := work + len(servers) + 50) > SLICE_COPIES:

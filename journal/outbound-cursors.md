@@ -1,0 +1,52 @@
+# Sending to thousands of servers without a queue for each
+
+**Problem.** A local event goes to 20 servers on average and 2,000 at most. At 2,500 local events a
+second that is 50,000 deliveries a second, and some of the servers are dead. Every write is replicated
+through the log, so what is stored for each delivery sets the cost of the whole server. Fronts do the
+sending and may die at any moment.
+
+| Option (reasoned, not run) | Rows written for an event in a 2,000-server room | Trouble |
+|---|---|---|
+| A queue for each destination | 2,000, and as many deletions | Also crosses shards |
+| A cursor for each room and destination | Up to 2,000 as acknowledgements come | The same cost, a little later |
+| A cursor for each shard and destination | 3,000 a shard for every save | A dead server holds the log for ever |
+| **A cursor for each shard and lane, with a short list of laggards** | 1, and one row a shard every 2 s | Needs a second path for servers that stay behind |
+
+**Choice.** The last (`rooms/remote/outbound_log.py`). Servers hash into 256 lanes, and fronts take
+lanes by rendezvous hashing, so nothing is handed over: a front that gains a lane reads from its cursor.
+The shard refuses a front whose lanes differ from the cluster's view. That fence is for economy only.
+A repeat is harmless, and random transaction IDs need no coordination, even between two clusters.
+
+A server that fails for a minute moves to the second path: one mark for each room, and the rooms' tips
+when it returns. After its first missed event in a room, each further one costs a set look-up.
+
+Three details that the obvious version gets wrong:
+
+- **Who gets an event is decided when it is stored, not when it is read.** Using the room's present
+  servers would hand a newcomer messages from before its join. Storing the list would cost 2,000 names a
+  row. So the log records changes to the set, and events share an immutable copy in memory.
+- **The log holds the event's body.** A pin would save the bytes, but then every pull would open rooms
+  and might wait for the vault, and a cut would have to know about cursors. With the copy,
+  `cairn compact --keep-newest 0` cannot take anything that is owed.
+- **A push overtakes a reply.** The first draft took a server's retry time from the reply to its
+  write-off. If the server spoke in the same commit, the stale reply overwrote the news, and it would
+  have waited up to six hours. Found by reading, not by a test. Senders now read only the pushed copy.
+
+## Lingering
+
+A transaction costs a signature and an HTTPS request however little it carries. The wait before each is
+proportional to the number of destinations that are waiting, which holds a front near 100 transactions a
+second until the wait reaches its cap of 2 s, and is zero on a quiet server.
+
+`python -m sim run everyday --scale 0.01 --rate 200 --seconds 15 --processes 2`, with two fronts and two
+shard workers; 786 local events to 19.5 servers each. Both ran at once on a 32-core AMD EPYC machine at
+a load average near 150, so trust the counts and not the times.
+
+| | Transactions sent | Remote p99 | CPU per event |
+|---|---|---|---|
+| No wait (`QUIET_DESTINATIONS` set very high) | 5,020 | 1.6 s | 9.33 ms |
+| Lingering | 2,243 | 1.8 s | 9.26 ms |
+
+I expected a visible saving in CPU, and at this size there is none: with 60 servers, pulling each shard
+only every 0.1 s and sending one transaction at a time already batch a good deal. The case for lingering
+is the full 3,000 servers, where it bounds the rate whatever the traffic. That has not been measured.
