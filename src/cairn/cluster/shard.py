@@ -236,6 +236,9 @@ class Shard:
             batch.replies.clear()
         for effect in list(self._effects):
             effect.cancel()
+        for turns in self._locks.values():
+            while turns:
+                turns.popleft().cancel()
         self._wake_queued()
 
     # Scheduling.
