@@ -11,6 +11,7 @@ from cairn.cluster.shard import now_ms
 from cairn.move.inspection import Inspector, digest_pages
 from cairn.move.verifier import Mismatch, Verifier
 from cairn.storage.engines import open_engine
+from cairn.storage.errors import Unavailable
 from cairn.storage.log import Change
 from tests.cluster.ledger import NOTES, put_note
 from tests.rigs.local import ALLOWANCE_BYTES, LocalCluster
@@ -72,3 +73,22 @@ async def test_a_pin_keeps_the_snapshot_until_it_lapses(tmp_path):
             while archiver.manifest.snapshot_sequence < written:
                 await asyncio.sleep(0.05)
         assert archiver.manifest.snapshot_ms >= expiry
+
+
+async def test_a_seal_frees_every_call_that_waits_for_a_lock(tmp_path):
+    async with LocalCluster(tmp_path, shards=1) as local:
+        shard = await local.shard(0)
+        release = asyncio.Event()
+
+        def take_a_turn():
+            with shard.lock("room"):
+                shard.wait(release.wait())
+
+        calls = [shard.run(take_a_turn) for _ in range(4)]
+        await local.log.commit([Change(put=[(directory.SEAL_KEY, b"sealed")])])
+        async with asyncio.timeout(10):
+            while shard.is_open:
+                await asyncio.sleep(0.02)
+            release.set()
+            outcomes = await asyncio.gather(*calls, return_exceptions=True)
+        assert [type(outcome) for outcome in outcomes] == [Unavailable] * 4

@@ -154,7 +154,7 @@ class Gate:
         return await self._from_other_cluster(envelope, body)
 
     def _let_go(self) -> None:
-        self._front.cluster.successor = self._relay
+        self._front.cluster.redirect(self._relay)
         self._dropped |= self._reads
         for task in self._reads:
             task.cancel()

@@ -3,7 +3,7 @@
 import asyncio
 import os
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Concatenate, ParamSpec, TypeVar
 
 from msgspec import Raw
@@ -16,6 +16,7 @@ from cairn.storage.errors import Unavailable
 
 P = ParamSpec("P")
 R = TypeVar("R")
+Sender = Callable[[int, str, Raw], Awaitable[Raw]]
 
 CALL_PATIENCE_S = 50.0
 """Peers wait 60 s for a held request, but back off for long after a refused one."""
@@ -28,18 +29,25 @@ class Cluster:
         self.shard_count = shard_count
         self.dialer = dialer
         self.view = View()
-        self.successor: Callable[[int, str, Raw], Awaitable[Raw]] | None = None
-        """Takes the calls that are still open when the server moves to another cluster."""
+        self._successor: Sender | None = None
         self._addresses = [""] * shard_count
 
     def adopt(self, view: View) -> None:
-        # A removed worker may still answer pings, but it will never finish the calls it holds.
-        for name in self.view.workers.keys() - view.workers.keys():
-            if connection := self.dialer.connections.get(self.address_of(name)):
-                connection.close()
+        self._hang_up(self.view.workers.keys() - view.workers.keys())
         self.view = view
         for index, seat in enumerate(view.plan):
             self._addresses[index] = self.address_of(seat.owner)
+
+    def redirect(self, successor: Sender) -> None:
+        """The server has moved: give every call that is open, or is made later, to `successor`."""
+        self._successor = successor
+        self._hang_up(self.view.workers)
+
+    def _hang_up(self, workers: Iterable[str]) -> None:
+        """A removed worker may still answer pings, but it will never finish the calls it holds."""
+        for name in workers:
+            if connection := self.dialer.connections.get(self.address_of(name)):
+                connection.close()
 
     def address_of(self, worker_name: str) -> str:
         worker = self.view.workers.get(worker_name)
@@ -69,8 +77,8 @@ class Cluster:
                     connection = await self.dialer.connect(address)
                 return await connection.call(name, body)
             except Unavailable:
-                if self.successor is not None:
-                    return await self.successor(index, name, body)
+                if self._successor is not None:
+                    return await self._successor(index, name, body)
                 if time.monotonic() > deadline:
                     raise
             await asyncio.sleep(rest_s)
