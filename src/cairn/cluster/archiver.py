@@ -94,7 +94,9 @@ class Archiver:
                 await self._put(names, encode_segment(records))
                 segments.append(Segment(names[0], first, last, size))
             async with self._manifest_lock:
-                segments = self.manifest.segments + segments
+                # A snapshot may have overtaken this segment. Listing it then would leave a hole.
+                covered = self.manifest.snapshot_sequence
+                segments = [s for s in self.manifest.segments + segments if s.last > covered]
                 await self._publish(replace(self.manifest, segments=segments, trimmed=last))
         self._holding.logged_bytes = max(0, self._holding.logged_bytes - size)
 
