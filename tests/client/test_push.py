@@ -131,6 +131,17 @@ async def test_rules_are_edited_synced_and_obeyed(ada, bob, room):
     assert refused.status == 400
 
 
+async def test_a_muted_favourite_stays_so_when_it_is_upgraded(ada, bob, room):
+    await bob.call("PUT", "pushrules", "global", "room", room, body={"actions": []})
+    await bob.call("PUT", "user", bob.user_id, "rooms", room, "tags", "m.favourite", body={})
+    successor = (await ada.act(room, "upgrade", new_version="12"))["replacement_room"]
+    await bob.join(successor)
+    await ada.say(successor, "hello")
+    assert await counts(bob, successor) == (0, 0)
+    tags = await bob.call("GET", "user", bob.user_id, "rooms", successor, "tags")
+    assert tags == {"tags": {"m.favourite": {}}}
+
+
 async def test_notifications_are_listed_in_pages(ada, bob, room):
     ids = [*await ada.say(room, "a", "b"), await ada.send(room, mention(bob))]
     await bob.act(room, "receipt", "m.read", ids[0])

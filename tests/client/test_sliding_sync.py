@@ -78,6 +78,22 @@ async def test_a_subscription_widens_a_room_and_shows_no_other_users_room(ada, b
     assert ("m.room.topic", "") in keys(rooms[room]["required_state"])
 
 
+async def test_a_request_that_the_client_gave_up_does_not_spoil_its_connection(ada):
+    rooms = [await ada.create_room() for _ in range(3)]
+    connection = Connection(ada, lists=window(0))
+    await connection.next()
+    abandoned = Connection(ada, lists=window(0))
+    abandoned.pos = connection.pos
+    poll = asyncio.create_task(abandoned.next(30_000))
+    for last in (1, 2):
+        connection.body["lists"] = window(last)
+        assert list((await connection.next(30_000))["rooms"]) == [rooms[2 - last]]
+    await ada.say(rooms[0], "hello")
+    await poll
+    ada.close()
+    assert bodies((await connection.next())["rooms"][rooms[0]]["timeline"]) == ["hello"]
+
+
 async def test_invites_joins_and_leaves(ada, bob):
     connection = Connection(bob, lists=window(9))
     await connection.next()

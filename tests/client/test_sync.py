@@ -41,8 +41,8 @@ async def test_a_long_poll_waits_for_news_and_a_repeat_gives_it_again(ada, bob):
     assert "rooms" not in await bob.now()
 
 
-@pytest.mark.parametrize("reconnect", [False, True])
-async def test_a_limited_sync_carries_the_state_of_its_gap(ada, bob, eve, reconnect):
+@pytest.mark.parametrize("source", ["tail", "shard"])
+async def test_a_limited_sync_carries_the_state_of_its_gap(ada, bob, eve, source):
     room = await shared_room(ada, bob)
     short = room_filter(timeline={"limit": 2}, state=LAZY)
     await bob.now(short)
@@ -51,8 +51,9 @@ async def test_a_limited_sync_carries_the_state_of_its_gap(ada, bob, eve, reconn
     await eve.join(room)
     await ada.set_state(room, "m.room.topic", {"topic": "glaze"})
     await ada.say(room, "b", "c", "d")
-    if reconnect:
-        bob.close()
+    if source == "shard":
+        # A new filter makes a new session, which has to ask.
+        short = room_filter(timeline={"limit": 2}, state=LAZY, include_leave=True)
     found = section(await bob.now(short), room)
     assert bodies(found["timeline"]["events"]) == ["c", "d"]
     assert found["timeline"]["limited"]
@@ -244,6 +245,16 @@ async def test_to_device_messages_repeat_until_acknowledged(ada, bob):
     assert "to_device" not in await bob.sync(100)
     bob.since = None
     assert "to_device" not in await bob.now()
+
+
+async def test_a_large_room_tracks_devices_only_once_it_is_encrypted(cairn, enrol, ada, bob):
+    crowd = [await enrol(cairn, "member") for _ in range(16)]
+    room = await shared_room(ada, *crowd, bob)
+    await ada.now()
+    await bob.call("PUT", "devices", bob.device_id, body={"display_name": "Phone"})
+    assert "device_lists" not in await ada.now()
+    await ada.set_state(room, "m.room.encryption", {"algorithm": "m.megolm.v1.aes-sha2"})
+    await ada.until(lambda reply: bob.user_id in reply.get("device_lists", {}).get("changed", ()))
 
 
 async def test_device_lists_follow_shared_rooms(ada, bob):

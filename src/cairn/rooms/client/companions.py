@@ -5,6 +5,8 @@ however many members those have. Only encrypted rooms and small ones carry such 
 public room they would be most of the traffic, and nobody would use them.
 """
 
+from lru import LRU
+
 from cairn.accounts.device_lists import LISTENERS, Change
 from cairn.cluster.operations import job, operation
 from cairn.cluster.outbox import post
@@ -20,6 +22,7 @@ from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 
 SMALL_ROOM_MEMBERS = 16
+MAX_CACHED_USERS = 4096
 PRESENT = ("join", "invite")
 
 _RETENTION = Retention(Keep.FLOOR, "A row for each member of an encrypted or small room.")
@@ -32,10 +35,18 @@ ENROLLING = Records(
 )
 
 
+class _Cache:
+    def __init__(self, shard: Shard) -> None:
+        self.rooms: LRU[str, list[str]] = LRU(MAX_CACHED_USERS)
+
+
 @operation
 def shared_rooms(shard: Shard, user_id: str) -> list[str]:
     """The rooms through which we hear of a user's devices. With none, forget those devices."""
-    return [parts_of(key, str)[0] for key, _ in SHARED.under(shard, user_id)]
+    cache = shard.local(_Cache).rooms
+    if (rooms := cache.get(user_id)) is None:
+        rooms = cache[user_id] = [parts_of(key, str)[0] for key, _ in SHARED.under(shard, user_id)]
+    return rooms
 
 
 @operation
@@ -49,6 +60,7 @@ def shared_rooms_of(shard: Shard, index: int, user_ids: list[str]) -> dict[str, 
 
 @operation
 def set_shared(shard: Shard, user_id: str, room_id: str, is_shared: bool) -> None:
+    shard.local(_Cache).rooms.pop(user_id, None)
     if is_shared:
         SHARED.put(shard, user_id, room_id, value=True)
     else:
@@ -94,6 +106,7 @@ def _track_members(room: Room, changes: list[StateChange]) -> None:
         if any(change.key == ENCRYPTION_KEY for change in changes):
             OUTGROWN.delete(shard, room.room_id)
             ENROLLING.put(shard, room.room_id, value=True)
+            shard.tasks.spawn(_enrol_soon(shard))
         return
     if room.member_count("join") > SMALL_ROOM_MEMBERS and not room.state_number(ENCRYPTION_KEY):
         _outgrow(room)
@@ -118,9 +131,12 @@ def _outgrow(room: Room) -> None:
             post(room.shard, set_shared, change.user_id, room.room_id, False)
 
 
-@job(0.5)
+@job(600.0)
 def enrol_members(shard: Shard) -> None:
-    """Start tracking the members of large rooms that have just been encrypted."""
+    """Start tracking the members of large rooms that have just been encrypted.
+
+    As a job, it takes up what an earlier owner left unfinished.
+    """
     for key, _ in ENROLLING.under(shard):
         if room := open_room(shard, parts_of(key, str)[0]):
             for user_id, _ in room.members("join"):
@@ -128,6 +144,10 @@ def enrol_members(shard: Shard) -> None:
                     _track(room, user_id, None, "join")
                 shard.pause()
         ENROLLING.table.delete(shard, key)
+
+
+async def _enrol_soon(shard: Shard) -> None:
+    await shard.run(lambda: enrol_members(shard))
 
 
 def _announce(room: Room, user_id: str, *, has_left: bool) -> None:

@@ -9,6 +9,7 @@ from cairn.protocol import names
 from cairn.protocol.client_format import stripped_event
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
+from cairn.rooms.client.successors import carry_over, predecessor
 from cairn.rooms.model import EMPTY_STATE, StateChange, StateVersion
 from cairn.rooms.observers import on_state_change
 from cairn.rooms.room import Room
@@ -70,6 +71,8 @@ def _move(room: Room, user_id: str, change: StateChange) -> None:
         shown,
         room.version.identifier,
     )
+    if standing.membership == "join" and not standing.left_position and (old := predecessor(room)):
+        post(room.shard, carry_over, user_id, old, room.room_id)
     post(room.shard, record, user_id, room.room_id, membership)
 
 

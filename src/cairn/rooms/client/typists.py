@@ -85,7 +85,7 @@ def receive_typing(shard: Shard, index: int, notices: list[tuple[str, str, bool]
         shard.pause()
 
 
-@job(0.5)
+@job(1.0)
 def expire_typing(shard: Shard) -> None:
     for room_id, user_id in shard.local(Typists).expire():
         if user_id.partition(":")[2] == shard.server_name:

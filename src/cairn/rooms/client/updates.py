@@ -49,7 +49,7 @@ class Start(_Update, tag=0):
 
 
 class Line(_Update, tag=1):
-    """A timeline event that every joined member sees alike, and whose effect on state is itself."""
+    """A timeline event that every joined member sees alike."""
 
     json: bytes
     event_id: str
@@ -97,7 +97,19 @@ class Presence(_Update, tag=5):
     active_ms: int
 
 
-Update = Start | Line | Typing | Receipt | DeviceChange | Presence
+class Correction(_Update, tag=6):
+    """Resolution has given a key a value that the timeline alone would not give it."""
+
+    type: str
+    state_key: str
+    sender: str
+    event_id: str
+    json: bytes
+    """Empty if the key has no value any more."""
+    summary: Summary | None
+
+
+Update = Start | Line | Typing | Receipt | DeviceChange | Presence | Correction
 
 
 def _start(shard: Shard, room_id: str) -> Update:

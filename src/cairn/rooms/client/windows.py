@@ -1,7 +1,7 @@
 """Which rooms each sliding-sync connection has been sent, so that any front can carry it on.
 
-It is kept on the user's shard, and written only when a window changes. The last request's window
-is kept beside the newest, in case the reply that changed it was lost.
+It is kept on the user's shard, and written only when a window changes. A few are kept for each
+connection, since a reply may be lost, and a request that was given up may still be running.
 """
 
 import msgspec
@@ -13,6 +13,7 @@ from cairn.rooms.client.news import View
 
 LIFETIME_MS = 7 * 86_400_000
 MAX_PER_USER = 64
+SPARE_WINDOWS = 2
 
 
 class Window(msgspec.Struct, array_like=True):
@@ -45,7 +46,9 @@ def load_window(shard: Shard, user_id: str, connection: str, number: int) -> Win
 def store_window(shard: Shard, user_id: str, connection: str, base: int, window: Window) -> int:
     """Returns the window's number. `base` is that of the one it follows."""
     row = WINDOWS.get(shard, user_id, connection)
-    windows = {base: row.windows[base]} if row and base in row.windows else {}
+    windows = row.windows if row else {}
+    kept = {base, *sorted(windows)[-SPARE_WINDOWS:]}
+    windows = {number: stored for number, stored in windows.items() if number in kept}
     number = shard.next_position()
     windows[number] = msgspec.Raw(msgspec.msgpack.encode(window))
     WINDOWS.put(shard, user_id, connection, value=_Row(now_ms(), windows))

@@ -33,12 +33,33 @@ def _count_one_by_one(unread: Unread, tail: Tail, viewer: Viewer) -> bool:
         if isinstance(update, Line):
             if update.redacts and unread.counts:
                 return False
-            if update.sender == viewer.user_id:
-                unread.counts.pop(update.alert.thread, None)
-            elif update.sender not in viewer.ignored:
-                unread.add(update.alert, level_in_line(viewer, tail.room_id, update))
+            _count(unread, tail, viewer, update)
         elif isinstance(update, Receipt) and update.user_id == viewer.user_id:
-            for thread in [t for t in unread.counts if update.thread_id in ("", t)]:
-                if unread.counts.pop(thread)[2] > update.read_position:
-                    return False
+            threads = [thread for thread in unread.counts if update.thread_id in ("", thread)]
+            if not all(_mark_read(unread, tail, viewer, update, thread) for thread in threads):
+                return False
+    return True
+
+
+def _count(unread: Unread, tail: Tail, viewer: Viewer, line: Line) -> None:
+    if line.sender == viewer.user_id:
+        unread.counts.pop(line.alert.thread, None)
+    elif line.sender not in viewer.ignored:
+        unread.add(line.alert, level_in_line(viewer, tail.room_id, line))
+
+
+def _mark_read(unread: Unread, tail: Tail, viewer: Viewer, receipt: Receipt, thread: str) -> bool:
+    """In a busy room a receipt is nearly always a few events behind, so count those again."""
+    old = unread.counts.pop(thread)
+    if old[2] <= receipt.read_position:
+        return True
+    if receipt.read_position < tail.covers_from:
+        return False
+    for update in tail.after(receipt.read_position):
+        if update.position > receipt.position:
+            break
+        if isinstance(update, Line) and update.alert.thread == thread:
+            _count(unread, tail, viewer, update)
+    # A receipt of another kind may have gone further already.
+    unread.counts[thread] = min(old, unread.counts.get(thread, [0, 0, 0]))
     return True

@@ -4,6 +4,8 @@ from bisect import bisect_right
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from cairn.protocol import names
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.cards import BUMP_TYPES, ENCRYPTION_KEY, Card
@@ -14,6 +16,7 @@ from cairn.rooms.client.rendering import with_transaction_id
 from cairn.rooms.client.updates import (
     MAIN_THREAD,
     PRIVATE_RECEIPT,
+    Correction,
     DeviceChange,
     Line,
     Presence,
@@ -79,7 +82,7 @@ class Tail:
         self.waiting: set[Watcher] = set()
         """Those who have read everything. Each is told once, however much then happens."""
         self._positions: list[int] = []
-        self._excerpts: dict[tuple[int, View], Excerpt | None] = {}
+        self._excerpts: dict[tuple[int, View], Excerpt] = {}
 
     def append(self, update: Update) -> None:
         position = update.position
@@ -89,6 +92,8 @@ class Tail:
         else:
             if isinstance(update, Line):
                 self._note_line(update)
+            elif isinstance(update, Correction) and update.type == ENCRYPTION_KEY[0]:
+                self.card = replace(self.card, is_encrypted=True)
             # What an event causes can be pushed just ahead of it, though its position is later.
             index = bisect_right(self._positions, position)
             self.updates.insert(index, update)
@@ -131,7 +136,7 @@ class Tail:
             if len(self._excerpts) >= MAX_EXCERPTS:
                 self._excerpts.clear()
             shared = self._excerpts[key] = self._cut(start, view, NOBODY)
-        if shared is None or viewer.user_id in shared.members_changed:
+        if viewer.user_id in shared.members_changed:
             return None
         if viewer.user_id in shared.concerned or not viewer.ignored.isdisjoint(shared.senders):
             return self._cut(start, view, viewer)
@@ -155,13 +160,14 @@ class Tail:
 
     def _forget_event(self, event_id: str) -> None:
         for update in reversed(self.updates):
-            if isinstance(update, Line) and event_id in (update.event_id, update.member_id):
+            is_sender = isinstance(update, Line) and update.member_id == event_id
+            if is_sender or (isinstance(update, Line | Correction) and update.event_id == event_id):
                 self.trim(update.position)
                 return
 
-    def _cut(self, start: int, view: View, viewer: Viewer) -> Excerpt | None:
+    def _cut(self, start: int, view: View, viewer: Viewer) -> Excerpt:
         excerpt = Excerpt(news := News(self.room_id))
-        lines: list[Line] = []
+        lines: list[Line | Correction] = []
         for update in self.updates[start:]:
             if isinstance(update, Line):
                 lines.append(update)
@@ -175,7 +181,11 @@ class Tail:
                 news.devices.append(update)
             elif isinstance(update, Presence):
                 news.presence.append(update)
-        return excerpt if not lines or _add_lines(excerpt, lines, view, viewer) else None
+            elif isinstance(update, Correction):
+                lines.append(update)
+        if lines:
+            _add_lines(excerpt, lines, view, viewer)
+        return excerpt
 
 
 def _add_alert(excerpt: Excerpt, line: Line) -> None:
@@ -202,39 +212,50 @@ def _add_receipt(excerpt: Excerpt, receipt: Receipt, viewer: Viewer) -> None:
         excerpt.news.receipts.append(receipt)
 
 
-def _add_lines(excerpt: Excerpt, lines: list[Line], view: View, viewer: Viewer) -> bool:
+def _add_lines(
+    excerpt: Excerpt, lines: list[Line | Correction], view: View, viewer: Viewer
+) -> None:
+    """The rules are those of `rooms.client.stretch`, which works from the room itself."""
     news = excerpt.news
     shown: list[Line] = []
-    hidden_state: dict[StateKey, Line] = {}
-    shown_state: dict[StateKey, Line] = {}
-    allows_room = view.timeline.allows_room(news.room_id)
+    unshown: dict[StateKey, Line | Correction] = {}
+    final: dict[StateKey, Line | Correction] = {}
+    space = view.limit
     for line in reversed(lines):
-        is_allowed = (
-            allows_room
-            and view.timeline.allows(line.type, line.sender, line.has_url)
-            and (line.state_key is not None or line.sender not in viewer.ignored)
-        )
-        is_shown = is_allowed and len(shown) < view.limit
-        if is_shown:
-            shown.append(line)
-        elif is_allowed:
-            news.is_limited = True
-        if line.state_key is not None:
-            key = (line.type, line.state_key)
-            if is_shown and key in hidden_state:
-                return False
-            (shown_state if is_shown else hidden_state).setdefault(key, line)
+        key = None if line.state_key is None else (line.type, line.state_key)
+        if isinstance(line, Line) and _is_wanted(line, news.room_id, view, viewer):
+            if key in unshown and unshown[key] is final[key] and not view.state_after:
+                space = 0
+            if space:
+                shown.append(line)
+                space -= 1
+            else:
+                news.is_limited = True
+        if key is not None:
+            final.setdefault(key, line)
+            if not shown or shown[-1] is not line:
+                unshown.setdefault(key, line)
             news.summary = news.summary or line.summary
-            if line.type == names.MEMBER:
-                excerpt.members_changed.add(line.state_key)
     shown.reverse()
+    excerpt.members_changed = {state_key for kind, state_key in final if kind == names.MEMBER}
     news.prev_batch = position_token(shown[0].position - 1 if shown else lines[-1].position)
     _add_timeline(excerpt, shown, viewer)
-    state = hidden_state | shown_state if view.state_after else hidden_state
-    news.state = [line.json for key, line in state.items() if view.wants_state(*key, line.sender)]
+    news.state = [
+        line.json
+        for key, line in (final if view.state_after else unshown).items()
+        if line.json and view.wants_state(*key, line.sender)
+    ]
     if view.state.lazy_load_members and view.state.allows_type(names.MEMBER):
         _add_members(excerpt, shown)
-    return True
+
+
+def _is_wanted(line: Line, room_id: str, view: View, viewer: Viewer) -> bool:
+    wanted = view.timeline
+    return (
+        (line.state_key is not None or line.sender not in viewer.ignored)
+        and wanted.allows(line.type, line.sender, line.has_url)
+        and wanted.allows_room(room_id)
+    )
 
 
 def _add_timeline(excerpt: Excerpt, shown: list[Line], viewer: Viewer) -> None:

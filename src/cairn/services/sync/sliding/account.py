@@ -7,6 +7,7 @@ from cairn.accounts.account_data import GLOBAL, TAGS, Entry, room_account_data, 
 from cairn.accounts.changes import Changes, account_changes
 from cairn.accounts.stream import EVERY_DEVICE
 from cairn.protocol.canonical import JsonObject, decode_object
+from cairn.rooms.client.successors import DIRECT
 from cairn.services.sync.account import account_event, with_defaults
 from cairn.services.sync.device_lists import DeviceLists
 from cairn.services.sync.sliding.lists import Labels
@@ -14,7 +15,6 @@ from cairn.services.sync.sliding.request import Extensions
 from cairn.services.sync.tokens import ACCOUNT_STREAM, Token
 from cairn.services.sync.watcher import Watcher
 
-DIRECT = "m.direct"
 MAX_TO_DEVICE = 100
 
 

@@ -6,6 +6,7 @@ comes into view, or is asked for in more detail, is sent whole.
 
 import asyncio
 import time
+from collections.abc import Hashable
 from dataclasses import dataclass
 
 import msgspec
@@ -50,14 +51,21 @@ class SlidingSyncs:
     def __init__(self, front: Front) -> None:
         self._hub = front.service(Hub)
         self._shelf: Shelf[_Connection] = Shelf(front)
+        self._busy: dict[Hashable, _Connection] = {}
 
     async def sync(self, request: SlidingRequest) -> bytes:
         key = (request.user_id, request.device_id, request.body.conn_id)
         connection = self._shelf.take(key) or _Connection(self._hub, request)
+        if key in self._busy:
+            self._busy[key].supersede()
+        self._busy[key] = connection
         try:
             return msgspec.json.encode(await connection.sync(request))
         finally:
-            self._shelf.put(key, connection)
+            if self._busy.get(key) is connection:
+                self._shelf.put(key, self._busy.pop(key))
+            else:
+                connection.close()
 
 
 class _Connection:
@@ -73,6 +81,7 @@ class _Connection:
         self._shape: object = None
         """The lists and subscriptions that `_selection` is for. None if it is out of date."""
         self._pos: str | None = None
+        self._is_superseded = False
 
     async def sync(self, request: SlidingRequest) -> JsonObject:
         deadline = time.monotonic() + min(request.timeout_s, MAX_TIMEOUT_S)
@@ -89,11 +98,18 @@ class _Connection:
             if is_strict or has_news or self._hub.is_stopping or time.monotonic() >= deadline:
                 break
             await self._watcher.wait(deadline - time.monotonic())
+            if self._is_superseded:
+                return {"pos": request.pos, "lists": {}, "rooms": {}, "extensions": {}}
         await self._store()
         reply["pos"] = self._pos = self._rooms.token.text()
         if request.body.txn_id is not None:
             reply["txn_id"] = request.body.txn_id
         return reply
+
+    def supersede(self) -> None:
+        """A client gives up a long-poll whenever it changes what it asks for."""
+        self._is_superseded = True
+        self._watcher.wake()
 
     def close(self) -> None:
         self._rooms.stop()
