@@ -110,3 +110,23 @@ async def test_sending_outlives_a_node(start_cairn, authority, new_user):
         await eventually(lambda: all("after" in scene.heard() for scene in scenes), 60)
         assert all(list(dict.fromkeys(s.heard())) == ["before", "after"] for s in scenes)
         assert not peers.commons.faults
+
+
+async def test_after_a_crash_events_go_to_those_who_were_there(start_cairn, authority, new_user):
+    cairn = start_cairn()
+    with Federation(authority.issue(), Target.of(cairn)) as peers:
+        early = await Scene.set(await new_user(cairn), peers)
+        alice, room_id = early.alice, early.room.id
+        early.peer.refused = {"send"}
+        await alice.send(room_id, text("first"))
+        late = await another(early, peers)
+        late.peer.refused = {"send"}
+        await alice.call("POST", "rooms", room_id, "kick", body={"user_id": early.bob})
+        await alice.send(room_id, text("second"))
+        crash(cairn)
+        early.peer.refused = late.peer.refused = set()
+        await early.peer.wait_for_pdu(lambda pdu: pdu["content"].get("membership") == "leave")
+        await eventually(late.heard)
+        await to_device(early, 1)
+        await eventually(lambda: device_numbers(early))
+        assert (early.heard(), late.heard()) == (["first"], ["second"])

@@ -152,3 +152,26 @@ async def test_a_fork_from_before_our_join_is_crossed(cairn, synapse, authority,
         assert await peers.link(scene.peer, Target.of(cairn)).send([late]) == {}
         await guest.wait_for_event(scene.room.id, late.id)
         assert late.state_key in await same_state(scene.room.id, host, guest)
+
+
+async def test_what_synapse_withheld_during_our_absence_is_pulled(
+    start_cairn, start_synapse, new_user
+):
+    """A restarted Synapse sends only its newest event."""
+    cairn, synapse = start_cairn(), start_synapse()
+    ada, bob = await new_user(cairn), await new_user(synapse)
+    room_id = await ada.create_room(power_level_content_override={"state_default": 0})
+    (await enter(bob, "join", room_id, ada)).ok()
+    await ada.wait_for_event(room_id, await bob.send(room_id, text("before")))
+    await asyncio.to_thread(cairn.stop)
+    for number in range(90):
+        if number % 30 == 0:
+            await bob.set_state(room_id, "org.example.note", {"number": number}, str(number))
+        last = await bob.send(room_id, text(number))
+    for step in (synapse.stop, cairn.start, synapse.start):
+        await asyncio.to_thread(step)
+    await ada.send(room_id, {}, "org.example.hello")
+    await ada.wait_for_event(room_id, last)
+    assert await bodies(ada, room_id) == ["before", *map(str, range(90))]
+    await same_state(room_id, ada, bob)
+    assert "/federation/v1/backfill/" in synapse.log.read_text()
