@@ -6,10 +6,11 @@ from functools import partial
 import pytest
 
 from cairn.cluster.sealed import settle
-from cairn.rooms import arrival, current
+from cairn.rooms import arrival, current, history
 from cairn.rooms.compaction.digest import StateDigest
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Compacted, Missing, Verdict
+from cairn.rooms.resolution import resolver
 from cairn.rooms.resolution.replay import Replay
 from tests.oracle.graphs import VERSIONS
 from tests.rigs.local import LocalCluster
@@ -138,8 +139,12 @@ async def test_twins_agree_with_each_other_and_the_oracle(tmp_path, version):
 
 
 @pytest.mark.parametrize("version", ["10", "12"])
-async def test_twins_agree_when_every_change_of_state_is_sliced(tmp_path, monkeypatch, version):
+async def test_twins_agree_when_every_conflict_counts_as_large(tmp_path, monkeypatch, version):
     monkeypatch.setattr(current, "MAX_STEP_CHANGES", 1)
+    monkeypatch.setattr(resolver, "LARGE", 1)
+    monkeypatch.setattr(resolver, "WORTH_SPARING", 1)
+    monkeypatch.setattr(history, "MAX_DEPTH", 2)
+    monkeypatch.setattr(history, "CHANGES_PER_VERSION", 2)
     await run_seeds(tmp_path, version, range(5, 10))
 
 
