@@ -47,6 +47,8 @@ class Relays:
         self.cut()
         for server in self._servers:
             server.close()
+        while self._writers:
+            await asyncio.sleep(0.01)
 
     async def _join(
         self, destination: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter

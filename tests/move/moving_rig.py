@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 
+import aiohttp
+
 from sim.moving.chatter import Chatter
 from sim.remote.federation import Federation
 from sim.target import Target
@@ -42,6 +44,20 @@ async def chatting(old, **options):
             yield chatter
         finally:
             chatter.close()
+
+
+async def upload(cluster, client, data):
+    headers = {"Authorization": f"Bearer {client.access_token}"}
+    url = f"{cluster.client_url}/_matrix/media/v3/upload"
+    async with aiohttp.request("POST", url, data=data, headers=headers) as reply:
+        return (await reply.json())["content_uri"].removeprefix("mxc://")
+
+
+async def download(cluster, client, media):
+    headers = {"Authorization": f"Bearer {client.access_token}"}
+    url = f"{cluster.client_url}/_matrix/client/v1/media/download/{media}"
+    async with aiohttp.request("GET", url, headers=headers, raise_for_status=True) as reply:
+        return await reply.read()
 
 
 def files_holding(directory, secret):

@@ -2,7 +2,7 @@
 
 CI runs a selection on three nodes. For all of them on twelve:
 
-    CAIRN_MOVE_FAULTS=all CAIRN_MOVE_NODES=12 pytest -s tests/move/test_move_faults.py
+    CAIRN_MOVE_TESTS=all CAIRN_MOVE_NODES=12 pytest -s tests/move/test_move_faults.py
 """
 
 import asyncio
@@ -111,7 +111,7 @@ CASES = [
     (Phase.HANDED_OVER, freeze_the_old_cluster),
     (Phase.HANDED_OVER, erase_new_nodes_a_second_later),
 ]
-if os.environ.get("CAIRN_MOVE_FAULTS") == "all":
+if os.environ.get("CAIRN_MOVE_TESTS") == "all":
     CASES = [*((step, fault) for step in STEPS for fault in FAULTS), CASES[-1]]
 
 

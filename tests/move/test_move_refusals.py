@@ -8,7 +8,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import aiohttp
 import pytest
 
 from cairn.cluster.home import Home
@@ -20,6 +19,7 @@ from sim.clients import Client
 from sim.moving.chatter import same_device
 from sim.target import Target
 from tests.move.moving_rig import (
+    download,
     files_holding,
     in_thread,
     move,
@@ -27,21 +27,8 @@ from tests.move.moving_rig import (
     start_pair,
     target_of,
     tracebacks,
+    upload,
 )
-
-
-async def upload(cluster, client, data):
-    headers = {"Authorization": f"Bearer {client.access_token}"}
-    url = f"{cluster.client_url}/_matrix/media/v3/upload"
-    async with aiohttp.request("POST", url, data=data, headers=headers) as reply:
-        return (await reply.json())["content_uri"].removeprefix("mxc://")
-
-
-async def download(cluster, client, media):
-    headers = {"Authorization": f"Bearer {client.access_token}"}
-    url = f"{cluster.client_url}/_matrix/client/v1/media/download/{media}"
-    async with aiohttp.request("GET", url, headers=headers, raise_for_status=True) as reply:
-        return await reply.read()
 
 
 def fragments(cluster):

@@ -1,6 +1,7 @@
 """Moves between running clusters, with traffic to both."""
 
 import asyncio
+import os
 import time
 
 import pytest
@@ -15,15 +16,15 @@ from tests.move.moving_rig import (
     tracebacks,
 )
 
+SHAPES = {
+    "1 to 3": ({"nodes": 1, "engine": "sqlite"}, {"nodes": 3, "engine": "rocksdb"}),
+    "3 to 3": ({"nodes": 3, "engine": "rocksdb"}, {"nodes": 3, "engine": "sqlite"}),
+}
+if os.environ.get("CAIRN_MOVE_TESTS") == "all":
+    SHAPES["12 to 7"] = ({"nodes": 12, "engine": "sqlite"}, {"nodes": 7, "engine": "rocksdb"})
 
-@pytest.mark.parametrize(
-    ("old", "new"),
-    [
-        ({"nodes": 1, "engine": "sqlite"}, {"nodes": 3, "engine": "rocksdb"}),
-        ({"nodes": 3, "engine": "rocksdb"}, {"nodes": 3, "engine": "sqlite"}),
-    ],
-    ids=["1 to 3", "3 to 3"],
-)
+
+@pytest.mark.parametrize(("old", "new"), SHAPES.values(), ids=list(SHAPES))
 async def test_no_request_fails_and_the_old_cluster_can_be_erased(start_cairn, old, new):
     old, new = await start_pair(start_cairn, old, new)
     key = (old.data / "secrets/signing.key").read_bytes()

@@ -103,6 +103,8 @@ class Replica:
                 records = decode_segment(await self._vault.read(segment.blob))
                 for sequence, record in enumerate(records, segment.first):
                     await self._replay(sequence, record, through)
+        if (self.sequence or 0) < min(manifest.trimmed, through):
+            raise RuntimeError(f"The segments of shard {self.index} end at {self.sequence}")
 
     async def _load_snapshot(self, manifest: Manifest) -> None:
         self.erase()

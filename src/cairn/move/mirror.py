@@ -36,10 +36,14 @@ class Progress(msgspec.Struct, frozen=True):
     """How old the copy is, blobs included. None until it has caught up once."""
     is_verified: bool = False
     mismatches: int = 0
+    obstacle: str = ""
+    """Why the last try at following the old cluster's log failed, if it did."""
 
 
 class Mirror:
-    def __init__(self, replica: Replica, log: Log, pipe: Pipe, has_lease: Callable[[], bool]):
+    def __init__(
+        self, replica: Replica, log: Log, pipe: Pipe, has_lease: Callable[[], bool]
+    ) -> None:
         self._index = replica.index
         self._replica = replica
         self._log = log
@@ -56,6 +60,7 @@ class Mirror:
         self._applied_at: float | None = None
         self._whole_at: float | None = None
         self._mismatches = 0
+        self._obstacle = ""
         self._sweep_due = 0.0
         self._stepping = asyncio.Lock()
         self._is_loaded = False
@@ -74,7 +79,8 @@ class Mirror:
         else:
             held += manifest.snapshot_bytes + manifest.segment_bytes()
         lag_s = None if self._whole_at is None else time.monotonic() - self._whole_at
-        return Progress(held, lag_s, self._verifier.start is None, self._mismatches)
+        is_verified = self._verifier.start is None
+        return Progress(held, lag_s, is_verified, self._mismatches, self._obstacle)
 
     def prove(self, sequence: int) -> asyncio.Task[tuple[int, int]]:
         """Make the shard durable here through this record, and return its running digest.
@@ -108,7 +114,7 @@ class Mirror:
             except Unavailable:
                 await asyncio.sleep(FOLLOW_INTERVAL_S)
         self._replica.on_replay = self._note_blobs
-        self._tasks.repeat(self._follow, FOLLOW_INTERVAL_S)
+        self._tasks.repeat(self._try_to_follow, FOLLOW_INTERVAL_S)
         self._tasks.repeat(self._copy_owed, BLOB_INTERVAL_S)
         self._tasks.repeat(self._tend_archive, FOLLOW_INTERVAL_S)
         self._tasks.repeat(self._prefetch, PREFETCH_INTERVAL_S)
@@ -117,6 +123,14 @@ class Mirror:
 
     def _is_behind_log(self) -> bool:
         return self._copy.head.sequence < self._offered.trimmed
+
+    async def _try_to_follow(self) -> None:
+        try:
+            await self._follow()
+        except Exception as error:
+            self._obstacle = str(error)
+            raise
+        self._obstacle = ""
 
     async def _follow(self) -> None:
         async with self._stepping:

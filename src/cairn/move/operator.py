@@ -205,6 +205,8 @@ def _status(
         seconds_left = 0.0
     elif progress.bytes_per_s:
         seconds_left = round((total - progress.held_bytes) / progress.bytes_per_s, 1)
+    if progress.obstacle and not progress.is_caught_up:
+        problems.append(f"The copy is waiting: {progress.obstacle}.")
     if progress.mismatches:
         problems.append(f"Shards rebuilt after failing verification: {progress.mismatches}.")
     return Status(

@@ -36,6 +36,7 @@ class CopyProgress(msgspec.Struct, frozen=True):
     verified_shards: int = 0
     mismatches: int = 0
     is_caught_up: bool = False
+    obstacle: str = ""
 
 
 class Target:
@@ -86,6 +87,7 @@ async def copy_progress(target: Target) -> CopyProgress:
         verified_shards=verified,
         mismatches=sum(shard.mismatches for shard in shards),
         is_caught_up=lag_s is not None and lag_s < CLOSE_S and verified == len(shards),
+        obstacle=max(shard.obstacle for shard in shards),
     )
 
 
