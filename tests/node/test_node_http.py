@@ -3,6 +3,7 @@
 import asyncio
 import json
 import socket
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
@@ -10,6 +11,8 @@ import pytest
 from cairn.api.http import Response
 from cairn.api.router import Router
 from cairn.api.server import HttpServer
+from cairn.cluster.client import Cluster
+from cairn.cluster.rpc import Dialer
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.storage.errors import Unavailable
 
@@ -73,12 +76,12 @@ def test_two_handlers_for_one_path_are_a_mistake():
 
 @pytest.fixture
 async def serve():
-    servers = []
+    servers, front = [], SimpleNamespace(cluster=Cluster("", 1, Dialer(None)))
 
     def start(method, path, endpoint):
         listener = socket.create_server(("127.0.0.1", 0))
         url = f"http://127.0.0.1:{listener.getsockname()[1]}{path}"
-        servers.append(HttpServer(None, Router([(method, path, endpoint)])))
+        servers.append(HttpServer(front, Router([(method, path, endpoint)])))
         servers[-1].serve(listener, None)
         return url
 

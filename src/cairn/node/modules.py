@@ -1,8 +1,6 @@
 """Routes, operations, tables, jobs and settings register themselves when they are imported."""
 
 import importlib
-import importlib.util
-import logging
 import pkgutil
 
 PACKAGES = ("cluster", "accounts", "rooms", "federation", "services", "move", "api")
@@ -12,8 +10,5 @@ def import_everything() -> None:
     """Both kinds of worker import it all, since any layer may declare an operation on shards."""
     for name in PACKAGES:
         package = importlib.import_module(f"cairn.{name}")
-        for module in pkgutil.walk_packages(package.__path__, f"cairn.{name}.", lambda _: None):
-            try:
-                importlib.import_module(module.name)
-            except Exception as error:
-                logging.getLogger(__name__).error("Cannot import %s: %r", module.name, error)
+        for module in pkgutil.walk_packages(package.__path__, f"cairn.{name}."):
+            importlib.import_module(module.name)

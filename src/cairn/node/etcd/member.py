@@ -171,15 +171,15 @@ class Member:
         # The old seat's removal has committed, so a quorum holds all that this copy acknowledged.
         await self._process.start_empty(admission.peers, is_founding=False)
         await self._process.persist(lambda: self._earn_vote(admission))
+        await self._process.persist(lambda: self._control.read(ROSTER_KEY))
 
     async def _earn_vote(self, admission: Admission) -> None:
-        status = await self._control.status()
-        if status.raftAppliedIndex < admission.index:
+        """Judged by the files, as etcd often takes 7 s to open its port, and others are waiting."""
+        copy = await self._process.read_copy()
+        if copy is None or copy.position[1] < admission.index:
             raise Unavailable("catching up")
-        if status.isLearner:
-            leader = self._leader_among(await self._survey())
-            await self._dialer.call(leader, calls.promote, admission.member_id)
-        await self._control.read(ROSTER_KEY)
+        leader = self._leader_among(await self._survey())
+        await self._dialer.call(leader, calls.promote, admission.member_id)
 
     async def _deliberate(self, standings: dict[str, Standing]) -> tuple[Plan, list[NodeEntry]]:
         """The plan, and the nodes on whose word it rests."""

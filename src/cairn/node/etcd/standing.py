@@ -37,7 +37,7 @@ class Admission(msgspec.Struct, frozen=True):
     peers: dict[str, str]
     """Every member's name and peer address."""
     index: int
-    """The learner must apply this much before it asks to vote."""
+    """The learner must hold this much of the log before it asks to vote."""
 
 
 class Peer(Protocol):
