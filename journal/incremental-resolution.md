@@ -43,3 +43,9 @@ ancestors. Verdicts are then redone only for the readers of a key, between a cha
 The twin test compares every state with Synapse's own resolver, in all twelve room versions. It fails when
 a late event is given the checkpoint's state, and when stale verdicts are reused. The benchmark ends by
 comparing the long fork with one resolution done in full.
+
+## What is left
+
+The first late state event builds the resolver for the whole conflict while it holds the room's lock, which
+takes tens of seconds at this size. In a profile, a seventh of all samples were unpacking bodies. It has not
+been run in a room of 2 million events.
