@@ -73,11 +73,35 @@ async def measure(server, authority, room_count, huge_members):
     await report("A send and the sync after it", server, one_message, 200)
 
 
+async def measure_long_polls(server, member_count=200, messages=100):
+    """Every member is answered once for each message. `whoami` shows what HTTP alone costs."""
+    target = Target.of(server)
+    members = [await Member(target).register(f"m{number}") for number in range(member_count)]
+    room = await members[0].create_room()
+    for member in members[1:]:
+        await member.join(room)
+    filters = await asyncio.gather(*[m.upload_filter({"room": {"state": LAZY}}) for m in members])
+    await asyncio.gather(*[member.now(filters[0]) for member in members])
+
+    async def polls():
+        await asyncio.gather(
+            members[0].say(room, "news"), *[m.sync(30_000, filters[0]) for m in members]
+        )
+
+    async def whoami():
+        await asyncio.gather(*[member.call("GET", "account", "whoami") for member in members])
+
+    await report(f"A send and {member_count} long-polls", server, polls, messages)
+    await report(f"{member_count} times whoami", server, whoami, messages)
+
+
 def main(room_count=1000, huge_members=5000):
     with tempfile.TemporaryDirectory() as directory:
         authority = Authority(Path(directory, "authority"))
         settings = {"processes.fronts": "1", "processes.shard_workers": "3"}
+        settings["sync.prompt_replies_per_second"] = "1000000"
         with running_cairn(Path(directory, "cairn"), authority, settings=settings) as server:
+            asyncio.run(measure_long_polls(server))
             asyncio.run(measure(server, authority, room_count, huge_members))
 
 

@@ -81,3 +81,25 @@ async def test_tokens_work_on_every_node_and_through_a_failover(start_cairn, enr
         await hop("resumed", readers[::-1])
     for member in (writer, poller, *readers):
         member.close()
+
+
+async def test_a_dead_shard_stalls_only_its_own_rooms(start_cairn, enrol):
+    server = start_cairn(nodes=3, settings={"up.restart_nodes": "false"})
+    survivor = server.status()["nodes"][0]
+    # Enough of each that some members, and some rooms, are sure to be on the nodes that live.
+    members = [through(server, survivor, await enrol(server, "member")) for _ in range(12)]
+    rooms = [await members[0].create_room() for _ in range(24)]
+    await asyncio.gather(*[member.join(room) for member in members[1:] for room in rooms])
+    await asyncio.gather(*[member.now() for member in members])
+    server.kill(server.nodes()[2])
+
+    sends = [asyncio.gather(*[member.say(room, "hi") for member in members]) for room in rooms]
+    firsts = [asyncio.create_task(member.until(lambda r: "rooms" in r)) for member in members]
+    await asyncio.wait(firsts, return_when=asyncio.FIRST_COMPLETED)
+    heard = {r for first in firsts if first.done() for r in rooms if timeline(first.result(), r)}
+    assert heard
+    assert heard != set(rooms)
+    assert not all(send.done() for send in sends)
+    await asyncio.gather(*sends, *firsts)
+    for member in members:
+        member.close()

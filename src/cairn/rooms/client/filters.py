@@ -16,14 +16,15 @@ T = TypeVar("T")
 MAX_FILTER_BYTES = 64 << 10
 MAX_LIMIT = 1000
 
+Patterns = Annotated[tuple[Annotated[str, Meta(max_length=255)], ...], Meta(max_length=200)]
 Users = frozenset[Annotated[str, Meta(pattern=r"^@.*:")]]
 Rooms = frozenset[Annotated[str, Meta(pattern=r"^!")]]
 
 
 class EventFilter(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=True):
     limit: Annotated[int, Meta(ge=0, le=2**53)] | None = None
-    types: tuple[str, ...] | None = None
-    not_types: tuple[str, ...] = ()
+    types: Patterns | None = None
+    not_types: Patterns = ()
     senders: Users | None = None
     not_senders: Users = frozenset()
     rooms: Rooms | None = None

@@ -7,6 +7,8 @@ show, and a timeline that would end a key on the loser of a conflict starts afte
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from cairn.protocol import names
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.cursors import cursor_token
@@ -20,6 +22,8 @@ from cairn.rooms.model import EMPTY_STATE, START, Entry, StateVersion
 MAX_SCANNED = 5000
 MAX_TIMELINE_BYTES = 4 << 20
 MAX_LAZY_MEMBER_CHANGES = 5000
+MAX_EAGER_MEMBERS = 50_000
+"""A larger room's members are loaded lazily for everyone, since a reply is built in memory."""
 
 
 class Stretch:
@@ -29,6 +33,8 @@ class Stretch:
         room = self._room = sight.room
         self._sight = sight
         self._view = view
+        if sum(room.head.member_counts.values()) > MAX_EAGER_MEMBERS:
+            self._view = replace(view, state=replace(view.state, lazy_load_members=True))
         self._news = news
         self._since = since
         self._through = through
