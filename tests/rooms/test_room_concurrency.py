@@ -21,8 +21,10 @@ async def test_readers_get_exact_answers_throughout(tmp_path, monkeypatch):
     def write(room):
         side = chance.randrange(2)
         event = next(changes[side]) if chance.random() < 0.4 else branches[side].say()
+        # Copied first: other writers extend the branch while this one waits for the lock.
+        state = dict(branches[side].state)
         receive(room, event)
-        known.append((event.event_id, dict(branches[side].state)))
+        known.append((event.event_id, state))
 
     def read(room):
         for cache in (event_store._events, event_store._records, history._lines, history._newest):
