@@ -74,6 +74,17 @@ class Programs:
                 self._cpu_seconds[process] = times.user + times.system
         return sum(self._cpu_seconds.values())
 
+    def cpu_by_process(self) -> dict[tuple[str, int], float]:
+        """CPU time so far, by pid and by the name of the program or Python module."""
+        self.cpu_seconds()
+        found = {}
+        for process, seconds in self._cpu_seconds.items():
+            with contextlib.suppress(psutil.Error):
+                words = process.cmdline()
+                name = words[words.index("-m") + 1] if "-m" in words else process.name()
+                found[name.rpartition(".")[2], process.pid] = seconds
+        return found
+
     def memory_bytes(self) -> int:
         """Resident memory; pages shared between processes count once for each."""
         total = 0

@@ -27,14 +27,23 @@ class Bench:
     def run(self, rate: float, seconds: float) -> Json:
         server = self._server
         disk_before, cpu_before = (server.disk_bytes(), server.cpu_seconds()) if server else (0, 0)
+        processes_before = self._cpu_by_process()
         stage = Stage(next(self._numbers), rate, seconds, time.time() + _NOTICE_SECONDS)
         self._fleet.offer(stage)
+        cores: dict[str, list[float]] = {}
+        for process, used in self._cpu_by_process().items():
+            if process in processes_before:
+                share = (used - processes_before[process]) / seconds
+                cores.setdefault(process[0], []).append(share)
         self._drain()
         cost = None
         if server is not None:
             cpu, disk = server.cpu_seconds() - cpu_before, server.disk_bytes()
-            cost = ServerCost(cpu, disk, disk - disk_before, server.programs.memory_bytes())
+            cost = ServerCost(cpu, disk, disk - disk_before, server.programs.memory_bytes(), cores)
         return report(stage, self._fleet.finish(), cost)
+
+    def _cpu_by_process(self) -> dict[tuple[str, int], float]:
+        return self._server.programs.cpu_by_process() if self._server else {}
 
     def _drain(self) -> None:
         """Taking a tally stalls the load processes, so the last replies get their time first."""

@@ -21,6 +21,8 @@ class ServerCost:
     disk_bytes: int
     disk_growth_bytes: int
     memory_bytes: int
+    cores: dict[str, list[float]]
+    """What each process of each program used while the load was offered."""
 
 
 def is_complete(tally: Tally) -> bool:
@@ -74,6 +76,10 @@ def _server(cost: ServerCost, events: int) -> Json:
         "disk_bytes": cost.disk_bytes,
         "disk_growth_per_event": _ratio(cost.disk_growth_bytes, events),
         "memory_bytes": cost.memory_bytes,
+        "cores": {
+            name: {"all": round(sum(used), 2), "busiest": round(max(used), 2)}
+            for name, used in sorted(cost.cores.items())
+        },
     }
 
 
