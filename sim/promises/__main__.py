@@ -1,0 +1,135 @@
+"""`python -m sim.promises`. The verdict goes to standard output, and is the exit code."""
+
+import asyncio
+import contextlib
+import json
+import signal
+import sys
+from pathlib import Path
+from typing import Any
+
+import click
+
+from sim.promises.external import RemoteOperator
+from sim.promises.faults import FAULTS
+from sim.promises.judge.verdict import judge
+from sim.promises.local import MOVE, Trial, draw_faults, run_trial
+from sim.promises.record import Recorder, now, read_record
+from sim.promises.session import Load, Session, Site
+from sim.servers.authority import Authority
+from sim.target import Target
+from sim.workloads.fleet import allow_many_files
+
+_PATH = click.Path(path_type=Path)
+_EXISTING = click.Path(exists=True, path_type=Path)
+_PEERS = 3
+
+
+def _load_options(command: Any) -> Any:
+    usual = Load()
+    for option in (
+        click.option("--seed", default=usual.seed),
+        click.option("--rate", default=usual.rate, help="Events/s, besides two a second a room."),
+        click.option("--rooms", type=click.IntRange(min=1), default=usual.rooms),
+        click.option("--keep-newest", default=usual.keep_newest, help="For `cairn compact`."),
+    ):
+        command = option(command)
+    return command
+
+
+@click.group(context_settings={"show_default": True})
+def cli() -> None:
+    """Check that a cluster keeps its promises while its machines fail."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+    allow_many_files()
+
+
+@cli.command()
+@_load_options
+@click.option("--out", type=_PATH, required=True, help="A new directory for the record and logs.")
+@click.option("--nodes", type=click.IntRange(min=3), default=5)
+@click.option("--engine", default="rocksdb")
+@click.option("--fault", "faults", type=click.Choice([*FAULTS, MOVE]), multiple=True)
+@click.option("--draw", type=click.IntRange(0, len(FAULTS)), default=3, help="Without --fault.")
+@click.option("--program", type=_EXISTING, help="Another build's `cairn` command.")
+def local(
+    out: Path,
+    nodes: int,
+    engine: str,
+    faults: tuple[str, ...],
+    draw: int,
+    program: Path | None,
+    **given: Any,
+) -> None:
+    """Start a cluster here, and put it through faults that are named or drawn from the seed."""
+    if out.exists():
+        raise click.UsageError(f"{out} exists")
+    load = Load(**given)
+    trial = Trial(load, faults or draw_faults(load.seed, draw), nodes, engine, program=program)
+    click.echo(f"Faults: {trial.faults}", err=True)
+    _conclude(run_trial(trial, out))
+
+
+@cli.command()
+@_load_options
+@click.option("--out", type=_PATH, required=True, help="The file for the record.")
+@click.option("--dir", "directory", type=_EXISTING, required=True, help="The cluster's directory.")
+@click.option("--server-name", required=True)
+@click.option("--addresses", required=True, help="The nodes' TLS ports, as host:port,host:port.")
+@click.option("--ca", type=_EXISTING, required=True, help="Made by `sim certificate`.")
+@click.option("--host", default="127.0.0.1", help="This machine, as the cluster reaches it.")
+@click.option("--bind", default="127.0.0.1")
+@click.option("--base-port", default=12000, help="The first scripted server's port.")
+@click.option("--seconds", default=60.0)
+@click.option("--until", type=_PATH, help="End the load early once this file exists.")
+def external(
+    out: Path,
+    directory: Path,
+    server_name: str,
+    addresses: str,
+    ca: Path,
+    host: str,
+    bind: str,
+    base_port: int,
+    seconds: float,
+    until: Path | None,
+    **given: Any,
+) -> None:
+    """Load and audit a running cluster. Faults come from outside, and end before the load does."""
+    authority = Authority(ca)
+    urls = tuple(f"https://{address}" for address in addresses.split(","))
+    names = [f"{host}:{base_port + number}" for number in range(_PEERS)]
+    site = Site(
+        Target(server_name, urls, authority.certificate), authority.issue(host), names, bind
+    )
+
+    async def wait() -> None:
+        click.echo("The load has begun", err=True)
+        end = now() + seconds
+        while now() < end and not (until and until.exists()):
+            await asyncio.sleep(0.5)
+
+    with contextlib.closing(Recorder(out)) as recorder:
+        asyncio.run(Session(Load(**given), site, RemoteOperator(directory), recorder).run(wait))
+    _conclude(out)
+
+
+@cli.command("judge")
+@click.argument("record", type=_EXISTING)
+@click.option("--faults", type=_EXISTING, help='Lines of {"name": ..., "began": UNIX_TIME}.')
+def judge_again(record: Path, faults: Path | None) -> None:
+    """Judge a record, and time the faults that came from outside."""
+    _conclude(record, faults)
+
+
+def _conclude(path: Path, faults: Path | None = None) -> None:
+    record = read_record(path)
+    if faults:
+        record["fault"] += map(json.loads, faults.read_text().splitlines())
+    verdict = judge(record)
+    click.echo(json.dumps(verdict, indent=1))
+    sys.exit(0 if verdict["passed"] else 1)
+
+
+if __name__ == "__main__":
+    cli(prog_name="python -m sim.promises")

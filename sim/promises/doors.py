@@ -1,0 +1,133 @@
+"""Requests to any node of a cluster, repeated until one of them gives a definite answer."""
+
+import asyncio
+import random
+import ssl
+from collections import Counter
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import quote, urlencode
+
+import orjson
+
+from sim.matrix.signing import Json, Signer, canonical
+from sim.promises.record import Recorder, now
+from sim.wire.client import HttpClient
+
+PATIENCE_SECONDS = 240.0
+_HASTY_SECONDS = 2.0
+_LONGEST_WAIT_SECONDS = 70.0
+
+
+@dataclass(frozen=True, slots=True)
+class Answer:
+    status: int
+    """0 if no node gave a definite answer in time."""
+    body: bytes
+    began: float
+    ended: float
+    lost_attempts: int
+    """Earlier attempts, each of which may have taken effect, or may yet."""
+
+    @property
+    def json(self) -> Any:
+        return orjson.loads(self.body)
+
+    @property
+    def timing(self) -> Json:
+        return {"began": self.began, "ended": self.ended, "lost_attempts": self.lost_attempts}
+
+
+class WrongAnswerError(Exception):
+    """The answer is in the record, and whatever depended on it cannot go on."""
+
+
+def path_of(*segments: str, **query: str | int | list[str] | None) -> str:
+    given = urlencode({name: value for name, value in query.items() if value is not None}, True)
+    return "".join(f"/{quote(part, safe='')}" for part in segments) + (f"?{given}" if given else "")
+
+
+class Doors:
+    """Each attempt goes to a random node, so a paused or cut-off one keeps getting requests."""
+
+    def __init__(
+        self, server_name: str, urls: Sequence[str], tls: ssl.SSLContext, recorder: Recorder
+    ) -> None:
+        self.server_name = server_name
+        self.urls = list(urls)
+        """May be replaced at any time, as after a move."""
+        self.retries: Counter[str] = Counter()
+        self._tls = tls
+        self._recorder = recorder
+        self._pools: dict[tuple[str, int], HttpClient] = {}
+
+    async def client(
+        self, token: str, method: str, path: str, body: Json | bytes | None = None, **options: Any
+    ) -> Answer:
+        """`path` follows `/_matrix/client/v3`, unless it starts with `/_matrix`."""
+        path = path if path.startswith("/_matrix") else f"/_matrix/client/v3{path}"
+        content = body if isinstance(body, bytes) else b"" if body is None else orjson.dumps(body)
+        return await self._ask(method, path, content, token and f"Bearer {token}", **options)
+
+    async def peer(
+        self, signer: Signer, method: str, path: str, body: Json | None = None, **options: Any
+    ) -> Answer:
+        """`path` follows `/_matrix/federation/v1`."""
+        path = f"/_matrix/federation/v1{path}"
+        content = b"" if body is None else canonical(body)
+        header = signer.authorization(method, path, self.server_name, content)
+        return await self._ask(method, path, content, header, **options)
+
+    def close(self) -> None:
+        for pool in self._pools.values():
+            pool.close()
+
+    async def _ask(
+        self,
+        method: str,
+        path: str,
+        content: bytes,
+        header: str,
+        *,
+        allowed: Collection[int] = (200,),
+        hasty: bool = False,
+        url: str | None = None,
+    ) -> Answer:
+        """A `hasty` caller soon gives up on a silent node. Others wait, and so hear what a paused
+        node says when it wakes. `url` takes the first attempt."""
+        began, attempts, status, body = now(), 0, 0, b""
+        wait = _HASTY_SECONDS if hasty else _LONGEST_WAIT_SECONDS
+        while now() < began + PATIENCE_SECONDS:
+            pool, url = self._pool(url or random.choice(self.urls)), None
+            try:
+                async with asyncio.timeout(wait):
+                    response = await pool.request(method, path, content, header, wait + 1)
+                if response.status != 429 and response.status < 500:
+                    status, body = response.status, response.body
+                    break
+                self.retries[f"{response.status} {response.body[:100]!r}"] += 1
+            except OSError as error:
+                self.retries[type(error).__name__] += 1
+                if isinstance(error, TimeoutError):
+                    wait = min(1.5 * wait, _LONGEST_WAIT_SECONDS)
+                elif isinstance(error, ConnectionRefusedError):
+                    # Nothing was sent, so this attempt leaves no doubt.
+                    await asyncio.sleep(min(0.02 + (now() - began) / 10, 1.0))
+                    continue
+            attempts += 1
+            await asyncio.sleep(min(0.02 * 2 ** min(attempts, 6), 1.0))
+        answer = Answer(status, body, began, now(), attempts)
+        if status not in allowed:
+            shown = body[:300].decode(errors="replace")
+            request = f"{method} {path}"
+            self._recorder.note("wrong", request=request, status=status, body=shown, began=began)
+            raise WrongAnswerError(f"{request} gave {status} {shown}")
+        return answer
+
+    def _pool(self, url: str) -> HttpClient:
+        # A pool keeps few idle connections, and long polls would use them all up.
+        key = (url, random.randrange(4))
+        if key not in self._pools:
+            self._pools[key] = HttpClient([url], self._tls)
+        return self._pools[key]

@@ -1,0 +1,135 @@
+"""The faults that one machine can stage. Each leaves the cluster healthy."""
+
+from collections.abc import Callable, Sequence
+
+from sim.promises.rig import Rig
+from sim.servers.cairn import Node
+
+Fault = Callable[[Rig], None]
+
+
+def _kill(rig: Rig, name: str, victims: Sequence[Node]) -> None:
+    with rig.fault(name, victims):
+        rig.cluster.kill(*victims)
+        rig.linger()
+        rig.cluster.restart(*victims)
+
+
+def _pause(rig: Rig, name: str, victims: Sequence[Node]) -> None:
+    with rig.fault(name, victims):
+        rig.cluster.pause(*victims)
+        rig.linger(6, 12)
+        rig.cluster.resume(*victims)
+
+
+def _erase(rig: Rig, name: str, victims: Sequence[Node], *, replace: bool = False) -> None:
+    with rig.fault(name, victims):
+        rig.cluster.erase(*victims)
+        rig.linger()
+        for node in victims if replace else ():
+            rig.cluster.run("node", "replace", node.name)
+        rig.cluster.restart(*victims)
+
+
+def _others(rig: Rig, first: Sequence[Node]) -> list[Node]:
+    names = {node.name for node in first}
+    return rig.rng.sample([n for n in rig.cluster.nodes() if n.name not in names], len(first))
+
+
+def _stutter(rig: Rig) -> None:
+    """Pauses about as long as a lease, so that owners wake on either side of being deposed."""
+    victims = rig.pick(1)
+    with rig.fault("stutter", victims):
+        for _ in range(4):
+            rig.cluster.pause(*victims)
+            rig.linger(1.0, 4.0)
+            rig.cluster.resume(*victims)
+            rig.linger(0.1, 1.0)
+
+
+def _roll_back(rig: Rig) -> None:
+    victims = rig.minority()
+    with rig.fault("copy disks", victims):
+        rig.copy_disks(victims)
+    rig.linger(10, 20)
+    with rig.fault("roll back minority", victims):
+        rig.cluster.kill(*victims)
+        rig.roll_back(victims)
+        rig.cluster.restart(*victims)
+
+
+def _lose_the_overlap(rig: Rig) -> None:
+    """The order in which stock etcd loses a write.
+
+    A bare majority takes writes and stops. One of it is rolled back, and starts with those that
+    missed the writes. Only later does the rest return.
+    """
+    cluster, behind = rig.cluster, rig.minority()
+    names = {node.name for node in behind}
+    majority = [node for node in cluster.nodes() if node.name not in names]
+    rolled = majority[: len(majority) - len(behind)]
+    with rig.fault("old disk joins those left behind", [*behind, *rolled]):
+        rig.copy_disks(rolled)
+        rig.linger(2, 3)
+        cluster.kill(*behind)
+        rig.linger(8, 10)
+        cluster.kill(*majority)
+        rig.roll_back(rolled)
+        cluster.restart(*behind, *rolled)
+        rig.linger(10, 12)
+        cluster.restart(*majority[len(rolled) :])
+
+
+def _flip_fragments(rig: Rig) -> None:
+    victims = rig.minority()
+    with rig.fault("flip fragments", victims):
+        for node in victims:
+            rig.flip_bytes(node.directory / "vault", 0.5)
+        rig.linger()
+
+
+def _corrupt_engines(rig: Rig) -> None:
+    victims = rig.minority()
+    with rig.fault("corrupt engines", victims):
+        rig.cluster.kill(*victims)
+        for node in victims:
+            rig.flip_bytes(node.directory / "engines", 0.7)
+        rig.cluster.restart(*victims)
+
+
+def _erase_twice(rig: Rig) -> None:
+    first = rig.minority()
+    _erase(rig, "erase and replace minority", first, replace=True)
+    _erase(rig, "erase the others", _others(rig, first))
+
+
+def _pause_then_erase(rig: Rig) -> None:
+    """Whatever was written during the pause is only on nodes that were awake."""
+    cluster, first = rig.cluster, rig.minority()
+    second = _others(rig, first)
+    with rig.fault("pause minority, erase the others", [*first, *second]):
+        cluster.pause(*first)
+        rig.linger(12, 18)
+        cluster.resume(*first)
+        cluster.erase(*second)
+        rig.linger()
+        cluster.restart(*second)
+
+
+FAULTS: dict[str, Fault] = {
+    "kill": lambda rig: _kill(rig, "kill one", rig.pick(1)),
+    "pause": lambda rig: _pause(rig, "pause one", rig.pick(1)),
+    "stutter": _stutter,
+    "kill-leader": lambda rig: _kill(rig, "kill leader", [rig.leader()]),
+    "pause-leader": lambda rig: _pause(rig, "pause leader", [rig.leader()]),
+    "kill-minority": lambda rig: _kill(rig, "kill minority", rig.minority()),
+    "pause-minority": lambda rig: _pause(rig, "pause minority", rig.minority()),
+    "kill-all": lambda rig: _kill(rig, "kill all", rig.cluster.nodes()),
+    "erase": lambda rig: _erase(rig, "erase minority", rig.minority()),
+    "roll-back": _roll_back,
+    "lose-overlap": _lose_the_overlap,
+    "flip": _flip_fragments,
+    "corrupt-engine": _corrupt_engines,
+    "erase-twice": _erase_twice,
+    "pause-then-erase": _pause_then_erase,
+}

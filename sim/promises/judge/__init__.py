@@ -1,0 +1,1 @@
+"""Judges a record against each promise. Nothing here talks to a server."""

@@ -1,0 +1,44 @@
+"""How long each fault kept sends waiting."""
+
+import bisect
+from itertools import pairwise
+
+from sim.matrix.signing import Json
+from sim.promises.judge.graph import by_field
+from sim.promises.record import Record
+
+
+def time_faults(record: Record) -> list[Json]:
+    """A fault's window runs to the start of the next, so it includes the return of the nodes."""
+    began, ended = record["load_began"][0]["at"], record["load_ended"][0]["at"]
+    faults = [{"name": "none", "began": began}, *sorted(record["fault"], key=lambda f: f["began"])]
+    acknowledged = [
+        [began, *(entry["at"] for entry in entries)]
+        for entries in by_field(record["sent"], "room").values()
+    ]
+    waits = sorted(
+        (entry["due"], entry["at"] - entry["due"])
+        for entry in (*record["sent"], *record["pushed"])
+        if entry["due"]
+    )
+    rows = []
+    for fault, following in pairwise([*faults, {"began": ended}]):
+        start, end = fault["began"], following["began"]
+        during = sorted(
+            wait for _, wait in waits[bisect.bisect(waits, (start,)) : bisect.bisect(waits, (end,))]
+        )
+        rows.append(
+            {name: value for name, value in fault.items() if name not in ("kind", "at", "began")}
+            | {
+                "at_s": round(start - began),
+                "outage_s": round(max(_longest_gap(each, start, end) for each in acknowledged), 1),
+                "p99_ms": round(1000 * during[len(during) * 99 // 100]) if during else None,
+            }
+        )
+    return rows
+
+
+def _longest_gap(times: list[float], start: float, end: float) -> float:
+    """The longest time without an acknowledged send that began in, or reaches into, the window."""
+    inside = times[bisect.bisect(times, start) : bisect.bisect(times, end) + 1]
+    return max((later - earlier for earlier, later in pairwise([start, *inside])), default=0.0)

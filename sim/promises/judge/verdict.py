@@ -1,0 +1,37 @@
+"""The whole judgement of a record."""
+
+from sim.matrix.signing import Json
+from sim.promises.judge.accounts import judge_accounts
+from sim.promises.judge.findings import Findings
+from sim.promises.judge.graph import graphs_of
+from sim.promises.judge.rooms import RoomJudge
+from sim.promises.judge.timelines import judge_timelines
+from sim.promises.judge.timing import time_faults
+from sim.promises.record import Record
+
+
+def judge(record: Record) -> Json:
+    findings = Findings()
+    for entry in record["wrong"]:
+        complaint = f"status {entry['status']}" if entry["status"] else "no answer in time"
+        findings.require("answers", False, complaint, entry)
+    for entry in record["broken"]:
+        findings.require("answers", False, "the run broke", entry["what"], entry["at"])
+    for entry in record["disk"]:
+        findings.require("bounded", entry["used"] <= entry["budget"], "over budget", entry)
+    if not findings.require("answers", record["audit_ended"], "the audit did not finish"):
+        return findings.summary()
+    graphs = graphs_of(record)
+    RoomJudge(record, graphs, findings).judge()
+    judge_timelines(record, graphs, findings)
+    judge_accounts(record, findings)
+    return findings.summary() | {
+        "events": len(record["event"]),
+        "rejected": sum(len(graph.oracle.rejected) for graph in graphs.values()),
+        "compactions": sum(entry["finished"] for entry in record["compaction"]),
+        "peak_disk_share": round(
+            max((e["used"] / e["budget"] for e in record["disk"]), default=0), 2
+        ),
+        "retries": record["retries"][0]["counts"],
+        "faults": time_faults(record),
+    }

@@ -1,0 +1,190 @@
+"""The members, rooms and remote servers of one run."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import secrets
+import traceback
+from collections import deque
+from collections.abc import Coroutine, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from sim.matrix.events import MEMBER, POWER_LEVELS, Event, server_of
+from sim.matrix.signing import Json, encode_base64
+from sim.promises.doors import Answer, Doors, WrongAnswerError, path_of
+from sim.promises.peers import GrudgingRoom, Peer
+from sim.promises.record import Recorder
+from sim.remote.federation import Federation
+from sim.remote.server import RemoteServer
+
+_MEMBERS_PER_ROOM = 4
+_ENCRYPTION = {"type": "m.room.encryption", "content": {"algorithm": "m.megolm.v1.aes-sha2"}}
+
+
+@dataclass(frozen=True, slots=True)
+class Member:
+    id: str
+    device: str
+    token: str
+
+
+@dataclass(slots=True, eq=False)
+class Place:
+    """A room. Its first member created it."""
+
+    graph: GrudgingRoom
+    members: list[Member]
+    encrypted: bool
+    published: list[Event] = field(default_factory=list)
+    """Remote messages, for late events to hang from."""
+    visitors: dict[str, Event] = field(default_factory=dict)
+    """Each remote visitor's last membership event."""
+    owed: set[str] = field(default_factory=set)
+    """Events that members must be able to read in the end."""
+    recent: deque[str] = field(default_factory=lambda: deque(maxlen=2000))
+    """Acknowledged local events."""
+
+    @property
+    def id(self) -> str:
+        return self.graph.id
+
+    @property
+    def steward(self) -> Member:
+        return self.members[0]
+
+
+class World:
+    def __init__(self, doors: Doors, federation: Federation, recorder: Recorder, seed: int) -> None:
+        self.doors = doors
+        self.federation = federation
+        self.note = recorder.note
+        self.rng = random.Random(seed)
+        self.members: list[Member] = []
+        self.places: list[Place] = []
+        self.peers: list[Peer] = []
+        self.tasks: set[asyncio.Task[None]] = set()
+        """Requests under way, which the audit waits for."""
+        self._recorder = recorder
+        self._run = secrets.token_hex(3)
+        self._numbers = itertools.count()
+        self._recorded: set[str] = set()
+
+    def fresh_name(self) -> str:
+        return f"p{self._run}n{next(self._numbers)}"
+
+    def spawn(self, work: Coroutine[Any, Any, object]) -> None:
+        task = asyncio.create_task(self.guarded(work))
+        self.tasks.add(task)
+        task.add_done_callback(self.tasks.discard)
+
+    async def guarded(self, work: Coroutine[Any, Any, object]) -> None:
+        """An answer of the wrong shape ends only this work, and fails the run."""
+        try:
+            with contextlib.suppress(WrongAnswerError):
+                await work
+        except Exception as error:
+            self.note("broken", what="".join(traceback.format_exception(error, limit=-2)))
+
+    async def ask(
+        self, who: Member, method: str, path: str, body: Json | bytes | None = None, **options: Any
+    ) -> Answer:
+        return await self.doors.client(who.token, method, path, body, **options)
+
+    async def register(self) -> Member:
+        """If a lost attempt took the name, another is tried."""
+        while True:
+            body = {"username": self.fresh_name(), "auth": {"type": "m.login.dummy"}}
+            answer = await self.doors.client("", "POST", "/register", body, allowed=(200, 400))
+            if answer.status == 200:
+                reply = answer.json
+                return Member(reply["user_id"], reply["device_id"], reply["access_token"])
+            if not answer.lost_attempts:
+                self.note("wrong", request="POST /register", status=400, body=str(answer.json))
+
+    def record_event(self, graph: GrudgingRoom, event: Event, **marks: bool) -> None:
+        if event.id not in self._recorded:
+            self._recorded.add(event.id)
+            self.note("event", room=graph.id, id=event.id, pdu=event.fragment, **marks)
+
+    async def populate(self, rooms: int, peer_names: Sequence[str | None]) -> None:
+        for name in peer_names:
+            self._add_peer(await self.federation.add_server(name))
+        keys = await self.federation.commons.keyring.keys(self.doors.server_name)
+        self.note(
+            "world",
+            server_name=self.doors.server_name,
+            keys={name: encode_base64(key) for name, key in keys.items()},
+            peers=[peer.server.name for peer in self.peers],
+        )
+        self.members = await asyncio.gather(*(self.register() for _ in range(rooms + 4)))
+        self.places = await asyncio.gather(*map(self._found, range(rooms)))
+
+    def _add_peer(self, server: RemoteServer) -> None:
+        peer = Peer(server, self.doors, self._recorder)
+        self.peers.append(peer)
+        server.on_pdu = lambda pdu: self._hear(peer, pdu)
+        server.on_edu = lambda edu: self._hear_edu(edu)
+
+    def _hear(self, peer: Peer, pdu: Json) -> None:
+        graph = self.federation.commons.rooms.get(pdu["room_id"])
+        if isinstance(graph, GrudgingRoom) and server_of(pdu["sender"]) == self.doors.server_name:
+            event = Event.parse(pdu, graph.version)
+            graph.theirs.add(event.id)
+            self.record_event(graph, event)
+            peer.received.add(event.id)
+            self.note("delivered", peer=peer.server.name, id=event.id)
+
+    def _hear_edu(self, edu: Json) -> None:
+        if edu["edu_type"] == "m.direct_to_device":
+            message_id = edu["content"]["message_id"]
+            for user, devices in edu["content"]["messages"].items():
+                for content in devices.values():
+                    self.note("device_got", to=user, message_id=message_id, **content)
+
+    async def _found(self, number: int) -> Place:
+        version, encrypted = (12, 11, 10)[number % 3], number % 2 == 1
+        others = [member for member in self.members if member is not self.members[number]]
+        members = [self.members[number], *self.rng.sample(others, _MEMBERS_PER_ROOM - 1)]
+        options = {
+            "preset": "public_chat",
+            "room_version": str(version),
+            "initial_state": [_ENCRYPTION] if encrypted else [],
+        }
+        room_id = (await self.ask(members[0], "POST", "/createRoom", options)).json["room_id"]
+        for member in members[1:]:
+            await self.ask(member, "POST", path_of("join", room_id), {})
+        place = Place(GrudgingRoom(room_id, version), members, encrypted)
+        self.federation.commons.rooms[room_id] = place.graph
+        await self._federate(place)
+        self.note("room", room=room_id, version=version, members=[each.id for each in members])
+        return place
+
+    async def _federate(self, place: Place) -> None:
+        """The oracle needs the whole graph, so the past is copied before anything is compacted."""
+        graph, first = place.graph, self.peers[0]
+        for peer in self.peers:
+            await self.federation.link(peer.server).join(place.id, peer.resident)
+        path = path_of("backfill", place.id, v=list(graph.tips), limit=100)
+        for pdu in (await self.doors.peer(first.signer, "GET", path)).json["pdus"]:
+            graph.hold(Event.parse(pdu, graph.version))
+        for event in graph.events.values():
+            self.record_event(graph, event, founding=True)
+        graph.theirs.update(graph.events)
+        content = {"membership": "join"}
+        join = graph.add(first.signer, first.moderator, MEMBER, content, first.moderator)
+        self.record_event(graph, join, founding=True)
+        await self.federation.link(first.server).send([join])
+        await self.set_moderator_power(place, 50)
+
+    async def set_moderator_power(self, place: Place, level: int) -> None:
+        content = place.graph.state[POWER_LEVELS].pdu["content"]
+        content["users"] = content.get("users", {}) | {self.peers[0].moderator: level}
+        await self.set_state(place, POWER_LEVELS[0], content)
+
+    async def set_state(self, place: Place, kind: str, content: Json) -> None:
+        path = path_of("rooms", place.id, "state", kind, "")
+        answer = await self.ask(place.steward, "PUT", path, content)
+        self.note("state_set", room=place.id, id=answer.json["event_id"])
+        place.owed.add(answer.json["event_id"])
