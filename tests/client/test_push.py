@@ -54,6 +54,13 @@ async def add_pusher(member, url, pushkey, **data):
     return await member.request("POST", "/pushers/set", body)
 
 
+def shows(member, **content):
+    return lambda reply: any(
+        event["sender"] == member.user_id and content.items() <= event["content"].items()
+        for event in reply.get("presence", {}).get("events", ())
+    )
+
+
 async def pushkeys(member):
     return [pusher["pushkey"] for pusher in (await member.call("GET", "pushers"))["pushers"]]
 
@@ -192,12 +199,13 @@ async def test_pushers_end_when_rejected_or_taken_over(ada, bob, room, gateway):
 async def test_presence_reaches_only_those_who_share_a_room(ada, bob, eve, room):
     status = {"presence": "unavailable", "status_msg": "firing the kiln"}
     await ada.call("PUT", "presence", ada.user_id, "status", body=status)
-    (event,) = (await bob.sync())["presence"]["events"]
-    assert event["sender"] == ada.user_id
-    assert status.items() <= event["content"].items()
+    await bob.until(shows(ada, **status))
     await ada.sync(0, presence="online")
-    assert (await bob.sync())["presence"]["events"][0]["content"]["presence"] == "online"
+    await bob.until(shows(ada, presence="online"))
     seen = await bob.call("GET", "presence", ada.user_id, "status")
     assert seen["status_msg"] == "firing the kiln"
     assert await eve.call("GET", "presence", ada.user_id, "status") == {"presence": "offline"}
     assert "presence" not in await eve.now()
+    await eve.join(room)
+    await eve.until(shows(ada, presence="online"))
+    await bob.until(shows(eve, presence="offline"))

@@ -99,6 +99,7 @@ async def test_a_room_goes_from_invite_to_join_to_leave(ada, bob):
     await bob.join(room)
     found = section(await bob.sync(), room)
     assert ("m.room.create", "") in keys(found["state"]["events"] + found["timeline"]["events"])
+    assert found["timeline"]["limited"]
     await ada.say(room, "before")
     await ada.act(room, "kick", user_id=bob.user_id)
     await ada.say(room, "after")
@@ -121,6 +122,7 @@ async def test_left_rooms_are_in_a_first_sync_only_on_request_and_until_forgotte
         return section(await bob.now(room_filter(**parts)), room, "leave")
 
     assert await archived() is None
+    assert (await bob.read(room, "messages", dir="f", from_=bob.since)).ok()["chunk"] == []
     state = (await archived(include_leave=True, timeline={"limit": 0}))["state"]["events"]
     assert (MEMBER, bob.user_id) in keys(state)
     assert ("m.room.topic", "") not in keys(state)

@@ -106,7 +106,8 @@ async def test_typing_receipts_and_presence_arrive_only_from_their_own_server(ad
     def has_all(reply):
         typing.extend(ephemeral(reply, room.id, "m.typing"))
         receipts.extend(ephemeral(reply, room.id, "m.receipt"))
-        present.extend(event["sender"] for event in reply.get("presence", {}).get("events", ()))
+        events = reply.get("presence", {}).get("events", ())
+        present.extend(e["sender"] for e in events if e["content"]["presence"] == "online")
         return typing and receipts and present
 
     await ada.until(has_all)

@@ -105,6 +105,8 @@ def _joined(
     if since is None or room.position > since or question.full_state:
         stretch = Stretch(sight, question.views[want.view], news, since, through)
         stretch.add_timeline()
+        # One who rejoins may still hold a timeline, which this one does not continue.
+        news.is_limited |= want.is_new and question.since is not None
         if stretch.add_state(full=question.full_state):
             news.summary = summary_of(room)
             stretch.add_heroes(news.summary)
@@ -112,7 +114,8 @@ def _joined(
         news.typing = [user_id for user_id in typing if user_id not in viewer.ignored]
     news.receipts = receipts_for(room, viewer, since, through)
     news.devices = _devices(sight, question, want, through)
-    news.presence = presence_in(room.shard, room.room_id, since)
+    known_to = None if question.since is None else since or 0
+    news.presence = presence_in(room.shard, room.room_id, known_to)
     has_news = news.prev_batch or news.receipts or news.devices or news.presence
     return news if has_news or news.typing is not None else None
 

@@ -5,6 +5,8 @@ however many members those have. Only encrypted rooms and small ones carry such 
 public room they would be most of the traffic, and nobody would use them.
 """
 
+from collections.abc import Callable
+
 from lru import LRU
 
 from cairn.accounts.device_lists import LISTENERS, Change
@@ -17,7 +19,7 @@ from cairn.rooms.client.cards import ENCRYPTION_KEY
 from cairn.rooms.client.latest import Latest
 from cairn.rooms.client.updates import DeviceChange
 from cairn.rooms.model import StateChange
-from cairn.rooms.observers import on_state_change
+from cairn.rooms.observers import Hook, on_state_change
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 
@@ -33,6 +35,10 @@ OUTGROWN = Records(76, "rooms that track no devices", bool, Retention(Keep.FLOOR
 ENROLLING = Records(
     77, "rooms turning to encryption", bool, Retention(Keep.QUEUE, "Until members are tracked.")
 )
+
+
+on_shared: Hook[Callable[[Shard, str, str], None]] = Hook()
+"""On a user's shard: the user has joined a room that tracks its members."""
 
 
 class _Cache:
@@ -63,6 +69,8 @@ def set_shared(shard: Shard, user_id: str, room_id: str, is_shared: bool) -> Non
     shard.local(_Cache).rooms.pop(user_id, None)
     if is_shared:
         SHARED.put(shard, user_id, room_id, value=True)
+        for observer in on_shared.observers:
+            observer(shard, user_id, room_id)
     else:
         SHARED.delete(shard, user_id, room_id)
 

@@ -17,7 +17,7 @@ from cairn.cluster.shard import Shard, now_ms
 from cairn.cluster.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.client.companions import shared_rooms
+from cairn.rooms.client.companions import on_shared, shared_rooms
 from cairn.rooms.client.updates import ROOM, Presence
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote.outbound import broadcast_edu
@@ -95,12 +95,11 @@ def note_syncing(shard: Shard, user_id: str, state: str) -> None:
     _learn(shard, Presence(0, user_id, state, old.status, active_ms))
 
 
-@operation
-def introduce(shard: Shard, user_id: str, room_ids: list[str]) -> None:
-    """Tell rooms that the user has just joined."""
-    presence = read_presence(shard, user_id)
-    for room_id in set(room_ids).intersection(shared_rooms(shard, user_id)):
-        post(shard, note_presence, room_id, presence)
+@on_shared
+def _introduce(shard: Shard, user_id: str, room_id: str) -> None:
+    is_known = server_of(user_id) == shard.server_name or user_id in shard.local(_Memory).users
+    if is_known and shard.settings.of(PresenceSettings).enabled:
+        post(shard, note_presence, room_id, read_presence(shard, user_id))
 
 
 @operation
@@ -124,7 +123,7 @@ def note_presence(shard: Shard, room_id: str, presence: Presence) -> None:
     if len(known) > MAX_PER_ROOM:
         del known[next(iter(known))]
     ROOM.publish(shard, room_id, presence)
-    if server_of(user_id) == shard.server_name:
+    if server_of(user_id) == shard.server_name and presence.active_ms:
         update = {"user_id": user_id, "last_active_ago": 0, **presence_content(presence)}
         broadcast_edu(shard, room_id, "m.presence", {"push": [update]})
 

@@ -34,7 +34,7 @@ def default_content(user_id: str) -> bytes:
 
 
 def find_rule(rules: RuleSet, kind: str, rule_id: str) -> JsonObject:
-    for rule in rules[checked_kind(kind)]:
+    for rule in rules.get(kind, ()):
         if rule["rule_id"] == rule_id:
             return rule
     raise not_found("There is no such push rule")

@@ -9,7 +9,6 @@ from cairn.rooms.client.presence import (
     OFFLINE,
     REPORT_INTERVAL_S,
     PresenceSettings,
-    introduce,
     note_syncing,
     presence_content,
 )
@@ -38,10 +37,6 @@ class Attendance:
                 self._front.tasks.spawn(
                     self._front.cluster.call(note_syncing, self._user_id, state)
                 )
-
-    def enter(self, room_ids: list[str]) -> None:
-        if self._state != OFFLINE and self._is_enabled:
-            self._front.tasks.spawn(self._front.cluster.call(introduce, self._user_id, room_ids))
 
     def add(self, updates: list[Presence], ignored: frozenset[str]) -> None:
         """One change comes through each shared room, and those need not keep in step."""

@@ -174,7 +174,7 @@ class RoomReader:
             known[shard] = max(known[shard], fetched.memberships)
             if shard not in watcher.moved:
                 self.unsent -= fetched.whole
-            if fetched.answer.position:
+            if fetched.answer.position > token.shards.get(shard, 0):
                 token.shards[shard] = fetched.answer.position
             harvest.joined += map(Excerpt, fetched.answer.joined)
             harvest.left += fetched.answer.left
@@ -214,6 +214,8 @@ class RoomReader:
             fetched = _Fetched(Answer(0), {}, [], self.unsent & rooms.keys(), reader.position)
             self._fill(question, fetched, rooms, known)
             if not (joined or question.wants):
+                # The token may yet be used to page through a room that the user has left.
+                fetched.answer.position = max((m.room_position for m in rooms.values()), default=0)
                 return fetched
             with contextlib.suppress(Unavailable):
                 fetched.tails = await hub.follow_rooms(reader, joined)

@@ -114,8 +114,6 @@ class _Session:
             await self._watcher.wait(deadline - time.monotonic())
         if self._attendance.pending:
             reply.add_events("presence", self._attendance.take())
-        if reply.new_rooms and request.since and not request.full_state:
-            self._attendance.enter(reply.new_rooms)
         self._rooms.full_state = False
         self._next_batch = self._rooms.token.text()
         return reply.finish(self._next_batch, self._account.key_counts)
