@@ -14,7 +14,7 @@ from msgspec import Raw
 from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, Answer, dispatch, refusal
 from cairn.api.http import MAX_JSON_BYTES, Request
 from cairn.api.router import Router
-from cairn.cluster.client import CALL_PATIENCE_S
+from cairn.cluster.client import CALL_PATIENCE_S, Moved
 from cairn.cluster.topics import follow
 from cairn.move import target, tunnel
 from cairn.move.tunnel import Body, Envelope
@@ -177,7 +177,7 @@ class Gate:
                     raise
             await asyncio.sleep(RETRY_S)
         await asyncio.sleep(0)
-        raise Unavailable("The server has moved")
+        raise Moved("The server has moved")
 
 
 def _come_back() -> Answer:

@@ -23,6 +23,10 @@ CALL_PATIENCE_S = 50.0
 FIRST_RETRY_S, LAST_RETRY_S = 0.02, 0.2
 
 
+class Moved(Unavailable):
+    """The server is now on another cluster, so there is no point in trying again here."""
+
+
 class Cluster:
     def __init__(self, node: str, shard_count: int, dialer: Dialer) -> None:
         self.node = node

@@ -9,6 +9,7 @@ from msgspec import Raw
 
 from cairn.cluster.access import Access
 from cairn.cluster.client import Cluster
+from cairn.cluster.directory import VIEW_SPAN, parse_view
 from cairn.cluster.rpc import remote
 from cairn.cluster.shard import now_ms
 from cairn.move import custody, cutover, pairing
@@ -69,9 +70,11 @@ async def offer(target: Target, terms: pairing.Terms, size: pairing.Size) -> Non
 @remote
 async def copy_progress(target: Target) -> CopyProgress:
     cluster = target.workers()
-    view = cluster.view
+    # From the log, since a front's own view lags, and each call may reach another front.
+    view = parse_view((await target.access.log.read([VIEW_SPAN]))[0])
     if view.seal is None:
-        return CopyProgress(is_active=view.is_settled())
+        served = {index for worker in view.workers.values() for index in worker.serving}
+        return CopyProgress(is_active=len(served) == cluster.shard_count)
     calls = [cluster.dialer.call(cluster.address_of(w), report_progress) for w in view.workers]
     answers = await asyncio.gather(*calls, return_exceptions=True)
     reports = [answer for answer in answers if not isinstance(answer, BaseException)]

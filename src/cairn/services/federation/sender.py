@@ -8,6 +8,7 @@ import asyncio
 import logging
 from itertools import chain, count
 
+from cairn.cluster.client import Moved
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.remote.lanes import LANES, lane_of, share_lanes
 from cairn.rooms.remote.outbound_log import Pdu, Place, Pulled, acknowledge, pull
@@ -92,6 +93,8 @@ class _Shift:
         while True:
             try:
                 pulled = await front.cluster.call(pull, index, front.name, self._lanes, place)
+            except Moved:
+                return
             except (Unavailable, MatrixError) as error:
                 logger.warning("Shard %d's events cannot be sent yet: %s", index, error)
                 await asyncio.sleep(1)

@@ -1,0 +1,28 @@
+# Moving: mirror the log and the vault, and verify without stopping
+
+**Problem.** The new cluster has another size and engine, tables will be added later, and the pause must not
+grow with the data. At activation five of its nodes may be lost, so its copy must already be durable there.
+
+| Option | Verdict |
+|---|---|
+| Export and import each table | Reasoned. Needs code for every table, and a way to follow each |
+| New workers restore from the old log and vault, and snapshot themselves at the end | Reasoned. The least code, but the last snapshot is inside the pause, and the new cluster needs a credential of the old authority, which cannot be revoked after an abort |
+| The new cluster applies old records as commits of its own | Reasoned. It would write blobs in the old cluster's namespace while that one still does |
+| **Mirror each shard's log keys and blobs, unchanged** | Built. The result is an ordinary shard, so activation is an ordinary failover |
+
+The runtime needed one new rule for both sides: under a seal, nobody owns a shard. A standby is a cluster that
+starts sealed, and a retired one stays sealed. Epochs jump to the next multiple of 10^9, because blobs are
+copied before they are published, and a name of the old cluster's may be here with no record that mentions it.
+
+**Verifying.** A digest of a whole shard needs a frozen engine, and a digest kept up on every write needs the
+old value of each row. Instead the old owner digests 1,000 rows at a time and names its last record, and the copy
+steps to exactly that record. The only cost on the write path is one xxh3 of each record, for the running digest.
+
+**Pins.** The plan was a list of blobs that the old cluster must not delete. But copying an old snapshot is of no
+use once the segments after it are gone, and a catalogued blob that is deleted need not be copied at all. So a pin
+only puts off the next snapshot.
+
+**What went wrong.** One copy in the first 30 runs of the fault tests never caught up, and logged nothing. Its log
+was gone by the time we looked. The likely cause was found elsewhere in the same hour: a snapshot overtaking a trim
+left a list of segments that ended early, on which a restore spun. A restore now fails if it cannot advance, and
+`move status` says what the copy is waiting for.
