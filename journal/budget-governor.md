@@ -1,0 +1,33 @@
+# The budget governor
+
+**Problem.** No sample of the disks may pass the budget, and yet as much history as fits must stay.
+A cut cannot be undone, and its effect reaches the disk seconds later, through merges and snapshots.
+
+| Option | Verdict |
+|---|---|
+| Count logical bytes and multiply | Reasoned only. It misses the log, block rounding, engine waste and narrow stripes, which is where surprises come from |
+| Give each shard an equal share | Reasoned only. Under Zipf traffic, busy rooms would keep hours of history and quiet ones years |
+| Measure the disks, and pick one cut-off time for all rooms | Chosen |
+
+Each room reports up to 64 evenly spaced arrival times, so choosing the cut-off reads a few rows a
+room and no bodies. The governor keeps no state that matters: any front can take over, and two at
+once only repeat a cut.
+
+## What failed
+
+The test fills a server with 400 MB of messages and lowers the budget to 60 MB.
+
+| Version | Messages kept |
+|---|---|
+| Free the whole measured excess, rest 3 s, repeat | 1.3 MB |
+| Wait until the disk stops falling, and take a large excess by halves | 17 MB |
+| Also cap the embedded log's WAL at 4 MB, down from 16 | Over the test's bar of 20 MB |
+
+The wrong guess was that a fixed rest would let the space come back. On a busy machine it did not,
+the second round saw nearly the same excess against far fewer messages, and it took them all. The
+budget was met, so a test of the upper bound alone would have passed. The test for "keeps what fits"
+is the one that matters.
+
+With a 60 MB budget the log's own share capped writes at about 2 MB/s, because records waited 1.5 s
+for the standby before they were trimmed. A crowded log is now trimmed at once, and the standby reads
+the vault instead.
