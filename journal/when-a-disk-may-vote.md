@@ -37,11 +37,18 @@ and lets every node with a full log start at once.
   old seat to the dead one instead of removing it, so the voters never fall below N − 1.
 - *A learner never notices that its leader has gone*, so its word that there is one is ignored.
 
-**Measured**, on one shared 32-core machine with a load average of 50 to 100.
+Random faults on twelve nodes found two more. A new member of etcd often waits out a 7 s timeout
+before it opens its port, which held up every joiner behind it, so its progress is now read from its
+files. And a snapshot that overtook a trim left a hole in a shard's list of segments, after which no
+worker could restore that shard (`tests/node/test_node_trim_race.py`).
+
+**Measured**, on one shared 32-core machine with a load average of 50 or more. The random faults came
+from a script that is not in the repository.
 
 | Trial | Result |
 |---|---|
 | 34 rounds on 3, 4 and 5 nodes under writes: erase or roll back a largest minority, kill up to all the others, then kill or pause more while they rejoin | All 14,246 acknowledged writes present. Healthy 2 to 34 s after the last fault |
+| The same after the two fixes: 7 rounds on 12 nodes and 10 on 3 | All 8,590 present. Healthy 4 to 19 s after the last fault |
 | One node of an idle three rejoins as a learner | 0.2 s from admission to voting |
 | 440 MB of commits through the log at the smallest budget | The log's directory peaked at 279 MB |
 
