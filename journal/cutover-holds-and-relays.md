@@ -32,6 +32,6 @@ repeats, reordering, stale reads and any number of drivers need no steps of thei
 attempts and two writes has 15,774 states, and two targets with one write have 7,250. It catches six planted
 faults. It covers the protocol, and takes the log's compare-and-swap and the copy on trust.
 
-**What the search could not see.** Under a workload, nine sends hung for as long as we waited. When a shard closed,
+**What the search could not see.** Under a workload, nine writes hung for as long as we waited. When a shard closed,
 the second operation waiting for a lock never woke. Every graceful handover of a busy shard had the same fault,
 and the small tests of a move had passed, since no two of their requests waited for one room.

@@ -18,8 +18,8 @@ from cairn.move.pairing import Terms, derive, stored_terms
 from cairn.move.state import ARRIVING, HURRIED_POLL_S, Watch
 from cairn.storage.errors import Unavailable
 
-TERMS_INTERVAL_S = 1.0
-RATE_SAMPLES = 10
+TERMS_INTERVAL_S = 0.5
+RATE_SAMPLES = 20
 PROOF_PATIENCE_S = 2.0
 
 
@@ -58,8 +58,7 @@ class Follower:
 
     async def _read_terms(self) -> None:
         """The operator may change the rate, or the old cluster's addresses, at any time."""
-        view = self._worker.cluster.view
-        if view.plan and view.seal != ARRIVING:
+        if self._worker.cluster.view.seal != ARRIVING:
             return
         if (terms := await stored_terms(self._worker.log)) is None:
             return

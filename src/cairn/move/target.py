@@ -75,7 +75,7 @@ async def copy_progress(target: Target) -> CopyProgress:
     if view.seal is None:
         served = {index for worker in view.workers.values() for index in worker.serving}
         return CopyProgress(is_active=len(served) == cluster.shard_count)
-    calls = [cluster.dialer.call(cluster.address_of(w), report_progress) for w in view.workers]
+    calls = [cluster.dialer.call(w.address, report_progress) for w in view.workers.values()]
     answers = await asyncio.gather(*calls, return_exceptions=True)
     reports = [answer for answer in answers if not isinstance(answer, BaseException)]
     found = {index: each for report in reports for index, each in report.shards.items()}

@@ -56,7 +56,7 @@ class Usher:
         home = self._access.home
         if home.farewell_file.exists():
             self._retire(pairing.read_farewell(home.farewell_file))
-        elif self._access.charter.is_standby:
+        elif home.pairing_file.exists():
             gateway = Gateway()
             gateway.provide(self._target, *target.OFFERED)
             gateway.provide(self.arrivals, *tunnel.OFFERED)
