@@ -8,7 +8,15 @@ from cairn.accounts.cross_signing import is_signing_key
 from cairn.accounts.device_keys import device_details, forget_device_keys
 from cairn.accounts.device_lists import device_changed
 from cairn.accounts.one_time_keys import forget_keys
-from cairn.accounts.sessions import DEVICES, MAX_DEVICES, SESSIONS, Device, Sessions, list_devices
+from cairn.accounts.sessions import (
+    DEVICES,
+    MAX_DEVICES,
+    SESSIONS,
+    Device,
+    Renewal,
+    Sessions,
+    list_devices,
+)
 from cairn.accounts.to_device import empty_inbox
 from cairn.accounts.users import require_account
 from cairn.cluster.operations import command, operation
@@ -24,6 +32,7 @@ class NewDevice(msgspec.Struct, array_like=True):
     token_hash: bytes
     name: str | None
     address: str
+    renewal: Renewal | None = None
 
 
 @command
@@ -37,9 +46,10 @@ def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | Non
             raise forbidden("That device ID is the name of a cross-signing key")
         devices = list_devices(shard, user_id)
         old = devices.get(new.device_id)
-        device = Device(new.token_hash, old.name if old else new.name, now_ms(), new.address)
+        name = old.name if old else new.name
+        device = Device(new.token_hash, name, now_ms(), new.address, new.renewal)
         DEVICES.put(shard, user_id, new.device_id, value=device)
-        started = [(new.token_hash, new.device_id, device.seen_ms)]
+        started = [device.started(new.device_id)]
         update = Sessions(account.is_admin, started, [old.token_hash] if old else [])
         SESSIONS.publish(shard, user_id, update, urgent=True)
         if old is None:

@@ -12,12 +12,33 @@ from cairn.protocol.canonical import JsonObject
 MAX_DEVICES = 500
 
 
+Started = tuple[bytes, str, int, int]
+"""Token hash, device ID, when it was last seen, and when the token expires or else 0."""
+
+
+class Renewal(msgspec.Struct, array_like=True):
+    token_hash: bytes
+    """Of the refresh token."""
+    expires_ms: int
+    """When the access token stops working."""
+    earlier_hash: bytes = b""
+    """Of the refresh token before, until the client shows that it got the new ones."""
+
+
 class Device(msgspec.Struct, array_like=True):
     token_hash: bytes
     """The SHA-256 of the device's one access token. The token itself is never stored."""
     name: str | None
     seen_ms: int
     seen_address: str
+    renewal: Renewal | None = None
+
+    def started(self, device_id: str) -> Started:
+        """A refreshed token counts as never seen, so that a front reports its first use."""
+        if self.renewal is None:
+            return self.token_hash, device_id, self.seen_ms, 0
+        seen_ms = 0 if self.renewal.earlier_hash else self.seen_ms
+        return self.token_hash, device_id, seen_ms, self.renewal.expires_ms
 
     def shown(self, device_id: str) -> JsonObject:
         """As its owner and the server's admins see it."""
@@ -28,8 +49,7 @@ class Device(msgspec.Struct, array_like=True):
 
 class Sessions(msgspec.Struct, array_like=True):
     is_admin: bool
-    started: list[tuple[bytes, str, int]] = []
-    """Token hash, device ID and when it was last seen."""
+    started: list[Started] = []
     ended: list[bytes] = []
 
 
@@ -49,7 +69,7 @@ def list_devices(shard: Shard, user_id: str) -> dict[str, Device]:
 def _all_sessions(shard: Shard, user_id: str) -> Sessions:
     account = ACCOUNTS.get(shard, user_id)
     devices = list_devices(shard, user_id).items()
-    started = [(device.token_hash, device_id, device.seen_ms) for device_id, device in devices]
+    started = [device.started(device_id) for device_id, device in devices]
     return Sessions(account is not None and account.is_admin, started)
 
 
@@ -57,7 +77,9 @@ SESSIONS = Topic("sessions", Sessions, _all_sessions)
 
 
 @operation
-def note_seen(shard: Shard, user_id: str, device_id: str, address: str) -> None:
-    if device := DEVICES.get(shard, user_id, device_id):
+def note_seen(shard: Shard, user_id: str, device_id: str, token_hash: bytes, address: str) -> None:
+    if (device := DEVICES.get(shard, user_id, device_id)) and device.token_hash == token_hash:
+        if device.renewal is not None:
+            device.renewal.earlier_hash = b""
         device.seen_ms, device.seen_address = now_ms(), address
         DEVICES.put(shard, user_id, device_id, value=device)

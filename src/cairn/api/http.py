@@ -33,7 +33,7 @@ class Response:
 
 
 Reply = dict[str, Any] | list[Any] | msgspec.Struct | bytes | Response
-"""All but a `Response` go out as JSON with status 200. Bytes and `msgspec.Raw` are not re-encoded."""
+"""All but a `Response` go out as JSON with status 200. Bytes and `msgspec.Raw` pass unchanged."""
 
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Reply]])
 
@@ -90,8 +90,10 @@ class Request(ABC):
 
     async def json(self, kind: type[T], limit: int = MAX_JSON_BYTES, empty: bytes = b"") -> T:
         """The body, checked against a type. `empty` stands in for a missing body."""
+        body = await self.body(limit) or empty
         try:
-            return msgspec.json.decode(await self.body(limit) or empty, type=kind)
+            # msgspec skips unknown fields unread, so it would miss bad UTF-8 in them.
+            return msgspec.json.decode(body if body.isascii() else body.decode(), type=kind)
         except msgspec.ValidationError as error:
             raise bad_json(str(error)) from error
         except (msgspec.DecodeError, UnicodeDecodeError) as error:

@@ -4,7 +4,12 @@ import time
 
 from cairn.api.http import Request
 from cairn.protocol.errors import MatrixError, forbidden
-from cairn.services.accounts.authenticator import SEEN_INTERVAL_S, Authenticator, Requester
+from cairn.services.accounts.authenticator import (
+    SEEN_INTERVAL_S,
+    Authenticator,
+    Requester,
+    expired_token,
+)
 from cairn.services.accounts.limits import Rate, limit_rate
 
 __all__ = ["Requester", "access_token", "authenticate", "authenticate_as"]
@@ -24,7 +29,9 @@ async def authenticate(request: Request, rate: Rate | None = None) -> Requester:
         raise MatrixError(401, "M_MISSING_TOKEN", "Missing access token")
     authenticator = request.front.service(Authenticator)
     session = authenticator.known(token) or await authenticator.look_up(token)
-    if time.time() > session.seen_s + SEEN_INTERVAL_S:
+    if (now_s := time.time()) > session.expires_s:
+        raise expired_token()
+    if now_s > session.seen_s + SEEN_INTERVAL_S:
         authenticator.note_seen(session, request.peer_address())
     if rate is not None:
         limit_rate(request.front, rate, session.requester.user_id)

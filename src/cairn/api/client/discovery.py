@@ -6,7 +6,8 @@ from cairn.api.client.auth import authenticate
 from cairn.api.http import Reply, Request, route
 from cairn.cluster.settings import Section
 from cairn.protocol.errors import not_found
-from cairn.protocol.versions import DEFAULT_ROOM_VERSION, ROOM_VERSIONS
+from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.services.rooms.settings import RoomSettings
 
 VERSIONS = ["r0.6.1", *(f"v1.{minor}" for minor in range(1, 13))]
 UNSTABLE_FEATURES: dict[str, bool] = {}
@@ -28,10 +29,11 @@ async def get_versions(request: Request) -> Reply:
 @route("GET", "/_matrix/client/v3/capabilities")
 async def get_capabilities(request: Request) -> Reply:
     await authenticate(request)
+    default = request.front.settings.of(RoomSettings).default_version
     available = dict.fromkeys(ROOM_VERSIONS, "stable")
     return {
         "capabilities": {
-            "m.room_versions": {"default": DEFAULT_ROOM_VERSION.identifier, "available": available},
+            "m.room_versions": {"default": default, "available": available},
             "m.change_password": {"enabled": True},
             "m.set_displayname": {"enabled": True},
             "m.set_avatar_url": {"enabled": True},

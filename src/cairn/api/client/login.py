@@ -1,12 +1,14 @@
 """Signing in and out."""
 
+import msgspec
+
 from cairn.accounts.devices import remove_devices, remove_other_devices
 from cairn.api.client.auth import authenticate
 from cairn.api.client.interactive import PASSWORD, Credentials
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.errors import MatrixError
-from cairn.services.accounts.limits import LOGIN, limit_rate
-from cairn.services.accounts.login import DeviceId, DeviceName, Login, log_in
+from cairn.services.accounts.limits import LOGIN, LOOKUP, limit_rate
+from cairn.services.accounts.login import DeviceId, DeviceName, Login, log_in, refresh
 
 MAX_BODY_BYTES = 16 << 10
 
@@ -14,6 +16,11 @@ MAX_BODY_BYTES = 16 << 10
 class Attempt(Credentials):
     device_id: DeviceId | None = None
     initial_device_display_name: DeviceName | None = None
+    refresh_token: bool = False
+
+
+class Refresh(msgspec.Struct):
+    refresh_token: str
 
 
 @route("GET", "/_matrix/client/v3/login")
@@ -30,8 +37,16 @@ async def post_login(request: Request) -> Reply:
         raise MatrixError(400, "M_UNKNOWN", f"The only login type is {PASSWORD}")
     user_id = attempt.user_id(request.front)
     login = Login(user_id, address, attempt.device_id, attempt.initial_device_display_name)
+    if attempt.refresh_token:
+        login.make_refreshable(request.front)
     await log_in(request.front, login, attempt.required_password())
     return login.reply()
+
+
+@route("POST", "/_matrix/client/v3/refresh")
+async def post_refresh(request: Request) -> Reply:
+    limit_rate(request.front, LOOKUP, request.peer_address())
+    return await refresh(request.front, (await request.json(Refresh, MAX_BODY_BYTES)).refresh_token)
 
 
 @route("POST", "/_matrix/client/v3/logout")

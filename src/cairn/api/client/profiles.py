@@ -1,12 +1,12 @@
 """Profiles."""
 
 from cairn.accounts.profiles import MAX_PROFILE_BYTES, MEMBER_FIELDS
-from cairn.api.client.auth import authenticate, authenticate_as
+from cairn.api.client.auth import access_token, authenticate, authenticate_as
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import missing_param, not_found
 from cairn.protocol.identifiers import is_user_id
-from cairn.services.accounts.limits import LOOKUP, PROFILE
+from cairn.services.accounts.limits import LOOKUP, PROFILE, limit_rate
 from cairn.services.accounts.profiles import change_profile, profile_of
 
 PATH = "/_matrix/client/v3/profile/{user_id}"
@@ -16,8 +16,9 @@ PATH = "/_matrix/client/v3/profile/{user_id}"
 @route("GET", PATH + "/{field}")
 async def get_profile(request: Request, user_id: str, field: str | None = None) -> Reply:
     if is_user_id(user_id) and not request.front.is_local(user_id):
-        # Or anyone could make this server call any other.
-        await authenticate(request, LOOKUP)
+        # This makes the server call another, so a visitor is counted by address.
+        who = (await authenticate(request)).user_id if access_token(request) else None
+        limit_rate(request.front, LOOKUP, who or request.peer_address())
     profile = await profile_of(request.front, user_id, field)
     if not profile and field not in (None, *MEMBER_FIELDS):
         raise not_found("The profile has no such field")

@@ -30,6 +30,7 @@ class Application(Guarded):
     device_id: DeviceId | None = None
     initial_device_display_name: DeviceName | None = None
     inhibit_login: bool = False
+    refresh_token: bool = False
 
 
 @route("POST", "/_matrix/client/v3/register")
@@ -108,5 +109,7 @@ async def _admit(request: Request, user_id: str, application: Application) -> Re
     if application.inhibit_login:
         await register(request.front, user_id, application.password, None)
         return {"user_id": user_id}
+    if application.refresh_token:
+        login.make_refreshable(request.front)
     await register(request.front, user_id, application.password, login)
     return login.reply()

@@ -6,6 +6,7 @@ import msgspec
 
 from cairn.api.http import Reply, Request, route
 from cairn.federation.settings import FederationSettings
+from cairn.protocol.canonical import encode_canonical
 from cairn.protocol.errors import not_found
 from cairn.services.federation.keyring import Keyring
 
@@ -17,7 +18,8 @@ class _KeyQuery(msgspec.Struct):
 @route("GET", "/_matrix/key/v2/server")
 @route("GET", "/_matrix/key/v2/server/")
 async def server_keys(request: Request) -> Reply:
-    return request.front.service(Keyring).published()
+    """In canonical order, for verifiers that check the bytes as they came."""
+    return encode_canonical(request.front.service(Keyring).published())
 
 
 @route("GET", "/_matrix/key/v2/query/{server_name}")

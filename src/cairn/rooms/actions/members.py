@@ -12,6 +12,7 @@ from cairn.protocol.errors import MatrixError, forbidden
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.actions import restricted
 from cairn.rooms.actions.blocking import refuse_if_blocked
+from cairn.rooms.actions.notices import refuse_if_unread_notice
 from cairn.rooms.actions.sending import room_of_member, set_state
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
@@ -41,6 +42,8 @@ def change_own_membership(
     with room.writing():
         if not room.is_joined:
             return Elsewhere(other_servers(room))
+        if fields["membership"] == "leave":
+            refuse_if_unread_notice(room, user_id)
         allowed = restricted.allowed_rooms(room, user_id)
         if fields["membership"] == "join" and allowed is not None:
             if joined_rooms is None:

@@ -4,6 +4,7 @@ The front follows the sessions of every user who has lately called it. Changes a
 the time a logout is acknowledged each front has either seen it or lost its lease.
 """
 
+import math
 import time
 from collections import OrderedDict
 from dataclasses import dataclass, field, replace
@@ -28,6 +29,8 @@ class Requester:
 class Session:
     requester: Requester
     seen_s: float
+    expires_s: float
+    token_hash: bytes
 
 
 @dataclass(slots=True)
@@ -38,6 +41,12 @@ class _User:
 
 def unknown_token() -> MatrixError:
     return MatrixError(401, "M_UNKNOWN_TOKEN", "Unknown access token", {"soft_logout": False})
+
+
+def expired_token() -> MatrixError:
+    return MatrixError(
+        401, "M_UNKNOWN_TOKEN", "The access token has expired", {"soft_logout": True}
+    )
 
 
 class Authenticator:
@@ -67,7 +76,9 @@ class Authenticator:
 
     def note_seen(self, session: Session, address: str) -> None:
         session.seen_s, who = time.time(), session.requester
-        call = self._front.cluster.call(note_seen, who.user_id, who.device_id, address)
+        call = self._front.cluster.call(
+            note_seen, who.user_id, who.device_id, session.token_hash, address
+        )
         self._front.tasks.spawn(call)
 
     def _on_update(self, user_id: str, update: Sessions, is_first: bool) -> None:
@@ -85,10 +96,11 @@ class Authenticator:
             user.is_admin = update.is_admin
             for session in map(self._sessions.__getitem__, user.token_hashes):
                 session.requester = replace(session.requester, is_admin=user.is_admin)
-        for token_hash, device_id, seen_ms in update.started:
+        for token_hash, device_id, seen_ms, expires_ms in update.started:
             user.token_hashes.add(token_hash)
             requester = Requester(user_id, device_id, user.is_admin)
-            self._sessions[token_hash] = Session(requester, seen_ms / 1000)
+            expires_s = expires_ms / 1000 or math.inf
+            self._sessions[token_hash] = Session(requester, seen_ms / 1000, expires_s, token_hash)
 
     def _drop(self, user_id: str) -> None:
         self._feed.drop(user_id)

@@ -2,22 +2,35 @@
 
 import secrets
 import string
-from typing import Annotated
+from typing import Annotated, ClassVar
 
 import msgspec
 
 from cairn.accounts.devices import NewDevice, sign_in
+from cairn.accounts.refreshing import refresh_session
+from cairn.accounts.sessions import Renewal
+from cairn.cluster.settings import Seconds, Section
+from cairn.cluster.shard import now_ms
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden
 from cairn.protocol.identifiers import is_user_id, server_of
+from cairn.services.accounts.authenticator import unknown_token
 from cairn.services.accounts.passwords import check_password
-from cairn.services.accounts.tokens import hash_token, new_token
+from cairn.services.accounts.tokens import hash_token, new_token, user_named_in
 from cairn.services.front import Front
 
 DEVICE_ID_LENGTH = 10
+_HOUR = Seconds(3600)
 
 DeviceId = Annotated[str, msgspec.Meta(max_length=255)]
 DeviceName = Annotated[str, msgspec.Meta(max_length=255)]
+
+
+class SessionSettings(Section, frozen=True):
+    table: ClassVar[str] = "sessions"
+
+    refresh_after: Seconds = _HOUR
+    """How long an access token lasts, if its client asked for a refresh token."""
 
 
 class Login:
@@ -31,6 +44,10 @@ class Login:
         self.device = NewDevice(
             device_id or _new_device_id(), hash_token(self.token), name, address
         )
+        self._refresh_fields: JsonObject = {}
+
+    def make_refreshable(self, front: Front) -> None:
+        self.device.renewal, self._refresh_fields = _new_renewal(front, self.user_id)
 
     def reply(self) -> JsonObject:
         return {
@@ -38,6 +55,7 @@ class Login:
             "access_token": self.token,
             "device_id": self.device.device_id,
             "home_server": server_of(self.user_id),
+            **self._refresh_fields,
         }
 
 
@@ -55,6 +73,26 @@ async def log_in(front: Front, login: Login, password: str) -> None:
     if password_hash is None:
         raise forbidden("Invalid username or password")
     await front.cluster.call(sign_in, login.user_id, login.device, password_hash)
+
+
+async def refresh(front: Front, refresh_token: str) -> JsonObject:
+    if (user_id := user_named_in(refresh_token, front.server_name)) is None:
+        raise unknown_token()
+    token, (renewal, fields) = new_token(user_id), _new_renewal(front, user_id)
+    presented = hash_token(refresh_token)
+    if not await front.cluster.call(
+        refresh_session, user_id, presented, hash_token(token), renewal
+    ):
+        raise unknown_token()
+    return {"access_token": token, **fields}
+
+
+def _new_renewal(front: Front, user_id: str) -> tuple[Renewal, JsonObject]:
+    """What the shard keeps of a new refresh token, and what the client is told."""
+    token = new_token(user_id)
+    lifetime_ms = int(front.settings.of(SessionSettings).refresh_after * 1000)
+    fields = {"refresh_token": token, "expires_in_ms": lifetime_ms}
+    return Renewal(hash_token(token), now_ms() + lifetime_ms), fields
 
 
 def _new_device_id() -> str:

@@ -14,6 +14,7 @@ from cairn.cluster.settings import Section
 from cairn.cluster.shard import now_ms
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.protocol.identifiers import fits_identifier, is_new_localpart, localpart_of
+from cairn.rooms.actions.notices import notices_user
 from cairn.services.accounts.login import Login
 from cairn.services.accounts.passwords import hash_password
 from cairn.services.accounts.seals import Seals
@@ -41,6 +42,8 @@ def new_user_id(front: Front, username: str | None) -> str:
     if not (is_new_localpart(localpart) and fits_identifier(user_id)):
         message = "A username has only a-z, 0-9 and ._=-/+, and a user ID at most 255 of them"
         raise MatrixError(400, "M_INVALID_USERNAME", message)
+    if user_id == notices_user(front.server_name):
+        raise MatrixError(400, "M_EXCLUSIVE", "That username is reserved for the server's notices")
     return user_id
 
 

@@ -16,7 +16,7 @@ from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_user_id
 from cairn.protocol.local_checks import check_local_event
 from cairn.protocol.names import StateKey
-from cairn.protocol.versions import DEFAULT_ROOM_VERSION, RoomVersion, room_version
+from cairn.protocol.versions import RoomVersion, room_version
 from cairn.rooms.actions.aliases import Alias, swap_alias
 from cairn.rooms.actions.founding import (
     CANONICAL_ALIAS,
@@ -30,6 +30,7 @@ from cairn.services.accounts.profiles import member_profile
 from cairn.services.front import Front
 from cairn.services.rooms.aliases import checked_alias
 from cairn.services.rooms.membership import change_membership
+from cairn.services.rooms.settings import RoomSettings
 
 MAX_INITIAL_STATE = 500
 MAX_INITIAL_INVITES = 500
@@ -48,7 +49,7 @@ class NewRoom(Struct):
 
     visibility: Literal["public", "private"] = "private"
     preset: Literal["private_chat", "public_chat", "trusted_private_chat"] | None = None
-    room_version: str = DEFAULT_ROOM_VERSION.identifier
+    room_version: str | None = None
     room_alias_name: str | None = None
     name: str | None = None
     topic: str | None = None
@@ -61,7 +62,8 @@ class NewRoom(Struct):
 
 
 async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
-    version = room_version(wish.room_version)
+    default = front.settings.of(RoomSettings).default_version
+    version = room_version(default if wish.room_version is None else wish.room_version)
     _check_limits(wish)
     alias = None
     if wish.room_alias_name:

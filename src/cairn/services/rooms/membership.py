@@ -93,7 +93,9 @@ async def _change_own(
         joined = await call(rooms_of, user_id)
         outcome = await call(members.change_own_membership, room_id, user_id, encoded, joined)
     if isinstance(outcome, Elsewhere):
-        return await _by_handshake(front, user_id, room_id, content, [*via, *outcome.servers])
+        # The server in a room's ID is only a guess, for a client that names none.
+        servers = [*via, *outcome.servers] if via else [*outcome.servers, server_of(room_id)]
+        return await _by_handshake(front, user_id, room_id, content, servers)
     if isinstance(outcome, NeedsRooms):
         raise RuntimeError("The shard asked twice for the user's rooms")
     return outcome
@@ -107,7 +109,7 @@ async def _by_handshake(
     is_pending = before is not None and before.membership in PENDING
     if before is not None and is_pending:
         via.insert(0, server_of(before.sender))
-    candidates = dict.fromkeys([*via, server_of(room_id)])
+    candidates = dict.fromkeys(via)
     servers = [server for server in candidates if server and server != front.server_name]
     if membership == "leave" and is_pending:
         await handshakes.leave_remote(front, user_id, room_id, content, servers)

@@ -21,7 +21,7 @@ async def upgrade_room(
     call = front.cluster.call
     legacy = await call(founding.legacy_of, old_id, user_id)
     state = {(s.type, s.state_key): decode_object(s.content) for s in legacy.settings}
-    levels = _inherited_levels(state.pop(names.POWER_LEVELS_KEY, {}), legacy)
+    levels = _inherited_levels(state.pop(names.POWER_LEVELS_KEY, {}), legacy, version)
     working = levels
     if version.privileged_creators:
         for creator in (user_id, *co_creators):
@@ -55,8 +55,11 @@ def _create_content(legacy: Legacy, version: RoomVersion, co_creators: list[str]
     return content
 
 
-def _inherited_levels(old: JsonObject, legacy: Legacy) -> JsonObject:
-    """Old room versions allow levels as strings, and in version 12 creators have none."""
+def _inherited_levels(old: JsonObject, legacy: Legacy, version: RoomVersion) -> JsonObject:
+    """Old room versions allow levels as strings, and in version 12 creators have none.
+
+    Where the new room can have creators, only those whom the upgrader names keep their power.
+    """
     levels = dict(old)
     levels.update({key: int(old[key]) for key in _LEVELS if old.get(key) is not None})
     for table in _TABLES:
@@ -64,6 +67,8 @@ def _inherited_levels(old: JsonObject, legacy: Legacy) -> JsonObject:
             levels[table] = {key: int(level) for key, level in (old.get(table) or {}).items()}
     users = {user: level for user, level in levels["users"].items() if is_user_id(user)}
     creators = legacy.creators or ([] if old else [legacy.create.sender])
+    if legacy.creators and version.privileged_creators:
+        creators = []
     levels["users"] = users | dict.fromkeys(creators, _highest(levels))
     return levels
 

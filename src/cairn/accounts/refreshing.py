@@ -1,0 +1,25 @@
+"""Replacing a device's access token, for clients that asked for one that expires."""
+
+from cairn.accounts.sessions import DEVICES, SESSIONS, Renewal, Sessions
+from cairn.accounts.users import require_account
+from cairn.cluster.operations import command
+from cairn.cluster.shard import Shard
+from cairn.cluster.tables import parts_of
+
+
+@command
+def refresh_session(
+    shard: Shard, user_id: str, presented: bytes, token_hash: bytes, renewal: Renewal
+) -> bool:
+    """False if no device has that refresh token. It works until its replacement is used."""
+    for key, device in DEVICES.under(shard, user_id):
+        if (old := device.renewal) and presented in (old.token_hash, old.earlier_hash):
+            device_id, ended = parts_of(key, str)[0], device.token_hash
+            device.token_hash = token_hash
+            device.renewal = Renewal(renewal.token_hash, renewal.expires_ms, presented)
+            DEVICES.put(shard, user_id, device_id, value=device)
+            is_admin = require_account(shard, user_id).is_admin
+            update = Sessions(is_admin, [device.started(device_id)], [ended])
+            SESSIONS.publish(shard, user_id, update, urgent=True)
+            return True
+    return False
