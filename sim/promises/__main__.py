@@ -12,6 +12,8 @@ import click
 
 from sim.promises.external import RemoteOperator
 from sim.promises.faults import FAULTS
+from sim.promises.host_faults import HOST_FAULTS
+from sim.promises.hosts import isolate
 from sim.promises.judge.verdict import judge
 from sim.promises.local import MOVE, Trial, draw_faults, run_trial
 from sim.promises.record import Recorder, now, read_record
@@ -49,8 +51,11 @@ def cli() -> None:
 @click.option("--out", type=_PATH, required=True, help="A new directory for the record and logs.")
 @click.option("--nodes", type=click.IntRange(min=3), default=5)
 @click.option("--engine", default="rocksdb")
-@click.option("--fault", "faults", type=click.Choice([*FAULTS, MOVE]), multiple=True)
-@click.option("--draw", type=click.IntRange(0, len(FAULTS)), default=3, help="Without --fault.")
+@click.option("--fault", "faults", type=click.Choice([*FAULTS, MOVE, *HOST_FAULTS]), multiple=True)
+@click.option("--draw", type=click.IntRange(min=0), default=3, help="Without --fault.")
+@click.option(
+    "--hosts", is_flag=True, help="Give each node a network, a disk and a clock. Needs root."
+)
 @click.option("--program", type=_EXISTING, help="Another build's `cairn` command.")
 def local(
     out: Path,
@@ -58,6 +63,7 @@ def local(
     engine: str,
     faults: tuple[str, ...],
     draw: int,
+    hosts: bool,
     program: Path | None,
     **given: Any,
 ) -> None:
@@ -65,7 +71,12 @@ def local(
     if out.exists():
         raise click.UsageError(f"{out} exists")
     load = Load(**given)
-    trial = Trial(load, faults or draw_faults(load.seed, draw), nodes, engine, program=program)
+    if hosts:
+        isolate()
+    elif HOST_FAULTS.keys() & set(faults):
+        raise click.UsageError("faults of networks, disks and clocks need --hosts")
+    schedule = faults or draw_faults(load.seed, draw, hosts)
+    trial = Trial(load, schedule, nodes, engine, program=program, has_hosts=hosts)
     click.echo(f"Faults: {trial.faults}", err=True)
     _conclude(run_trial(trial, out))
 

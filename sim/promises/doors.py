@@ -57,6 +57,7 @@ class Doors:
         self.server_name = server_name
         self.urls = list(urls)
         """May be replaced at any time, as after a move."""
+        self.patience_seconds = PATIENCE_SECONDS
         self.retries: Counter[str] = Counter()
         self._tls = tls
         self._recorder = recorder
@@ -98,10 +99,10 @@ class Doors:
         node says when it wakes. `url` takes the first attempt."""
         began, attempts, status, body = now(), 0, 0, b""
         wait = _HASTY_SECONDS if hasty else _LONGEST_WAIT_SECONDS
-        while now() < began + PATIENCE_SECONDS:
+        while now() < began + self.patience_seconds:
             pool, url = self._pool(url or random.choice(self.urls)), None
             try:
-                async with asyncio.timeout(wait):
+                async with asyncio.timeout(min(wait, self.patience_seconds)):
                     response = await pool.request(method, path, content, header, wait + 1)
                 if response.status != 429 and response.status < 500:
                     status, body = response.status, response.body
@@ -118,6 +119,9 @@ class Doors:
             attempts += 1
             await asyncio.sleep(min(0.02 * 2 ** min(attempts, 6), 1.0))
         answer = Answer(status, body, began, now(), attempts)
+        if not status:
+            # The run has failed, and need not wait as long again for each remaining request.
+            self.patience_seconds = _HASTY_SECONDS
         if status not in allowed:
             shown = body[:300].decode(errors="replace")
             request = f"{method} {path}"

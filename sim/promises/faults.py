@@ -1,9 +1,13 @@
 """The faults that one machine can stage. Each leaves the cluster healthy."""
 
+import signal
 from collections.abc import Callable, Sequence
+
+import psutil
 
 from sim.promises.rig import Rig
 from sim.servers.cairn import Node
+from sim.servers.processes import is_running, send_signal
 
 Fault = Callable[[Rig], None]
 
@@ -47,6 +51,45 @@ def _stutter(rig: Rig) -> None:
             rig.linger(0.1, 1.0)
 
 
+def _strike_processes(rig: Rig) -> None:
+    """A worker or an etcd fails alone, while the rest of its node goes on."""
+    nodes = rig.cluster.nodes()
+    with rig.fault("kill and pause single processes"):
+        for _ in range(6):
+            process = rig.rng.sample(rig.processes(rig.rng.choice(nodes)), 1)
+            if rig.rng.random() < 0.5:
+                send_signal(process, signal.SIGKILL)
+            else:
+                send_signal(process, signal.SIGSTOP)
+                rig.linger(2, 7)
+                send_signal(process, signal.SIGCONT)
+            rig.linger(1, 4)
+
+
+def _storm(rig: Rig) -> None:
+    """Nodes die with no regard for the majority, and often before they have rejoined."""
+    with rig.fault("storm of kills"):
+        for _ in range(6):
+            running = [node for node in rig.cluster.nodes() if node.up]
+            victims = rig.rng.sample(
+                running, rig.rng.randint(0, len(running) // 2 + 1) if running else 0
+            )
+            rig.cluster.kill(*victims)
+            rig.linger(0, 2)
+            rig.cluster.restart(*victims)
+            rig.linger(1, 6)
+
+
+def _drain(rig: Rig) -> None:
+    (node,) = rig.pick(1)
+    with rig.fault("drain and restart one", [node]):
+        supervisor = psutil.Process(node.pid)
+        supervisor.terminate()
+        while is_running(supervisor):
+            rig.linger(0.1, 0.1)
+        rig.cluster.restart(node)
+
+
 def _roll_back(rig: Rig) -> None:
     victims = rig.minority()
     with rig.fault("copy disks", victims):
@@ -83,9 +126,8 @@ def _lose_the_overlap(rig: Rig) -> None:
 def _flip_fragments(rig: Rig) -> None:
     victims = rig.minority()
     with rig.fault("flip fragments", victims):
-        for node in victims:
-            rig.flip_bytes(node.directory / "vault", 0.5)
-        rig.linger()
+        for damaged in [rig.flip_bytes(node.directory / "vault", 0.5) for node in victims]:
+            rig.wait_scrubbed(damaged)
 
 
 def _corrupt_engines(rig: Rig) -> None:
@@ -120,6 +162,9 @@ FAULTS: dict[str, Fault] = {
     "kill": lambda rig: _kill(rig, "kill one", rig.pick(1)),
     "pause": lambda rig: _pause(rig, "pause one", rig.pick(1)),
     "stutter": _stutter,
+    "drain": _drain,
+    "processes": _strike_processes,
+    "storm": _storm,
     "kill-leader": lambda rig: _kill(rig, "kill leader", [rig.leader()]),
     "pause-leader": lambda rig: _pause(rig, "pause leader", [rig.leader()]),
     "kill-minority": lambda rig: _kill(rig, "kill minority", rig.minority()),

@@ -8,10 +8,13 @@ import time
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from sim.promises.doors import Doors
 from sim.promises.faults import FAULTS, Fault
+from sim.promises.host_faults import HOST_FAULTS
+from sim.promises.hosts import LOAD_ADDRESS, HostedCairn
 from sim.promises.record import Recorder
 from sim.promises.rig import NODE_BUDGET_BYTES, Rig, node_urls, wait_healthy
 from sim.promises.session import Load, Session, Site
@@ -24,6 +27,7 @@ MOVE = "move"
 _QUIET_SECONDS = 8.0
 _WORKERS = {"processes.fronts": "1", "processes.shard_workers": "1"}
 _MOVE_ATTEMPTS = 10
+_PEER_PORT = 9000
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,10 +38,18 @@ class Trial:
     engine: str = "rocksdb"
     settings: Mapping[str, str] = field(default_factory=dict)
     program: Path | None = None
+    has_hosts: bool = False
+    """Give each node a host of its own. The process must have been isolated."""
 
 
-def draw_faults(seed: int, count: int) -> list[str]:
-    return random.Random(f"schedule {seed}").sample([*FAULTS, MOVE], count)
+def draw_faults(seed: int, count: int, has_hosts: bool) -> list[str]:
+    """None comes again until all have come."""
+    rng, names = (
+        random.Random(f"schedule {seed}"),
+        [*FAULTS, MOVE, *(HOST_FAULTS if has_hosts else ())],
+    )
+    rounds = (rng.sample(names, len(names)) for _ in range(0, count, len(names)))
+    return [name for each in rounds for name in each][:count]
 
 
 def run_trial(trial: Trial, directory: Path) -> Path:
@@ -50,7 +62,11 @@ def run_trial(trial: Trial, directory: Path) -> Path:
         cluster = stage.launch(trial.engine)
         rig = Rig(cluster, recorder, trial.load.seed)
         target = Target(cluster.server_name, node_urls(cluster), stage.authority.certificate)
-        session = Session(trial.load, Site(target, stage.authority.issue()), rig, recorder)
+        site = Site(target, stage.authority.issue())
+        if trial.has_hosts:
+            names = [f"{LOAD_ADDRESS}:{_PEER_PORT + n}" for n in range(len(site.peer_names))]
+            site = Site(target, stage.authority.issue(LOAD_ADDRESS), names, LOAD_ADDRESS)
+        session = Session(trial.load, site, rig, recorder)
         try:
             asyncio.run(session.run(lambda: asyncio.to_thread(stage.play, rig, session.doors)))
         except LaunchError as error:
@@ -68,8 +84,9 @@ class _Stage:
 
     def launch(self, engine: str, *, standby: bool = False) -> Cairn:
         trial = self._trial
+        first = 1 + self._launched * trial.nodes
         self._launched += 1
-        cluster = Cairn(
+        cluster = (partial(HostedCairn, first=first) if trial.has_hosts else Cairn)(
             self._directory / f"cluster{self._launched}",
             self.authority,
             nodes=trial.nodes,
@@ -87,7 +104,7 @@ class _Stage:
             if fault == MOVE:
                 self._move(rig, doors)
             else:
-                (FAULTS[fault] if isinstance(fault, str) else fault)(rig)
+                ((FAULTS | HOST_FAULTS)[fault] if isinstance(fault, str) else fault)(rig)
             rig.linger(1, 3)
 
     def _move(self, rig: Rig, doors: Doors) -> None:

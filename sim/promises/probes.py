@@ -10,7 +10,7 @@ from typing import Any
 
 from sim.matrix.signing import Json, canonical
 from sim.promises import readers
-from sim.promises.doors import path_of
+from sim.promises.doors import WrongAnswerError, path_of
 from sim.promises.traffic import Traffic
 from sim.promises.world import Member, World
 
@@ -137,7 +137,10 @@ class Probes:
 
     async def _keep(self, name: str, data: bytes, fetch: Callable[[], Awaitable[bytes]]) -> None:
         async def read_back() -> None:
-            got = await fetch()
+            try:
+                got = await fetch()
+            except WrongAnswerError as error:
+                got = str(error).encode()
             self._world.note("fetched", name=name, digest=_sha(got), start=repr(got[:80]))
 
         self._world.note("stored", name=name, digest=_sha(data))

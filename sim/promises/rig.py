@@ -1,6 +1,8 @@
 """A cluster on this machine, and the harm that can be done to its nodes."""
 
 import contextlib
+import json
+import os
 import random
 import shutil
 import subprocess
@@ -8,14 +10,23 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+import psutil
+
+from sim.promises.hosts import HostedCairn
 from sim.promises.record import Recorder, now
 from sim.servers.cairn import Cairn, Node
-from sim.servers.processes import LaunchError
+from sim.servers.processes import LaunchError, environment, find_program
 
 NODE_BUDGET_BYTES = 400_000_000
 """The least that a node may have, which makes the budget as hard to keep as it can be."""
 HEALING_SECONDS = 240.0
 _COMPACTION_SECONDS = 120.0
+_ETCD_OPTIONS = {
+    "--endpoints": "--advertise-client-urls",
+    "--cacert": "--trusted-ca-file",
+    "--cert": "--cert-file",
+    "--key": "--key-file",
+}
 
 
 class Rig:
@@ -65,8 +76,13 @@ class Rig:
         return self.rng.sample(nodes, (len(nodes) - 1) // 2)
 
     def leader(self) -> Node:
-        names = [node["name"] for node in self.cluster.status()["nodes"] if node["log"] == "leader"]
-        return next(node for node in self.cluster.nodes() if node.name in names)
+        """`cairn status` does not say which, so each node's etcd is asked."""
+        deadline = now() + HEALING_SECONDS
+        while now() < deadline:
+            for node in self.cluster.nodes():
+                if _leads(node):
+                    return node
+        raise LaunchError("etcd has no leader")
 
     def linger(self, shortest: float = 4.0, longest: float = 9.0) -> None:
         time.sleep(self.rng.uniform(shortest, longest))
@@ -86,17 +102,33 @@ class Rig:
             shutil.rmtree(node.directory)
             self._copy_of(node).rename(node.directory)
 
-    def flip_bytes(self, directory: Path, share: float) -> None:
-        """Invert a few bytes in that share of the files, in place."""
+    def flip_bytes(self, directory: Path, share: float) -> dict[Path, bytes]:
+        """Invert a few bytes in that share of the files, in place. Returns what they now hold."""
+        damaged = {}
         for path in sorted(directory.rglob("*")):
-            with contextlib.suppress(FileNotFoundError, IsADirectoryError):
-                if (size := path.stat().st_size) and self.rng.random() < share:
-                    with path.open("r+b") as file:
-                        for offset in {self.rng.randrange(size) for _ in range(3)}:
-                            file.seek(offset)
-                            flipped = bytes(byte ^ 0xFF for byte in file.read(1))
-                            file.seek(offset)
-                            file.write(flipped)
+            with (
+                contextlib.suppress(FileNotFoundError, IsADirectoryError),
+                path.open("r+b") as file,
+            ):
+                if (data := bytearray(file.read())) and self.rng.random() < share:
+                    for offset in {self.rng.randrange(len(data)) for _ in range(3)}:
+                        data[offset] ^= 0xFF
+                        os.pwrite(file.fileno(), data[offset : offset + 1], offset)
+                    damaged[path] = bytes(data)
+        return damaged
+
+    def wait_scrubbed(self, damaged: dict[Path, bytes]) -> None:
+        deadline = now() + HEALING_SECONDS
+        for path, data in damaged.items():
+            with contextlib.suppress(FileNotFoundError):
+                while path.read_bytes() == data:
+                    if now() > deadline:
+                        raise LaunchError(f"the damage in {path} was never found")
+                    time.sleep(0.5)
+
+    def processes(self, node: Node) -> list[psutil.Process]:
+        """All but its supervisor."""
+        return psutil.Process(node.pid).children(recursive=True)
 
     def _copy_of(self, node: Node) -> Path:
         return self.cluster.directory / f"copy-of-{node.name}"
@@ -115,5 +147,19 @@ def wait_healthy(cluster: Cairn) -> None:
 
 
 def node_urls(cluster: Cairn) -> tuple[str, ...]:
-    """Each node's own plain port. The shared ones would steer clients away from trouble."""
-    return tuple(node["client_url"] for node in cluster.status()["nodes"])
+    """Each node's own port. Those of `cairn up` would steer clients away from trouble."""
+    port = "federation_url" if isinstance(cluster, HostedCairn) else "client_url"
+    return tuple(node[port] for node in cluster.status()["nodes"])
+
+
+def _leads(node: Node) -> bool:
+    for process in psutil.Process(node.pid).children(recursive=True):
+        with contextlib.suppress(psutil.Error, subprocess.CalledProcessError):
+            if process.name() == "etcd":
+                given = dict(argument.partition("=")[::2] for argument in process.cmdline())
+                command = [find_program("etcdctl"), "endpoint", "status", "--write-out=json"]
+                command += [f"{ours}={given[theirs]}" for ours, theirs in _ETCD_OPTIONS.items()]
+                output = subprocess.run(command, capture_output=True, check=True, env=environment())
+                status = json.loads(output.stdout)[0]["Status"]
+                return bool(status.get("leader") == status["header"]["member_id"])
+    return False

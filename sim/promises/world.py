@@ -150,6 +150,8 @@ class World:
         options = {
             "preset": "public_chat",
             "room_version": str(version),
+            # If a contested topic loses, this one returns. `/sync` cannot say that a key is gone.
+            "topic": "The first topic",
             "initial_state": [_ENCRYPTION] if encrypted else [],
         }
         room_id = (await self.ask(members[0], "POST", "/createRoom", options)).json["room_id"]

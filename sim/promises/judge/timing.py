@@ -39,6 +39,5 @@ def time_faults(record: Record) -> list[Json]:
 
 
 def _longest_gap(times: list[float], start: float, end: float) -> float:
-    """The longest time without an acknowledged send that began in, or reaches into, the window."""
-    inside = times[bisect.bisect(times, start) : bisect.bisect(times, end) + 1]
-    return max((later - earlier for earlier, later in pairwise([start, *inside])), default=0.0)
+    inside = times[bisect.bisect(times, start) : bisect.bisect(times, end)]
+    return max(later - earlier for earlier, later in pairwise([start, *inside, end]))

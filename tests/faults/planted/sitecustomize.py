@@ -1,0 +1,53 @@
+"""Breaks the server from outside, in every process that has this folder on its PYTHONPATH.
+
+`PLANTED_FAULT` names the function to run. The server itself has no switch for any of them.
+"""
+
+import os
+
+
+def reply_before_commit():
+    from cairn.cluster import worker
+
+    wants_commit = worker.Worker.wants_commit
+
+    def reply_at_once(self, shard):
+        replies, shard.batch.replies = shard.batch.replies, []
+        for reply in replies:
+            shard._reply(*reply)
+        wants_commit(self, shard)
+
+    worker.Worker.wants_commit = reply_at_once
+    worker.COMMIT_INTERVAL_PER_NODE_S = 0.1  # So that a kill is sure to fall before some commit.
+
+
+def no_fencing():
+    """A deposed owner answers, and commits, for as long as it has not heard of its successor."""
+    from cairn.cluster import committer, worker
+
+    change = committer._Attempt.change
+    committer._Attempt.change = lambda self: committer.Change([], change(self).put)
+    worker.Worker.has_lease = lambda self: True
+    worker.CUT_OFF_S = float("inf")
+
+
+def too_few_fragments():
+    from cairn.storage.vault import placement
+
+    placement.spares.__code__ = (lambda node_count: (node_count - 1) // 2 - 1).__code__
+
+
+def dropped_gap_marker():
+    from cairn.services.sync import reply
+
+    (writer,) = (
+        each for each in vars(reply).values() if "_timeline" in getattr(each, "__dict__", ())
+    )
+    timeline = writer._timeline
+    writer._timeline = lambda self, news: timeline(self, news).replace(
+        b'"limited":true', b'"limited":false'
+    )
+
+
+if name := os.environ.get("PLANTED_FAULT"):
+    globals()[name]()
