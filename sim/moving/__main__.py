@@ -41,7 +41,7 @@ def main(rate: float, to_nodes: int, to_engine: str, keep_newest: int, **given: 
             settings=old.settings,
             standby=True,
         )
-        stage = partial(_stage, Bench(fleet, None, options.drain), rate)
+        stage = partial(_stage, Bench(fleet, None, options.drain), (old, new), rate)
         compact = partial(old.run, "compact", "--keep-newest", str(keep_newest))
         with new:
             stage(options.warmup)
@@ -49,6 +49,7 @@ def main(rate: float, to_nodes: int, to_engine: str, keep_newest: int, **given: 
             stages = {
                 "before": stage(options.seconds, compact=compact),
                 "copy": stage(options.seconds, move=start, compact=compact),
+                "following": stage(options.seconds, compact=compact),
                 "cutover": stage(options.seconds, move=partial(old.report, "move", "cutover")),
                 "after": stage(options.seconds),
             }
@@ -59,7 +60,13 @@ def main(rate: float, to_nodes: int, to_engine: str, keep_newest: int, **given: 
         sys.exit(1)
 
 
-def _stage(bench: Bench, rate: float, seconds: float, **commands: Callable[[], Any]) -> Json:
+def _stage(
+    bench: Bench,
+    clusters: tuple[Cairn, Cairn],
+    rate: float,
+    seconds: float,
+    **commands: Callable[[], Any],
+) -> Json:
     """Run the commands a little way into a stretch of load."""
 
     def timed(command: Callable[[], Any]) -> Json:
@@ -69,11 +76,16 @@ def _stage(bench: Bench, rate: float, seconds: float, **commands: Callable[[], A
         took = {"seconds": round(time.monotonic() - began, 1)}
         return took | output if isinstance(output, dict) else took
 
+    spent = [cluster.cpu_seconds() for cluster in clusters]
     with ThreadPoolExecutor() as threads:
         running = {name: threads.submit(timed, command) for name, command in commands.items()}
         result = bench.run(rate, seconds)
     wanted = ("readable_per_second", "correct", "complete", "wrong", "undelivered", "trouble")
     summary = {name: result[name] for name in wanted} | {"reply_ms": result["latency_ms"]["reply"]}
+    summary["cpu_seconds"] = {
+        name: round(cluster.cpu_seconds() - before, 1)
+        for name, cluster, before in zip(("old", "new"), clusters, spent, strict=True)
+    }
     return summary | {name: future.result() for name, future in running.items()}
 
 

@@ -21,12 +21,12 @@ from cairn.protocol.signing import SigningKey
 from cairn.storage.files import sync_directory
 
 
-def keys_for(home: Home, server_name: str, target: str) -> Keys:
+def keys_for(home: Home, server_name: str, target: str, rotations: bytes | None) -> Keys:
     content = home.key_file.read_bytes()
     key = SigningKey.from_text(server_name, content.decode())
     # Not JSON, so that no signature made for Matrix can be this one.
     grant = key.sign(f"Cairn hands {server_name} over to {target}".encode()).encode()
-    return Keys(bytes(_box(grant).encrypt(content)), grant)
+    return Keys(bytes(_box(grant).encrypt(content)), grant, rotations)
 
 
 def lock_for_log(home: Home, locked_key: bytes) -> bytes:

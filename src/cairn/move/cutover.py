@@ -76,6 +76,7 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     target: str
     attempt: int
     locked_key: bytes
+    rotations: bytes | None = None
 
 
 class Prove(msgspec.Struct, frozen=True, tag=True):
@@ -114,6 +115,8 @@ class Keys:
 
     locked_key: bytes
     grant: bytes
+    rotations: bytes | None = None
+    """What makes the later keys from it. None can be added during an attempt."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -171,7 +174,7 @@ def abort(departure: Departure | None) -> list[Swap[Departure]]:
 def next_request(sighting: Sighting, keys: Keys) -> list[Request]:
     departure = sighting.departure
     if departure.phase is Phase.READYING:
-        return [Prepare(departure.target, departure.attempt, keys.locked_key)]
+        return [Prepare(departure.target, departure.attempt, keys.locked_key, keys.rotations)]
     if departure.phase is Phase.SEALED:
         return [Prove(departure.target, departure.attempt, sighting.heads)]
     return [departure.handover] if departure.handover else []

@@ -5,12 +5,14 @@ import contextlib
 import time
 
 from cairn.cluster.access import Access
+from cairn.cluster.directory import ROTATIONS_KEY
 from cairn.cluster.tasks import Tasks
 from cairn.move import custody, cutover, target
 from cairn.move.channel import Peer
 from cairn.move.cutover import Phase, Reply
 from cairn.move.state import HURRIED_POLL_S, Watch, carry_out, read_sighting
 from cairn.services.front import Front
+from cairn.storage.log import read_key
 
 ALERTING_S = 1.5
 """Time for every process of both clusters to hear of the attempt, and start watching closely."""
@@ -48,8 +50,11 @@ class Driver:
                 return
             await asyncio.sleep(HELPER_REST_S)
         sighting = await read_sighting(log, front.cluster.shard_count)
+        is_readying = sighting.departure.phase is Phase.READYING
+        rotations = await read_key(log, ROTATIONS_KEY) if is_readying else None
         try:
-            keys = custody.keys_for(self._access.home, front.server_name, sighting.departure.target)
+            heir = sighting.departure.target
+            keys = custody.keys_for(self._access.home, front.server_name, heir, rotations)
         except FileNotFoundError:
             return  # Another front has seen the handover.
         replies: list[Reply] = []

@@ -9,7 +9,7 @@ from msgspec import Raw
 
 from cairn.cluster.access import Access
 from cairn.cluster.client import Cluster
-from cairn.cluster.directory import VIEW_SPAN, parse_view
+from cairn.cluster.directory import ROTATIONS_KEY, VIEW_SPAN, parse_view
 from cairn.cluster.rpc import remote
 from cairn.cluster.shard import now_ms
 from cairn.move import custody, cutover, pairing
@@ -111,8 +111,10 @@ async def ask(target: Target, request: Request) -> list[Reply]:
         if not isinstance(effect, Swap):
             replies.append(effect)
             continue
-        stamp = [] if effect.new.is_sealed else [(_ACTIVATED_KEY, b"%d" % now_ms())]
-        if not await carry_out(log, effect, stamp) and (await read_standing(log)).is_arriving:
+        rows = [] if effect.new.is_sealed else [(_ACTIVATED_KEY, b"%d" % now_ms())]
+        if isinstance(request, Prepare) and request.rotations:
+            rows.append((ROTATIONS_KEY, request.rotations))
+        if not await carry_out(log, effect, rows) and (await read_standing(log)).is_arriving:
             raise Unavailable("Another request came first")
     return replies
 

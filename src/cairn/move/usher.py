@@ -7,6 +7,7 @@ import logging
 from collections.abc import Callable
 
 from cairn.cluster.access import Access
+from cairn.cluster.directory import ROTATIONS_KEY
 from cairn.cluster.tasks import Tasks
 from cairn.move import custody, pairing, source, target, tunnel
 from cairn.move.channel import Gateway, Peer
@@ -17,6 +18,7 @@ from cairn.move.state import HURRIED_POLL_S, Watch
 from cairn.move.waking import wake_peers
 from cairn.services.front import Front
 from cairn.storage.errors import Unavailable
+from cairn.storage.log import read_key
 
 logger = logging.getLogger(__name__)
 
@@ -97,6 +99,8 @@ class Usher:
             self._retire(Farewell(invitation, standing.departure.handover))
         else:
             if not self._has_started:
+                if await read_key(access.log, ROTATIONS_KEY) != self._front.cluster.view.rotations:
+                    raise Unavailable("The view is older than the signing key")
                 self._take_up_service(standing.arrival)
             self._enter(Stage.SEALED if standing.phase is Phase.SEALED else Stage.SERVING)
             await self._match_departure(standing.departure)
