@@ -1,16 +1,10 @@
 import pytest
 from canonicaljson import encode_canonical_json
 
-from tests.accounts.members import Device, register
-from tests.rigs.cairn import running_cairn
-
-
-@pytest.fixture(scope="module")
-def older(tmp_path_factory, authority):
-    """A second server, whose room IDs still name it."""
-    settings = {"rooms.default_version": "11"}
-    with running_cairn(tmp_path_factory.mktemp("older"), authority, settings=settings) as server:
-        yield server
+from sim.remote.server import RemoteServer
+from sim.wire.client import Response
+from tests.accounts.members import Device, fresh_name, register, share_room
+from tests.federation.scenes import bodies
 
 
 @pytest.mark.parametrize("path", ["/register", "/login", "/createRoom", "/keys/query"])
@@ -36,8 +30,12 @@ def test_the_default_room_version_is_the_one_announced(cairn, older):
 def test_a_join_goes_through_the_servers_named_or_else_the_one_in_the_id(cairn, older):
     room = register(older).ok("POST", "/createRoom", {"preset": "public_chat"})["room_id"]
     bob = register(cairn)
-    assert bob.refusal("POST", f"/join/{room}", {}, params={"via": cairn.server_name})[0] == 404
-    assert bob.ok("POST", f"/join/{room}", {}) == {"room_id": room}
+    join, speaks_no_tls = f"/join/{room}", {"via": f"127.0.0.1:{older.port}"}
+    assert bob.refusal("POST", join, {}, params=speaks_no_tls)[0] == 502
+    assert bob.ok("POST", join, {}) == {"room_id": room}
+    bob.ok("POST", f"/rooms/{room}/leave", {})
+    assert bob.refusal("POST", join, {}, params=speaks_no_tls)[0] == 502
+    assert bob.ok("POST", join, {}, params={"via": cairn.server_name}) == {"room_id": room}
 
 
 def test_a_visitor_may_read_a_remote_profile(cairn, older):
@@ -55,3 +53,33 @@ def test_an_upgrade_keeps_a_creator_only_where_none_can_be_named(cairn, version,
     new = bob.ok("POST", f"/rooms/{room}/upgrade", {"new_version": version})["replacement_room"]
     levels = bob.ok("GET", f"/rooms/{new}/state/m.room.power_levels")
     assert (ada.user_id in levels["users"]) == keeps_power
+
+
+async def test_a_peer_that_cannot_list_missing_events_is_asked_for_each(scene, monkeypatch):
+    working = RemoteServer._read
+
+    def broken(server, endpoint, *rest):
+        is_broken = endpoint == "get_missing_events"
+        return Response(500, b"{}") if is_broken else working(server, endpoint, *rest)
+
+    monkeypatch.setattr(RemoteServer, "_read", broken)
+    events = [scene.say(n) for n in range(5)]
+    assert await scene.link.send(events[-1:]) == {}
+    await scene.alice.wait_for_event(scene.room.id, events[-1].id)
+    assert await bodies(scene.alice, scene.room.id) == list("01234")
+
+
+def test_the_directory_finds_a_remote_user_only_for_those_who_share_a_room(cairn, older):
+    ada, bob, eve, name = register(older), register(cairn), register(cairn), fresh_name()
+    ada.ok("PUT", f"/profile/{ada.user_id}/displayname", {"displayname": f"Ada {name}"})
+    rooms = [share_room(ada, bob) for _ in range(2)]
+
+    def found(searcher, term):
+        return searcher.ok("POST", "/user_directory/search", {"search_term": term})["results"]
+
+    for term in (name[:-2].upper(), ada.user_id):
+        assert found(bob, term) == [{"user_id": ada.user_id, "display_name": f"Ada {name}"}]
+        assert found(eve, term) == []
+    for room in rooms:
+        bob.ok("POST", f"/rooms/{room}/leave", {})
+    assert found(bob, name) == []

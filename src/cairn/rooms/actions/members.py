@@ -23,7 +23,10 @@ MAX_SUGGESTED_SERVERS = 20
 class Elsewhere(Struct, tag=True):
     """Only another server can make this change."""
 
-    servers: list[str]
+    last_known: list[str] = []
+    """Who was in the room when this server left it."""
+    authorisers: list[str] = []
+    """Who can let a user into this restricted room, as no local user can."""
 
 
 class NeedsRooms(Struct, tag=True):
@@ -38,10 +41,10 @@ def change_own_membership(
     if fields["membership"] in ("join", "knock"):
         refuse_if_blocked(shard, room_id)
     if (room := open_room(shard, room_id)) is None:
-        return Elsewhere([])
+        return Elsewhere()
     with room.writing():
         if not room.is_joined:
-            return Elsewhere(other_servers(room))
+            return Elsewhere(last_known=other_servers(room))
         if fields["membership"] == "leave":
             refuse_if_unread_notice(room, user_id)
         allowed = restricted.allowed_rooms(room, user_id)
@@ -49,7 +52,8 @@ def change_own_membership(
             if joined_rooms is None:
                 return NeedsRooms()
             if (authoriser := restricted.local_authoriser(room)) is None:
-                return Elsewhere([*{*map(server_of, restricted.named_authorisers(room))}])
+                servers = {*map(server_of, restricted.named_authorisers(room))}
+                return Elsewhere(authorisers=list(servers))
             if set(allowed).isdisjoint(joined_rooms):
                 raise forbidden("You are in none of the rooms whose members may join this one")
             fields[names.JOIN_AUTHORISER] = authoriser

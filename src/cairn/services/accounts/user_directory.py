@@ -2,19 +2,32 @@
 
 A search finds this server's users who share a room with the searcher or are in a public room.
 That is worked out for the matches alone, so nothing is stored for each pair of users.
+
+Users of other servers are in no index, as that would cost disk for every join in a huge room. They
+are found by reading the members of the searcher's own rooms, smallest first.
 """
 
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterator
 from itertools import islice
 
 import msgspec
 
 from cairn.accounts.memberships import rooms_of
-from cairn.accounts.profiles import MAX_WORDS, PROFILES, indexed_words, users_with_word, words_in
+from cairn.accounts.profiles import (
+    MAX_WORDS,
+    MEMBER_FIELDS,
+    PROFILES,
+    indexed_words,
+    users_with_word,
+    words_in,
+)
 from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.protocol.canonical import JsonObject, decode_object
-from cairn.protocol.identifiers import localpart_of
-from cairn.rooms.registry import open_room
+from cairn.protocol.identifiers import localpart_of, server_of
+from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
 from cairn.services.accounts.scatter import scatter
 from cairn.services.front import Front
@@ -23,6 +36,8 @@ MAX_RESULTS = 100
 MAX_SCANNED = 2000
 """Rows of the index that one search reads, over all shards."""
 MAX_ROOMS_CHECKED = 50
+MAX_MEMBERS_READ, MIN_MEMBERS_SHARE = 2000, 100
+"""Members that one search reads, over all shards, though no shard's share is below the second."""
 
 
 class Match(msgspec.Struct, array_like=True):
@@ -30,8 +45,8 @@ class Match(msgspec.Struct, array_like=True):
     display_name: str | None
     avatar_url: str | None
     is_exact: bool
-    shares_room: bool
-    rooms: list[str]
+    shares_room: bool = True
+    rooms: list[str] = []
     """Some of the user's rooms, if they share none with the searcher."""
 
     def rank(self) -> tuple[bool, bool, str]:
@@ -48,8 +63,12 @@ async def search_users(front: Front, searcher: str, term: str, limit: int) -> Js
         return {"results": [], "limited": False}
     limit = min(limit, MAX_RESULTS)
     own_rooms = await front.cluster.call(rooms_of, searcher)
-    parts = await front.cluster.call_all(match_users, words, searcher, own_rooms, limit + 1)
-    matches = [match for part, _ in parts for match in part]
+    local, remote = await asyncio.gather(
+        front.cluster.call_all(match_users, words, searcher, own_rooms, limit + 1),
+        _search_rooms(front, words, own_rooms, limit + 1),
+    )
+    parts = [*local, *remote]
+    matches = {match.user_id: match for part, _ in parts for match in part}.values()
     rooms = {room_id for match in matches for room_id in match.rooms}
     public = set[str]().union(*await scatter(front, public_among, rooms))
     visible = [m for m in matches if m.shares_room or not public.isdisjoint(m.rooms)]
@@ -57,6 +76,57 @@ async def search_users(front: Front, searcher: str, term: str, limit: int) -> Js
         "results": [match.shown() for match in sorted(visible, key=Match.rank)[:limit]],
         "limited": len(visible) > limit or any(is_cut for _, is_cut in parts),
     }
+
+
+async def _search_rooms(
+    front: Front, words: list[str], room_ids: list[str], limit: int
+) -> list[tuple[list[Match], bool]]:
+    by_shard: dict[int, list[str]] = defaultdict(list)
+    for room_id in room_ids:
+        by_shard[front.cluster.shard_of(room_id)].append(room_id)
+    share = max(MAX_MEMBERS_READ // max(len(by_shard), 1), MIN_MEMBERS_SHARE)
+    return await asyncio.gather(
+        *[
+            front.cluster.call(match_members, *part, words, share, limit)
+            for part in by_shard.items()
+        ]
+    )
+
+
+@operation
+def match_members(
+    shard: Shard, index: int, room_ids: list[str], words: list[str], share: int, limit: int
+) -> tuple[list[Match], bool]:
+    """The best matches among these rooms' remote members, and whether some were left out."""
+    rooms = []
+    for room_id in room_ids:
+        if room := open_room(shard, room_id):
+            rooms.append((room.member_count("join"), room_id))
+        shard.pause()
+    matches: dict[str, Match] = {}
+    for size, room_id in sorted(rooms):
+        if (share := share - size) < 0:
+            break
+        for user_id, profile in _remote_members(require_room(shard, room_id)):
+            if match := _match(user_id, profile, words):
+                matches.setdefault(user_id, match)
+    return sorted(matches.values(), key=Match.rank)[:limit], share < 0 or len(matches) > limit
+
+
+def _remote_members(room: Room) -> Iterator[tuple[str, JsonObject]]:
+    for user_id, number in list(room.members("join")):
+        if server_of(user_id) != room.shard.server_name:
+            content = room.event(number).content
+            yield user_id, {k: content[k] for k in MEMBER_FIELDS if isinstance(content.get(k), str)}
+            room.shard.pause()
+
+
+def _match(user_id: str, profile: JsonObject, words: list[str]) -> Match | None:
+    theirs = indexed_words(user_id, profile)
+    if not all(any(word.startswith(start) for word in theirs) for start in words):
+        return None
+    name, avatar = profile.get("displayname"), profile.get("avatar_url")
+    return Match(user_id, name, avatar, theirs.issuperset(words))
 
 
 @operation
@@ -69,13 +139,10 @@ def match_users(
     shared, matches = set(own_rooms), []
     for user_id in set(scanned):
         profile = decode_object(PROFILES.get(shard, user_id) or b"{}")
-        theirs = indexed_words(user_id, profile)
-        is_match = all(any(word.startswith(start) for word in theirs) for start in words)
-        if is_match and (rooms := rooms_of(shard, user_id)):
-            shares = user_id != searcher and not shared.isdisjoint(rooms)
-            name, avatar = profile.get("displayname"), profile.get("avatar_url")
-            sample = [] if shares else rooms[:MAX_ROOMS_CHECKED]
-            matches.append(Match(user_id, name, avatar, theirs.issuperset(words), shares, sample))
+        if (match := _match(user_id, profile, words)) and (rooms := rooms_of(shard, user_id)):
+            if user_id == searcher or shared.isdisjoint(rooms):
+                match.shares_room, match.rooms = False, rooms[:MAX_ROOMS_CHECKED]
+            matches.append(match)
         shard.pause()
     is_cut = len(scanned) == share or len(matches) > limit
     return sorted(matches, key=Match.rank)[:limit], is_cut

@@ -5,11 +5,12 @@ the state ourselves. A peer's word for the state is taken only where the walk ca
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Sequence
 
 from cairn.cluster.tasks import Tasks
-from cairn.federation.errors import RemoteError
+from cairn.federation.errors import Refused, RemoteError
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.protocol.versions import ROOM_VERSIONS
@@ -163,7 +164,9 @@ class _Tray:
     ) -> list[Event]:
         events = await source.history(list(starts), stride) if is_stock else []
         if starts.keys().isdisjoint(event.event_id for event in events):
-            events = await source.missing_events(list(dict.fromkeys(starts.values())), stride)
+            # A server that is down fails again below. One that fails only here must not block us.
+            with contextlib.suppress(Refused):
+                events = await source.missing_events(list(dict.fromkeys(starts.values())), stride)
         if starts.keys().isdisjoint(event.event_id for event in events):
             events = await source.events(list(starts))
         return events

@@ -255,7 +255,7 @@ class _Handshake:
     async def _candidates(self, via: Iterable[str]) -> list[str]:
         known = await self._call(membership_in, self._user_id, self._room_id)
         hints = [server_of(known.sender), *_senders_servers(known.shown)] if known else []
-        servers = dict.fromkeys([*via, *hints, server_of(self._room_id)])
+        servers = dict.fromkeys([*via, *hints])
         usable = [s for s in servers if is_server_name(s) and s != self._front.server_name]
         return usable[:MAX_SERVERS_TRIED]
 

@@ -93,8 +93,9 @@ async def _change_own(
         joined = await call(rooms_of, user_id)
         outcome = await call(members.change_own_membership, room_id, user_id, encoded, joined)
     if isinstance(outcome, Elsewhere):
-        # The server in a room's ID is only a guess, for a client that names none.
-        servers = [*via, *outcome.servers] if via else [*outcome.servers, server_of(room_id)]
+        # Guesses are only for a client that names no other server.
+        named = [server for server in via if server != front.server_name]
+        servers = outcome.authorisers + (named or [*outcome.last_known, server_of(room_id)])
         return await _by_handshake(front, user_id, room_id, content, servers)
     if isinstance(outcome, NeedsRooms):
         raise RuntimeError("The shard asked twice for the user's rooms")
