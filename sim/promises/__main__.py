@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import math
 import signal
 import sys
 from pathlib import Path
@@ -56,6 +57,7 @@ def cli() -> None:
 @click.option(
     "--hosts", is_flag=True, help="Give each node a network, a disk and a clock. Needs root."
 )
+@click.option("--seconds", default=math.inf, help="Start no fault later than this.")
 @click.option("--program", type=_EXISTING, help="Another build's `cairn` command.")
 def local(
     out: Path,
@@ -63,6 +65,7 @@ def local(
     engine: str,
     faults: tuple[str, ...],
     draw: int,
+    seconds: float,
     hosts: bool,
     program: Path | None,
     **given: Any,
@@ -76,7 +79,7 @@ def local(
     elif HOST_FAULTS.keys() & set(faults):
         raise click.UsageError("faults of networks, disks and clocks need --hosts")
     schedule = faults or draw_faults(load.seed, draw, hosts)
-    trial = Trial(load, schedule, nodes, engine, program=program, has_hosts=hosts)
+    trial = Trial(load, schedule, nodes, engine, program=program, seconds=seconds, has_hosts=hosts)
     click.echo(f"Faults: {trial.faults}", err=True)
     _conclude(run_trial(trial, out))
 

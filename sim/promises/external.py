@@ -1,4 +1,4 @@
-"""The operator of a cluster on other machines, working from a copy of its directory."""
+"""The operator of a cluster on other machines. One of its nodes, such as a front, runs here."""
 
 import json
 import subprocess

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 
 import psutil
 
+from sim.promises.hosts import HostedCairn
 from sim.promises.rig import Rig
 from sim.servers.cairn import Node
 from sim.servers.processes import is_running, send_signal
@@ -31,8 +32,10 @@ def _erase(rig: Rig, name: str, victims: Sequence[Node], *, replace: bool = Fals
         rig.cluster.erase(*victims)
         rig.linger()
         for node in victims if replace else ():
-            rig.cluster.run("node", "replace", node.name)
-        rig.cluster.restart(*victims)
+            rig.cluster.run("node", "replace", node.name, "--no-wait")
+        # `cairn up` starts a replacement itself.
+        if not replace or isinstance(rig.cluster, HostedCairn):
+            rig.cluster.restart(*victims)
 
 
 def _others(rig: Rig, first: Sequence[Node]) -> list[Node]:

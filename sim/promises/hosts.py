@@ -7,6 +7,7 @@ children, have no route to anywhere else, and go when they end.
 import contextlib
 import fcntl
 import os
+import random
 import shutil
 import struct
 import subprocess
@@ -19,7 +20,7 @@ from typing import Any
 
 from sim.servers.authority import Authority
 from sim.servers.cairn import Cairn, Node
-from sim.servers.processes import allocated_bytes, wait_until
+from sim.servers.processes import allocated_bytes, environment, wait_until
 
 NETWORK = "10.200.0"
 LOAD_ADDRESS = f"{NETWORK}.254"
@@ -159,6 +160,22 @@ class HostedCairn(Cairn):
             "tls.key": str(identity.key),
             "federation.allow_networks": f"{NETWORK}.0/24",
         }
+
+    def run(
+        self, *arguments: str, check: bool = True, timeout_seconds: float = 300.0
+    ) -> subprocess.CompletedProcess[str]:
+        """`cairn compact` works only on a node's own machine. The rest run beside the load."""
+        if arguments[0] != "compact":
+            return super().run(*arguments, check=check, timeout_seconds=timeout_seconds)
+        host = random.choice(list(self.hosts.values()))
+        return subprocess.run(
+            ["nsenter", f"--net={host.network}", self._program, *arguments, "--dir", host.disk],
+            capture_output=True,
+            text=True,
+            env=environment(),
+            timeout=timeout_seconds,
+            check=check,
+        )
 
     def nodes(self) -> list[Node]:
         return [

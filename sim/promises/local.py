@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import shutil
 import time
@@ -38,6 +39,8 @@ class Trial:
     engine: str = "rocksdb"
     settings: Mapping[str, str] = field(default_factory=dict)
     program: Path | None = None
+    seconds: float = math.inf
+    """No fault starts later than this."""
     has_hosts: bool = False
     """Give each node a host of its own. The process must have been isolated."""
 
@@ -100,7 +103,10 @@ class _Stage:
 
     def play(self, rig: Rig, doors: Doors) -> None:
         time.sleep(_QUIET_SECONDS)
+        end = time.monotonic() + self._trial.seconds
         for fault in self._trial.faults:
+            if time.monotonic() > end:
+                return
             if fault == MOVE:
                 self._move(rig, doors)
             else:
@@ -113,6 +119,7 @@ class _Stage:
         new = self.launch(rig.rng.choice(("rocksdb", "sqlite")), standby=True)
         with rig.fault("move, with kills and pauses"):
             _command_under_fire(rig, (old, new), "move", "start", "--to", str(new.data))
+            wait_healthy(new)
             doors.urls = [*node_urls(old), *node_urls(new)]
             _command_under_fire(rig, (old, new), "move", "cutover")
             rig.cluster = new
@@ -135,7 +142,8 @@ def _command_under_fire(rig: Rig, clusters: tuple[Cairn, Cairn], *command: str) 
         result = first.result()
     for _ in range(_MOVE_ATTEMPTS):
         if result.returncode == 0:
-            return wait_healthy(hit) if command[1] == "start" else None
+            wait_healthy(clusters[command[1] == "cutover"])
+            return
         time.sleep(3)
         result = old.run(*command, check=False)
     raise LaunchError(f"cairn {' '.join(command)} keeps failing: {result.stdout}{result.stderr}")

@@ -21,6 +21,8 @@ def judge(record: Record) -> Json:
         findings.require("bounded", entry["used"] <= entry["budget"], "over budget", entry)
     if not findings.require("answers", record["audit_ended"], "the audit did not finish"):
         return findings.summary()
+    has_compacted = any(entry["compacted"] for entry in record["history"])
+    findings.require("compacted", has_compacted, "nothing was compacted, so nothing is shown")
     graphs = graphs_of(record)
     RoomJudge(record, graphs, findings).judge()
     judge_timelines(record, graphs, findings)

@@ -1,0 +1,146 @@
+"""Each check of the judge must bite: one real record is doctored in one way at a time."""
+
+import copy
+
+import pytest
+
+from sim.promises.judge.verdict import judge
+from tests.faults.trials import record_of
+
+
+@pytest.fixture(scope="module")
+def honest(tmp_path_factory):
+    return record_of(tmp_path_factory.mktemp("honest"), [lambda rig: rig.linger(8, 8)], nodes=1)
+
+
+def first(record, kind, wanted=lambda entry: True):
+    return next(filter(wanted, record[kind]))
+
+
+def last_compacted_lookup(record):
+    return next(entry for entry in reversed(record["looked_up"]) if entry["compacted"])
+
+
+def long_timeline(record):
+    """Its first two events are parent and child."""
+    pdus = {entry["id"]: entry["pdu"] for entry in record["event"]}
+    sent = {entry["id"] for entry in record["sent"]}
+
+    def suits(entry):
+        ids = [event_id for event_id, _ in entry["events"]]
+        compacted = entry["fill"] and entry["fill"]["compacted"]
+        return (
+            len(ids) > 1
+            and ids[0] in sent
+            and ids[0] in pdus[ids[1]]["prev_events"]
+            and not compacted
+        )
+
+    return first(record, "synced", suits)["events"]
+
+
+def acknowledge_a_ghost(record):
+    record["sent"].append(first(record, "sent") | {"id": "$ghost", "name": "ghost"})
+
+
+def change_the_state(record):
+    first(record, "closed")["state"]["m.room.topic|"] = "$other"
+
+
+def change_old_state(record):
+    first(record, "state_at")["state"].pop()
+
+
+def say_plain_not_found(record):
+    last_compacted_lookup(record)["compacted"] = None
+
+
+def forge_the_answer(record):
+    last_compacted_lookup(record)["compacted"]["signatures"] = {}
+
+
+def end_history_silently(record):
+    first(record, "history", lambda entry: entry["compacted"])["compacted"] = None
+
+
+def number_two_checkpoints_alike(record):
+    twin = copy.deepcopy(last_compacted_lookup(record))
+    twin["compacted"]["checkpoint"]["created_ts"] += 1
+    record["looked_up"].append(twin)
+
+
+def show_twice(record):
+    events = long_timeline(record)
+    events.append(events[0])
+
+
+def show_the_child_first(record):
+    events = long_timeline(record)
+    events[0], events[1] = events[1], events[0]
+
+
+def skip_an_event(record):
+    long_timeline(record).pop(0)
+
+
+def answer_a_repeat_anew(record):
+    record["sent"][1]["name"] = first(record, "sent", lambda e: e["id"] != record["sent"][1]["id"])[
+        "name"
+    ]
+
+
+def read_an_old_value(record):
+    first(record, "read", lambda entry: entry["value"] > 1)["value"] = 0
+
+
+def honour_a_dead_token(record):
+    first(record, "barred")["got_in"] = True
+
+
+def repeat_a_device_message(record):
+    record["device_got"].append(first(record, "device_got", lambda e: "message_id" not in e))
+
+
+def drop_a_device_message(record):
+    record["device_got"].remove(first(record, "device_got", lambda e: "message_id" not in e))
+
+
+def hand_out_a_key_again(record):
+    record["claimed"].append(first(record, "claimed", lambda entry: entry["keys"]))
+
+
+def damage_an_upload(record):
+    first(record, "fetched")["digest"] = "other"
+
+
+def starve_a_peer(record):
+    event_id = first(record, "sent")["id"]
+    record["delivered"] = [entry for entry in record["delivered"] if entry["id"] != event_id]
+
+
+def overspend(record):
+    first(record, "disk")["budget"] = 1
+
+
+DOCTORINGS = {
+    "saved": [acknowledge_a_ghost, damage_an_upload],
+    "state": [change_the_state, change_old_state],
+    "compacted": [say_plain_not_found, forge_the_answer, end_history_silently],
+    "timelines": [show_twice, show_the_child_first, skip_an_event],
+    "one_signer": [number_two_checkpoints_alike, answer_a_repeat_anew],
+    "fresh": [read_an_old_value, honour_a_dead_token],
+    "to_device": [repeat_a_device_message, drop_a_device_message],
+    "one_time_keys": [hand_out_a_key_again],
+    "delivery": [starve_a_peer],
+    "bounded": [overspend],
+}
+
+
+def test_the_judge_passes_an_honest_record_and_no_doctored_one(honest):
+    verdict = judge(honest)
+    assert verdict["passed"], verdict["examples"]
+    for promise, doctorings in DOCTORINGS.items():
+        for doctor in doctorings:
+            record = copy.deepcopy(honest)
+            doctor(record)
+            assert promise in judge(record)["broken"], doctor.__name__
