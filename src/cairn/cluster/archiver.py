@@ -140,7 +140,9 @@ class Archiver:
             async with self._manifest_lock:
                 later = [segment for segment in self.manifest.segments if segment.last > sequence]
                 await self._publish(
-                    Manifest(names, sequence, stored, now_ms(), later, self.manifest.trimmed, digest)
+                    Manifest(
+                        names, sequence, stored, now_ms(), later, self.manifest.trimmed, digest
+                    )
                 )
 
     async def _publish(self, manifest: Manifest) -> None:
