@@ -241,3 +241,65 @@ async def test_draining_finishes_open_requests(serve):
     assert (await reply)[0] == 200
     with pytest.raises(aiohttp.ClientConnectionError):
         await fetch("GET", url)
+
+
+async def echo_body(request):
+    await asyncio.sleep(request.count("ms", 0) / 1000)
+    return b"<%b|%b>" % (await request.body(), (request.header("x-note") or "").encode())
+
+
+async def test_pipelined_requests_are_answered_in_order_and_share_nothing(serve):
+    url = serve("PUT", "/x", echo_body) + "?ms=100"
+    reader, writer = await connect(url, "PUT", "Transfer-Encoding: chunked\r\n")
+    writer.write(b"3\r\none\r\n0\r\nX-Note: trailer\r\n\r\n")
+    writer.write(b"PUT /x HTTP/1.1\r\nContent-Length: 3\r\nConnection: close\r\n\r\ntwo")
+    replies = await reader.read()
+    assert replies.index(b"<one|>") < replies.index(b"<two|>")
+    writer.close()
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [
+        "Content-Length: 3\r\nTransfer-Encoding: chunked\r\n",
+        "Content-Length: 3\r\nContent-Length: 4\r\n",
+        "Content-Length: -1\r\n",
+        "Connection: upgrade\r\nUpgrade: h2c\r\nContent-Length: 3\r\n",
+        f"X-Note: {'a' * 200_000}\r\n",
+    ],
+    ids=range(5),
+)
+async def test_an_ambiguous_or_huge_head_reaches_no_handler(serve, headers):
+    reader, writer = await connect(serve("PUT", "/x", None), "PUT", headers)
+    assert (await reader.readline()).split()[1] in (b"400", b"431")
+    writer.close()
+
+
+async def test_a_client_that_waits_for_leave_to_send_gets_it(serve):
+    url = serve("PUT", "/x", echo_body)
+    assert (await fetch("PUT", url, data=b"late", expect100=True))[2] == b"<late|>"
+
+
+async def test_an_upload_waits_for_its_handler(serve):
+    proceed = asyncio.Event()
+
+    async def upload(request):
+        await proceed.wait()
+        return [sum([len(chunk) async for chunk in request.chunks()])]
+
+    size = 64 << 20
+    reader, writer = await connect(serve("PUT", "/x", upload), "PUT", f"Content-Length: {size}\r\n")
+    writer.write(bytes(size))
+    await asyncio.sleep(0.3)
+    assert writer.transport.get_write_buffer_size() > size // 2
+    proceed.set()
+    assert (await reader.readuntil(b"]")).endswith(b"[%d]" % size)
+    writer.close()
+
+
+async def test_a_header_cannot_add_another(serve):
+    async def download(request):
+        return Response(b"", headers=[("x-name", "a\r\nset-cookie: b")])
+
+    with pytest.raises(aiohttp.ClientError):
+        await fetch("GET", serve("GET", "/x", download))

@@ -1,100 +1,36 @@
-"""HTTP on this process's own event loop. Granian's threads do the sockets, TLS and parsing.
+"""HTTP on this process's own event loop, with no other thread.
 
-Granian's embedded server opens its own socket, but nodes must share theirs, so that one that is
-paused takes no connections. Hence this drives the worker class that lies beneath that server.
-The interface is ASGI, as RSGI gives only a decoded path, and federation signs the path as sent.
+It takes over listening sockets rather than opening them: nodes share theirs, so that one that is
+paused takes no connections.
 """
 
 import asyncio
 import contextlib
 import logging
 import socket
+import ssl
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
-from functools import partial
+from email.utils import formatdate
+from functools import lru_cache, partial
+from http.client import responses
 from pathlib import Path
-from typing import Any
 
-from granian import _granian
-from granian.http import HTTP1Settings, HTTP2Settings
-
-from cairn.api.dispatch import Answer, dispatch
-from cairn.api.http import MAX_JSON_BYTES, Request
+from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, Answer, Headers, dispatch, refusal
+from cairn.api.http import Request
 from cairn.api.router import Router
-from cairn.protocol.errors import MatrixError, too_large
+from cairn.api.wire import HEADER_TIMEOUT_S, Connection, WireRequest
+from cairn.cluster.tasks import Tasks
+from cairn.protocol.errors import retry_later
 from cairn.services.front import Front
 
 logger = logging.getLogger(__name__)
 
 MAX_OPEN_REQUESTS = 200_000
-MAX_HEADER_BYTES = 128 << 10
-BODY_TIMEOUT_S = 120.0
-"""For each piece of a body, in either direction."""
-_START, _BODY = "http.response.start", "http.response.body"
+BACKLOG = 16384
+SWEEP_INTERVAL_S = 5.0
 _LONG_POLL = "/sync"
-_LOOPBACK = ("127.", "::1")
-_native: Any = _granian
-"""Its type stubs lag behind its constructors."""
-
-
-class _Request(Request):
-    def __init__(self, front: Front, protocol: Any, scope: Any) -> None:
-        self.front = front
-        self.method = scope["method"]
-        self.path = scope["raw_path"].decode("latin-1")
-        self.query_string = scope["query_string"].decode("latin-1")
-        self._protocol = protocol
-        self._scope = scope
-        self._headers: dict[bytes, bytes] = dict(reversed(scope["headers"]))
-        self._body: bytes | None = None
-
-    def header(self, name: str) -> str | None:
-        value = self._headers.get(name.encode())
-        return None if value is None else value.decode("latin-1")
-
-    def peer_address(self) -> str:
-        host: str = self._scope["client"][0].removeprefix("::ffff:")
-        # The plain port is for a reverse proxy on this machine, which appends whom it saw.
-        if self._scope["scheme"] == "http" and host.startswith(_LOOPBACK):
-            for name, value in reversed(self._scope["headers"]):
-                if name == b"x-forwarded-for":
-                    host = value.decode("latin-1").rpartition(",")[2].strip()
-                    break
-        return host
-
-    async def body(self, limit: int = MAX_JSON_BYTES) -> bytes:
-        if self._body is None:
-            self._body = await self._read(limit)
-        _check_size(len(self._body), limit)
-        return self._body
-
-    async def chunks(self) -> AsyncIterator[bytes]:
-        has_more = True
-        while has_more:
-            chunk, has_more = await self._receive()
-            if chunk:
-                yield chunk
-
-    async def _read(self, limit: int) -> bytes:
-        _check_size(int(self._headers.get(b"content-length", 0)), limit)
-        chunks, size, has_more = [], 0, True
-        while has_more:
-            chunk, has_more = await self._receive()
-            chunks.append(chunk)
-            _check_size(size := size + len(chunk), limit)
-        return b"".join(chunks)
-
-    async def _receive(self) -> tuple[bytes, bool]:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(BODY_TIMEOUT_S):
-                message = await self._protocol.receive()
-            if message["type"] == "http.request":
-                return message["body"], message["more_body"]
-        raise MatrixError(400, "M_UNKNOWN", "The body did not arrive whole")
-
-
-def _check_size(size: int, limit: int) -> None:
-    if size > limit:
-        raise too_large(f"The body is larger than {limit} bytes")
+_BODILESS = (204, 304)
 
 
 class HttpServer:
@@ -102,84 +38,141 @@ class HttpServer:
         self._front = front
         self.dispatch: Callable[[Request], Awaitable[Answer]] = partial(dispatch, router)
         self._loop = asyncio.get_running_loop()
-        self._open: dict[Any, asyncio.Task[None]] = {}
-        self._stops: list[Any] = []
+        self._open: set[asyncio.Task[None] | None] = set()
+        self._connections: set[Connection] = set()
+        self._listeners: list[asyncio.Server] = []
+        self._is_draining = False
+        self._tasks = Tasks()
+        self._tasks.repeat(self._close_idle, SWEEP_INTERVAL_S)
 
     def serve(self, listener: socket.socket, tls: tuple[Path, Path] | None) -> None:
         """Take over a listening socket. `tls` names a certificate chain and its key."""
-        listener.setblocking(False)
-        worker = _native.ASGIWorker(
-            len(self._stops),
-            (None, _native.SocketHolder(listener.detach(), False, socket.SOMAXCONN)),
-            None,
-            blocking_threads=1,
-            backpressure=(MAX_OPEN_REQUESTS, 10_000, 429),
-            http_mode="auto",
-            http1_opts=HTTP1Settings(max_buffer_size=MAX_HEADER_BYTES),
-            http2_opts=HTTP2Settings(max_headers_size=MAX_HEADER_BYTES),
-            ssl_enabled=tls is not None,
-            ssl_cert=tls and str(tls[0]),
-            ssl_key=tls and str(tls[1]),
-            ssl_protocol_min="tls1.2",
-        )
-        self._stops.append(_native.WorkerSignal())
-        worker.serve_async(_native.App(self._arrive, self._arrive), self._loop, self._stops[-1])
+        context = None
+        if tls is not None:
+            context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+            context.load_cert_chain(*tls)
+            context.set_alpn_protocols(["http/1.1"])
+        self._tasks.spawn(self._listen(socket.socket(fileno=listener.detach()), context))
 
     async def drain(self, patience_s: float) -> None:
         """Take no more connections, and wait for the requests that are open."""
-        for stop in self._stops:
-            stop.set()
+        self._is_draining = True
+        self._tasks.cancel()
+        for listener in self._listeners:
+            listener.close()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(patience_s):
-                # The rests let requests in transit arrive, and the last replies leave.
+                # The first rest lets requests in transit arrive.
                 await asyncio.sleep(0.05)
-                while self._open:
-                    await asyncio.wait(self._open.values())
+                while self._open or any(c.is_full for c in self._connections):
                     await asyncio.sleep(0.05)
+        for connection in list(self._connections):
+            connection.transport.close()
+        await asyncio.sleep(0.01)
 
-    def _arrive(self, protocol: Any, scope: Any) -> None:
-        """Runs on one of Granian's threads."""
-        self._loop.call_soon_threadsafe(self._begin, protocol, scope)
+    async def _listen(self, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
+        accept = partial(Connection, self._front, self._begin, self._connections, tls is not None)
+        handshake_s = HEADER_TIMEOUT_S if tls else None
+        self._listeners.append(
+            await self._loop.create_server(
+                accept, sock=listener, backlog=BACKLOG, ssl=tls, ssl_handshake_timeout=handshake_s
+            )
+        )
 
-    def _begin(self, protocol: Any, scope: Any) -> None:
-        self._open[protocol] = self._loop.create_task(self._answer(protocol, scope))
+    async def _close_idle(self) -> None:
+        now = time.monotonic()
+        for connection in [c for c in self._connections if c.expires < now and not c.requests]:
+            connection.transport.abort()
 
-    async def _answer(self, protocol: Any, scope: Any) -> None:
-        request, watcher = _Request(self._front, protocol, scope), None
+    def _begin(self, request: WireRequest) -> None:
+        request.task = self._loop.create_task(self._answer(request))
+        self._open.add(request.task)
+
+    async def _answer(self, request: WireRequest) -> None:
+        connection, is_sent = request.connection, False
         try:
             # Any other handler runs to its end, so that no write is left half done.
-            if request.method == "GET" and request.path.endswith(_LONG_POLL):
-                watcher = self._loop.create_task(self._cancel_on_disconnect(protocol))
-            status, headers, body = await self.dispatch(request)
-            fields = [(name.encode(), value.encode()) for name, value in headers]
-            await protocol.send({"type": _START, "status": status, "headers": fields})
-            if isinstance(body, bytes):
-                await protocol.send({"type": _BODY, "body": body})
+            request.is_dispensable = request.method == "GET" and request.path.endswith(_LONG_POLL)
+            if len(self._open) > MAX_OPEN_REQUESTS:
+                answer = refusal(retry_later("The server is busy", UNAVAILABLE_RETRY_MS))
             else:
-                watcher = watcher or self._loop.create_task(self._cancel_on_disconnect(protocol))
-                await _stream(protocol, body)
+                answer = await self.dispatch(request)
+            status, headers, body = answer
+            request.is_last |= self._is_draining or request.is_legacy or not request.is_whole
+            head = _head(status, tuple(headers), request.is_last, int(time.time()))
+            if isinstance(body, bytes):
+                connection.write(_whole(request, status, head, body))
+            else:
+                await _stream(request, head, headers, body)
+            while connection.is_full:
+                await _wait_for_room(connection)
+            is_sent = True
         except Exception as error:
             logger.info("Could not finish the reply to %s: %r", request.path, error)
         finally:
-            del self._open[protocol]
-            if watcher is not None:
-                watcher.cancel()
-            protocol._close()
-
-    async def _cancel_on_disconnect(self, protocol: Any) -> None:
-        while (await protocol.receive())["type"] != "http.disconnect":
-            pass
-        if task := self._open.get(protocol):
-            task.cancel()
+            self._open.discard(request.task)
+            request.task = None
+            if is_sent:
+                connection.finish()
+            else:
+                # Cut off, so that it cannot pass for whole.
+                connection.transport.abort()
 
 
-async def _stream(protocol: Any, body: AsyncIterator[bytes]) -> None:
-    """Each write waits for room. A failure cuts the reply off, so that it cannot pass for whole."""
+@lru_cache(maxsize=64)
+def _head(status: int, headers: tuple[tuple[str, str], ...], is_last: bool, second: int) -> bytes:
+    """All but the line that frames the body. Nearly every reply of a second has the same."""
+    lines = [f"HTTP/1.1 {status} {responses.get(status, '')}"]
+    lines += [f"{name}: {value}" for name, value in headers if name.lower() != "content-length"]
+    if not all(map(str.isprintable, lines)):
+        raise ValueError("A header holds a control character")
+    lines.append(f"date: {formatdate(second, usegmt=True)}")
+    if is_last:
+        lines.append("connection: close")
+    return "\r\n".join([*lines, ""]).encode()
+
+
+def _whole(request: WireRequest, status: int, head: bytes, body: bytes) -> bytes:
+    if status in _BODILESS:
+        return head + b"\r\n"
+    shown = b"" if request.method == "HEAD" else body
+    return b"%bcontent-length: %d\r\n\r\n%b" % (head, len(body), shown)
+
+
+async def _stream(
+    request: WireRequest, head: bytes, headers: Headers, body: AsyncIterator[bytes]
+) -> None:
+    connection, request.is_dispensable = request.connection, True
+    length = next((int(v) for name, v in headers if name.lower() == "content-length"), None)
+    is_chunked = length is None and not request.is_legacy
+    framing = b"" if length is None else b"content-length: %d\r\n" % length
+    sent = 0
     try:
+        connection.write(head + (b"transfer-encoding: chunked\r\n" if is_chunked else framing))
+        connection.write(b"\r\n")
+        if request.method == "HEAD":
+            return
         async for chunk in body:
-            async with asyncio.timeout(BODY_TIMEOUT_S):
-                await protocol.send({"type": _BODY, "body": chunk, "more_body": True})
-        await protocol.send({"type": _BODY, "body": b""})
+            sent += len(chunk)
+            if length is not None and sent > length:
+                break
+            if chunk:
+                connection.write(b"%x\r\n%b\r\n" % (len(chunk), chunk) if is_chunked else chunk)
+            while connection.is_full or not connection.is_open:
+                await _wait_for_room(connection)
+        if length not in (None, sent):
+            raise ValueError("The body is not of the length that was declared")
+        if is_chunked:
+            connection.write(b"0\r\n\r\n")
     finally:
         if close := getattr(body, "aclose", None):
             await close()
+
+
+async def _wait_for_room(connection: Connection) -> None:
+    unsent = connection.transport.get_write_buffer_size()
+    # Room comes only once most of a large reply has gone, so any movement is enough to wait on.
+    if not await connection.progress() and (
+        not connection.is_open or connection.transport.get_write_buffer_size() >= unsent
+    ):
+        raise ConnectionError("The client has stopped reading")
