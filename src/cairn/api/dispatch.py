@@ -3,12 +3,14 @@
 import logging
 import math
 from collections.abc import AsyncIterator
+from time import perf_counter
 
 import msgspec
 
 from cairn.api.admission import admit
 from cairn.api.http import Reply, Request, Response
 from cairn.api.router import Router
+from cairn.monitoring.activity import COUNTS
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.storage.errors import Unavailable
 
@@ -33,20 +35,24 @@ _encode = msgspec.json.Encoder().encode
 async def dispatch(router: Router, request: Request) -> Answer:
     if request.method == "OPTIONS":
         return 204, _PREFLIGHT, b""
+    kind, began = "other", perf_counter()
     try:
         route, arguments = router.find(request.method, request.path)
+        kind = route.kind
         if request.front.cluster.view.pressure:
             await admit(request)
-        return _answer(await route.endpoint(request, **arguments))
+        answer = _answer(await route.endpoint(request, **arguments))
     except MatrixError as error:
-        return refusal(error)
+        answer = refusal(error)
     except Unavailable as error:
         logger.info("Asked for a retry of %s %s: %s", request.method, request.path, error)
-        return refusal(retry_later("Part of the server is recovering", UNAVAILABLE_RETRY_MS))
+        answer = refusal(retry_later("Part of the server is recovering", UNAVAILABLE_RETRY_MS))
     except Exception:
         # The query is left out, as it may hold an access token.
         logger.exception("Failed to answer %s %s", request.method, request.path)
-        return refusal(MatrixError(500, "M_UNKNOWN", "Internal server error"))
+        answer = refusal(MatrixError(500, "M_UNKNOWN", "Internal server error"))
+    COUNTS.requests[kind].note(perf_counter() - began, answer[0])
+    return answer
 
 
 def _answer(reply: Reply) -> Answer:

@@ -11,6 +11,7 @@ from contextvars import ContextVar
 
 from msgspec import Raw
 
+from cairn.api.admin.monitoring import HEALTH
 from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, Answer, dispatch, refusal
 from cairn.api.http import MAX_JSON_BYTES, Request
 from cairn.api.router import Router
@@ -83,6 +84,8 @@ class Gate:
         usher = self._usher
         if usher.stage is Stage.SERVING and (answer := await self._serve(request)):
             return answer
+        if request.path == HEALTH:
+            return await dispatch(self._router, request)
         deadline = time.monotonic() + CALL_PATIENCE_S
         while time.monotonic() < deadline:
             if usher.stage is Stage.SERVING:

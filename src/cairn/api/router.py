@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from urllib.parse import unquote
 
 from cairn.api.http import Reply
+from cairn.monitoring.activity import kind_of
 from cairn.protocol.errors import MatrixError, invalid_param
 
 Endpoint = Callable[..., Awaitable[Reply]]
@@ -19,6 +20,8 @@ class Route:
     endpoint: Endpoint
     parameters: tuple[tuple[str, int], ...]
     """Each parameter's name, and the index of its segment."""
+    kind: str
+    """What its requests are counted under."""
 
 
 @dataclass(slots=True)
@@ -34,18 +37,24 @@ class Router:
     def __init__(self, routes: Iterable[tuple[str, str, Endpoint]]) -> None:
         self._root = _Branch()
         self._methods: set[str] = set()
+        self._plain: dict[tuple[str, str], Route] = {}
+        """The routes without parameters, which need no search."""
         routes = list(routes)
         for method, template, endpoint in routes:
             route = _route(template, endpoint)
             if self._leaf(template).routes.setdefault(method, route).endpoint is not endpoint:
                 raise ValueError(f"{method} {template} has two handlers")
             self._methods.add(method)
+            if not route.parameters and not template.endswith("/"):
+                self._plain[method, template] = route
         for method, template, endpoint in routes:
             if template.startswith(_ALIASED):
                 leaf = self._leaf(template.replace(_CURRENT, _LEGACY, 1))
                 leaf.routes.setdefault(method, _route(template, endpoint))
 
     def find(self, method: str, path: str) -> tuple[Route, dict[str, str]]:
+        if route := self._plain.get((method, path)):
+            return route, {}
         segments = path.split("/")
         route = self._match("GET" if method == "HEAD" else method, segments)
         if route is None:
@@ -96,4 +105,4 @@ class Router:
 def _route(template: str, endpoint: Endpoint) -> Route:
     segments = enumerate(template.split("/"))
     parameters = [(text.strip("{}"), index) for index, text in segments if text.startswith("{")]
-    return Route(template, endpoint, tuple(parameters))
+    return Route(template, endpoint, tuple(parameters), kind_of(template))

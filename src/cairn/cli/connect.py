@@ -49,7 +49,7 @@ class AdminClient:
         self, method: str, path: str, body: Any = None, timeout_s: float = 120.0
     ) -> tuple[int, Any]:
         headers = {"Authorization": f"Bearer {self.home.admin_secret()}"}
-        connection = http.client.HTTPConnection(*self._address(), timeout=timeout_s)
+        connection = http.client.HTTPConnection(*self.address(), timeout=timeout_s)
         try:
             with contextlib.closing(connection):
                 connection.request(
@@ -60,7 +60,7 @@ class AdminClient:
         except (OSError, http.client.HTTPException, ValueError) as error:
             raise SetupError(f"The server did not answer ({error}). See cairn status.") from error
 
-    def _address(self) -> tuple[str, int]:
+    def address(self) -> tuple[str, int]:
         """Only a running node's port gets the secret: anything could be behind another."""
         for node in self.charter.roster.nodes:
             if NodeDirectory(self.home, node.name).run.is_awake():

@@ -1,5 +1,7 @@
 """Sizes and durations on the command line."""
 
+from datetime import UTC, datetime
+
 import click
 import humanfriendly
 
@@ -9,6 +11,10 @@ def size_bytes(text: str) -> int:
         return int(humanfriendly.parse_size(text))
     except humanfriendly.InvalidSize:
         raise click.BadParameter(f"{text!r} is not a size such as 600GB.") from None
+
+
+def format_time(time_ms: int) -> str:
+    return f"{datetime.fromtimestamp(time_ms / 1000, UTC):%Y-%m-%d %H:%M} UTC"
 
 
 def duration_ms(text: str) -> int:

@@ -33,12 +33,14 @@ class Cluster:
         self.shard_count = shard_count
         self.dialer = dialer
         self.view = View()
+        self.heard_at = 0.0
+        """When the view was last renewed."""
         self._successor: Sender | None = None
         self._addresses = [""] * shard_count
 
     def adopt(self, view: View) -> None:
         self._hang_up(self.view.workers.keys() - view.workers.keys())
-        self.view = view
+        self.view, self.heard_at = view, time.monotonic()
         for index, seat in enumerate(view.plan):
             self._addresses[index] = self.address_of(seat.owner)
 

@@ -18,6 +18,8 @@ FORMAT_KEY = b"c/format"
 PLAN_KEY = b"c/plan"
 BUDGET_KEY = b"c/budget"
 PRESSURE_KEY = b"c/pressure"
+ROTATIONS_KEY = b"c/rotations"
+"""What makes each signing key after the first."""
 SEAL_KEY = b"c/seal"
 """While this key exists, no shard can commit or gain an owner, and owners let go of theirs."""
 DEPARTURE_KEY, ARRIVAL_KEY = b"c/departure", b"c/arrival"
@@ -121,6 +123,7 @@ class View(msgspec.Struct, frozen=True):
     departure: bytes | None = None
     arrival: bytes | None = None
     pressure: Pressure = Pressure.NONE
+    rotations: bytes | None = None
 
     def fronts(self) -> list[str]:
         return sorted({front for worker in self.workers.values() for front in worker.fronts})
@@ -149,6 +152,7 @@ def parse_view(rows: list[Row]) -> View:
         departure=values.get(DEPARTURE_KEY),
         arrival=values.get(ARRIVAL_KEY),
         pressure=Pressure(int(values.get(PRESSURE_KEY, 0))),
+        rotations=values.get(ROTATIONS_KEY),
     )
 
 

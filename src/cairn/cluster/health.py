@@ -1,6 +1,7 @@
 """Judging a cluster's health from its nodes' reports and the view in its log."""
 
 import asyncio
+import contextlib
 from dataclasses import dataclass, replace
 
 from cairn.cluster.access import Access
@@ -11,6 +12,8 @@ from cairn.cluster.roster import NodeEntry, Roster
 from cairn.storage.errors import Unavailable
 
 VIEW_ATTEMPTS = 3
+VIEW_PATIENCE_S = 4.0
+LOW_FREE_BYTES = 500_000_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,6 +29,31 @@ class Health:
     def is_ready(self) -> bool:
         """Whether every shard is served, and the nodes that are up have finished joining."""
         return not self.obstacles()
+
+    def is_healthy(self) -> bool:
+        return self.is_ready() and not self.down()
+
+    def shards_on(self, node: str) -> int:
+        workers = self.view.workers.values() if self.view and self.reports[node] else []
+        return sum(len(worker.serving) for worker in workers if worker.node == node)
+
+    def problems(self) -> list[str]:
+        """The obstacles, and what to do about each node that is down or short of disk."""
+        found, down = self.obstacles(), self.down()
+        if len(down) == len(self.reports):
+            return found
+        # Replacing a node takes a commit, so without a log it has to be declared lost first.
+        remedy = "replace" if self.view else "lost"
+        found += [
+            f"{name} is down. Start it there with: cairn node run --name {name}. "
+            f"If it is gone for good: cairn node {remedy} {name}"
+            for name in down
+        ]
+        return found + [
+            f"The disk of {name} is nearly full. Make room there, or lower the budget."
+            for name, report in self.reports.items()
+            if report and report.free_bytes < LOW_FREE_BYTES
+        ]
 
     def down(self) -> list[str]:
         return [name for name, report in self.reports.items() if report is None]
@@ -70,7 +98,10 @@ async def examine(access: Access) -> Health:
     await access.refresh()
     roster, reports = access.charter.roster, await gather_reports(access)
     has_voter = any(report and report.is_voting for report in reports.values())
-    view = await _read_view(access) if has_voter else None
+    view = None
+    if has_voter:
+        with contextlib.suppress(TimeoutError):
+            view = await asyncio.wait_for(_read_view(access), VIEW_PATIENCE_S)
     health = Health(roster, reports, view, is_standby=access.charter.is_standby)
     if view and view.is_settled() and not view.seal and health.is_ready() and not health.absent():
         runs = [report.run_id for report in reports.values() if report]

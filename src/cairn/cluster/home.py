@@ -8,6 +8,7 @@ nodes/NAME/     one node's log, engines, fragments and process logs
 
 import contextlib
 import fcntl
+import hmac
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -104,6 +105,10 @@ class Home:
 
     def admin_secret(self) -> str:
         return self.admin_secret_file.read_text().strip()
+
+    def watcher_secret(self) -> str:
+        """A token that can read the dashboard and the metrics, and nothing else."""
+        return hmac.new(self.admin_secret().encode(), b"watcher", "sha256").hexdigest()
 
     @contextlib.contextmanager
     def _lock(self) -> Iterator[None]:

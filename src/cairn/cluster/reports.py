@@ -1,14 +1,17 @@
 """What a node's supervisor says about itself, and asking them all."""
 
 import asyncio
-from typing import Protocol
+from typing import Any, ParamSpec, Protocol, TypeVar
 
 import msgspec
 
 from cairn.cluster.access import Access
 from cairn.cluster.roster import NodeEntry
-from cairn.cluster.rpc import remote
+from cairn.cluster.rpc import Remote, remote
 from cairn.storage.errors import Unavailable
+
+P = ParamSpec("P")
+R = TypeVar("R")
 
 REPORT_TIMEOUT_S = 1.5
 
@@ -41,11 +44,16 @@ async def node_report(reporter: Reporter) -> NodeReport:
 
 async def gather_reports(access: Access) -> dict[str, NodeReport | None]:
     """A report from each node of the roster, or None if it did not answer."""
+    return await ask_every_node(access, node_report)
 
-    async def ask(node: NodeEntry) -> NodeReport | None:
+
+async def ask_every_node(
+    access: Access, function: Remote[Any, P, R], /, *args: P.args, **kwargs: P.kwargs
+) -> dict[str, R | None]:
+    async def ask(node: NodeEntry) -> R | None:
         try:
             async with asyncio.timeout(REPORT_TIMEOUT_S):
-                return await access.dialer.call(access.address_of(node), node_report)
+                return await access.dialer.call(access.address_of(node), function, *args, **kwargs)
         except (Unavailable, TimeoutError):
             return None
 

@@ -20,6 +20,10 @@ class NodeEntry(msgspec.Struct, frozen=True):
     generation: int = 0
     """How many times it has been replaced."""
 
+    @property
+    def role(self) -> str:
+        return "leaving" if self.is_leaving else "storage" if self.is_storage else "front"
+
     def address(self, offset: int = 0) -> str:
         """Without an offset, where the supervisor answers."""
         host = f"[{self.host}]" if ":" in self.host else self.host

@@ -1,6 +1,6 @@
 """Signed requests to other homeservers."""
 
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
@@ -35,7 +35,7 @@ def endpoint(template: str, *segments: str, query: Query | None = None) -> str:
 class FederationClient:
     """Each call is one attempt. It raises `Refused` for an error, or else `Unreachable`."""
 
-    def __init__(self, key: SigningKey, web: WebClient, discovery: Discovery) -> None:
+    def __init__(self, key: Callable[[], SigningKey], web: WebClient, discovery: Discovery) -> None:
         self._key = key
         self._web = web
         self._discovery = discovery
@@ -107,7 +107,7 @@ class FederationClient:
         content = encode_canonical(body) if isinstance(body, dict) else body
         headers = {
             "Host": route.host_header,
-            "Authorization": authorisation(self._key, method, uri, server, content or b""),
+            "Authorization": authorisation(self._key(), method, uri, server, content or b""),
         }
         if content is not None:
             headers["Content-Type"] = "application/json"

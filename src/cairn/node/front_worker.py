@@ -15,6 +15,7 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.settings import Settings
 from cairn.cluster.tasks import Tasks
 from cairn.cluster.viewing import POLL_INTERVAL_S, ViewFollower
+from cairn.monitoring.activity import POST_INTERVAL_S, post_activity
 from cairn.move.pairing import await_pairing
 from cairn.move.usher import Stage, Usher
 from cairn.node.assignment import (
@@ -25,6 +26,7 @@ from cairn.node.assignment import (
     run_worker,
 )
 from cairn.node.ports import bind_address
+from cairn.services.federation.sender import Sender
 from cairn.services.front import Front
 from cairn.services.site import Site
 from cairn.storage.errors import Unavailable
@@ -57,6 +59,7 @@ async def serve(assignment: Assignment) -> None:
     stopping, tasks = Stopping(), Tasks()
     tasks.repeat(follower.refresh, POLL_INTERVAL_S)
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
+    tasks.repeat(partial(_post_activity, front, access, usher), POST_INTERVAL_S)
     usher.attend(front)
     certificate, key = map(Path, assignment.tls_files)
     for descriptor in assignment.plain_listeners:
@@ -69,6 +72,12 @@ async def serve(assignment: Assignment) -> None:
     front.service(Site).is_stopping.set()
     await server.drain(DRAIN_PATIENCE_S if stopping.is_gentle else STOP_PATIENCE_S)
     front.stop()
+
+
+async def _post_activity(front: Front, access: Access, usher: Usher) -> None:
+    # Asking for the sender would start it, which only a cluster that signs may do.
+    backlogs = front.service(Sender).backlogs() if usher.stage is Stage.SERVING else []
+    await post_activity(access, front.name, backlogs)
 
 
 def _seeds(assignment: Assignment, access: Access) -> list[str]:

@@ -3,7 +3,7 @@
 import importlib
 import pkgutil
 
-PACKAGES = ("cluster", "accounts", "rooms", "federation", "services", "move", "api")
+PACKAGES = ("cluster", "accounts", "rooms", "federation", "services", "move", "monitoring", "api")
 
 
 def import_everything() -> None:

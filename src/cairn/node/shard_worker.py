@@ -11,6 +11,7 @@ from cairn.cluster.rpc import Server
 from cairn.cluster.settings import Settings
 from cairn.cluster.tasks import Tasks
 from cairn.cluster.worker import Identity, Worker
+from cairn.monitoring.activity import POST_INTERVAL_S, post_activity
 from cairn.move.follower import Follower
 from cairn.move.pairing import await_pairing
 from cairn.node.assignment import (
@@ -21,6 +22,7 @@ from cairn.node.assignment import (
     run_worker,
 )
 from cairn.node.directories import NodeDirectory
+from cairn.node.garbage import collect_garbage
 from cairn.node.ports import bind_address
 from cairn.node.settings import ProcessSettings
 from cairn.storage.engines import open_engine
@@ -52,7 +54,9 @@ async def serve(assignment: Assignment) -> None:
     tls = access.credentials.context(is_server=True)
     await server.listen(bind_address(charter, identity.address), tls)
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
+    tasks.repeat(lambda: post_activity(access, identity.name, []), POST_INTERVAL_S)
     tasks.spawn(_stop_if_condemned(path, stopping))
+    tasks.spawn(collect_garbage())
     announce_serving()
 
     await stopping.is_requested.wait()

@@ -18,6 +18,7 @@ from cairn.cluster.roster import ROSTER_KEY, Roster
 from cairn.cluster.rpc import Server
 from cairn.cluster.settings import Settings
 from cairn.cluster.tasks import Tasks
+from cairn.monitoring.activity import Board, add_activity, read_activity
 from cairn.node.directories import NodeDirectory
 from cairn.node.disk import DiskMeter
 from cairn.node.launcher import STOP_AT_ONCE, Loan
@@ -61,6 +62,7 @@ class Supervisor:
     async def run(self) -> None:
         self._watch_for_stop()
         self._server.provide(self, node_report)
+        self._server.provide(Board(), add_activity, read_activity)
         files = FragmentFiles(self._directory.vault) if self._entry.is_storage else None
         if files:
             serve_fragments(self._server, files)

@@ -10,11 +10,20 @@ from cairn.services.site import Site
 
 async def require_admin(request: Request) -> str | None:
     """The admin's user ID, or None for the operator."""
-    token = access_token(request)
-    secret = request.front.service(Site).access.home.admin_secret()
-    if token and hmac.compare_digest(token.encode(errors="replace"), secret.encode()):
+    if _presents(request, request.front.service(Site).access.home.admin_secret()):
         return None
     requester = await authenticate(request)
     if not requester.is_admin:
         raise forbidden("You are not a server admin")
     return requester.user_id
+
+
+async def require_watcher(request: Request) -> None:
+    """Both secrets are checked on this front, so they work while the shards do not."""
+    if not _presents(request, request.front.service(Site).access.home.watcher_secret()):
+        await require_admin(request)
+
+
+def _presents(request: Request, secret: str) -> bool:
+    token = access_token(request) or ""
+    return bool(token) and hmac.compare_digest(token.encode(errors="replace"), secret.encode())

@@ -1,6 +1,5 @@
 """`cairn budget`."""
 
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +11,7 @@ from rich.table import Table
 from cairn.cli import options
 from cairn.cli.batches import ADMIN, room_path
 from cairn.cli.connect import AdminClient
-from cairn.cli.quantities import duration_ms, size_bytes
+from cairn.cli.quantities import duration_ms, format_time, size_bytes
 
 
 @click.group("budget")
@@ -74,8 +73,7 @@ def _show(report: dict[str, Any]) -> None:
         growth = format_size(report["floor_growth_per_day"])
         console.print(f"It grows by {growth} a day, and would fill the budget in {days} days.")
     if since_ms := report["history_since_ms"]:
-        since = datetime.fromtimestamp(since_ms / 1000, UTC)
-        console.print(f"Every room has its messages since {since:%Y-%m-%d %H:%M} UTC.")
+        console.print(f"Every room has its messages since {format_time(since_ms)}.")
     for room_id, rule in report["room_rules"].items():
         console.print(f"{room_id} {_describe(rule)}.")
     for warning in report["warnings"]:

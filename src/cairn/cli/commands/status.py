@@ -1,22 +1,30 @@
 """`cairn status`."""
 
+import asyncio
+import time
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any
 
 import click
-from humanfriendly import format_size
+from humanfriendly import format_size, format_timespan
 from rich.console import Console
 from rich.table import Table
 
 from cairn.cli import options
-from cairn.cli.connect import with_access
+from cairn.cli.batches import ADMIN
+from cairn.cli.connect import AdminClient, with_access
+from cairn.cli.quantities import format_time
 from cairn.cluster.access import Access
 from cairn.cluster.health import Health, examine
-from cairn.cluster.home import Home
+from cairn.cluster.home import Home, SetupError
 from cairn.cluster.roster import NodeEntry
 from cairn.node.directories import NodeDirectory
 from cairn.node.disk import measure_parts
 from cairn.node.ports import is_loopback
+
+PATIENCE_S = 2.5
+UNKNOWN = "not known just now"
 
 
 @click.command("status")
@@ -35,42 +43,71 @@ def command(directory: Path, as_json: bool) -> None:
 async def _status(access: Access) -> dict[str, Any]:
     health, charter = await examine(access), access.charter
     nodes = [_node(access.home, health, node) for node in health.roster.nodes]
-    obstacles, down = health.obstacles(), health.down()
-    advice = [
-        f"{name} is down. Start it with cairn node run, or use cairn node replace."
-        for name in (down if len(down) < len(nodes) else [])
-    ]
+    # A sealed cluster holds or forwards requests.
+    is_open = health.view is not None and health.view.is_settled() and not health.view.seal
+    outlook = await asyncio.to_thread(_outlook, access.home) if is_open else {}
     return {
-        "ready": not obstacles,
-        "healthy": not obstacles and not down,
+        "ready": health.is_ready(),
+        "healthy": health.is_healthy(),
         "server_name": charter.server_name,
         "engine": charter.engine,
         "can_lose": health.spare_nodes(),
         "disk_bytes": sum(node["disk_bytes"] for node in nodes),
         "budget_bytes": (health.view and health.view.budget_bytes) or charter.budget_bytes,
-        "problems": [*obstacles, *advice],
+        "problems": health.problems(),
+        "warnings": outlook.get("warnings", []),
+        "history": _history(outlook.get("survey")),
+        "federation": _federation(outlook) if outlook else None,
         "nodes": nodes,
+    }
+
+
+def _outlook(home: Home) -> dict[str, Any]:
+    """Empty if no node on this machine answers in time."""
+    try:
+        status, reply = AdminClient(home.path).request("GET", f"{ADMIN}/outlook", None, PATIENCE_S)
+    except SetupError:
+        return {}
+    return dict(reply) if status == HTTPStatus.OK else {}
+
+
+def _history(survey: dict[str, Any] | None) -> dict[str, Any] | None:
+    if survey is None:
+        return None
+    budget = survey["budget"]
+    return {
+        "complete_since_ms": budget["history_since_ms"],
+        "floor_bytes": budget["floor_bytes"],
+        "days_until_full": budget["days_until_full"],
+    }
+
+
+def _federation(outlook: dict[str, Any]) -> dict[str, Any]:
+    survey = outlook["survey"]
+    return {
+        "lag_ms": outlook["lag_ms"],
+        "lagging": outlook["lagging"],
+        "absent_servers": survey["contents"]["absent_servers"] if survey else None,
     }
 
 
 def _node(home: Home, health: Health, node: NodeEntry) -> dict[str, Any]:
     report, directory = health.reports[node.name], NodeDirectory(home, node.name)
     disk = report.disk if report else measure_parts(directory.path)
-    workers = health.view.workers.values() if health.view and report else []
     host = node.address().rpartition(":")[0]
     return {
         "name": node.name,
         "up": report is not None,
         "pid": report.pid if report else directory.run.holder(),
         "dir": report.directory if report else str(directory.path),
-        "role": "leaving" if node.is_leaving else "storage" if node.is_storage else "front",
+        "role": node.role,
         "host": node.host,
         "port": node.port,
         "federation_port": node.federation_port,
         "client_url": f"http://{host if is_loopback(host) else '127.0.0.1'}:{node.port}",
         "federation_url": f"https://{host}:{node.federation_port}",
         "log": report.log_state if report else "down",
-        "shards": sum(len(worker.serving) for worker in workers if worker.node == node.name),
+        "shards": health.shards_on(node.name),
         "disk_bytes": sum(disk.values()),
         "disk": disk,
     }
@@ -81,14 +118,34 @@ def _show(status: dict[str, Any]) -> None:
     verdict = "healthy" if status["healthy"] else "degraded" if status["ready"] else "not ready"
     style = "green" if status["healthy"] else "yellow" if status["ready"] else "red"
     console.print(f"{status['server_name']} is {verdict}.", style=f"bold {style}")
+    used, budget = status["disk_bytes"], status["budget_bytes"]
     console.print(f"Storage nodes that it can lose: {status['can_lose']}")
-    console.print(
-        f"Disk: {format_size(status['disk_bytes'])} of {format_size(status['budget_bytes'])}\n"
-    )
+    console.print(f"Disk: {format_size(used)} of {format_size(budget)} ({used / budget:.0%})")
+    console.print(f"History: {_describe_history(status['history'])}")
+    console.print(f"Federation: {_describe_federation(status['federation'])}\n")
     table = Table("Node", "Role", "Host", "Log", "Shards", "Disk", box=None, pad_edge=False)
     for node in status["nodes"]:
         cells = [str(node[key]) for key in ("name", "role", "host", "log", "shards")]
         table.add_row(*cells, format_size(node["disk_bytes"]), style=None if node["up"] else "red")
     console.print(table)
-    if status["problems"]:
-        console.print("", *status["problems"], sep="\n")
+    if notes := [*status["problems"], *status["warnings"]]:
+        console.print("", *notes, sep="\n", soft_wrap=True)
+
+
+def _describe_history(history: dict[str, Any] | None) -> str:
+    if history is None:
+        return UNKNOWN
+    if since_ms := history["complete_since_ms"]:
+        age = format_timespan(max(0, int(time.time() - since_ms / 1000)), max_units=1)
+        return f"complete for the last {age}, since {format_time(since_ms)}"
+    return "complete, as nothing has been compacted"
+
+
+def _describe_federation(federation: dict[str, Any] | None) -> str:
+    if federation is None:
+        return UNKNOWN
+    text = "up to date"
+    if lag_s := federation["lag_ms"] // 1000:
+        text = f"{format_timespan(lag_s)} behind with {federation['lagging'][0]['server']}"
+    absent = federation["absent_servers"]
+    return f"{text}; unreachable servers: {absent}" if absent else text

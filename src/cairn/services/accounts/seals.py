@@ -5,13 +5,20 @@ from hashlib import blake2b
 from cryptography.fernet import Fernet, InvalidToken
 
 from cairn.protocol.signing import encode_base64
+from cairn.services.federation.signer import Signer
 from cairn.services.front import Front
 
 
 class Seals:
     def __init__(self, front: Front) -> None:
-        key = blake2b(front.key_file.read_bytes(), digest_size=32, person=b"cairn seals").digest()
-        self._fernet = Fernet(encode_base64(key, url_safe=True) + "=")
+        self._signer = front.service(Signer)
+
+    @property
+    def _fernet(self) -> Fernet:
+        """From the key in use, so that a key that was rotated out can forge nothing."""
+        secret = self._signer.key.to_text().encode()
+        key = blake2b(secret, digest_size=32, person=b"cairn seals").digest()
+        return Fernet(encode_base64(key, url_safe=True) + "=")
 
     def seal(self, purpose: bytes, note: bytes) -> str:
         return self._fernet.encrypt(purpose + b"\0" + note).decode().rstrip("=")

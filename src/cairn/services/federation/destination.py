@@ -28,6 +28,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.remote.catch_up import tips_for
 from cairn.rooms.remote.outbound_log import DurableEdu, Pdu
+from cairn.services.credit import Credit
 from cairn.services.federation.outside import remote
 from cairn.services.federation.sightings import Sightings
 from cairn.services.federation.signer import Signer
@@ -41,10 +42,9 @@ FIRST_RETRY_S, LAST_RETRY_S = 0.25, 5.0
 MAX_QUEUED = 10_000
 MAX_MENTIONS = 500
 MERGE_ABOVE = 20
-TRANSACTIONS_PER_S = 100
+TRANSACTIONS_PER_S, BURST = 20, 100
 """Past this rate a front lingers, so that each transaction carries more."""
-LONGEST_LINGER_S = 2.0
-QUIET_DESTINATIONS = 2
+LONGEST_LINGER_S = 1.9
 WRITE_OFF_INTERVAL_S = 1.0
 
 
@@ -58,6 +58,7 @@ class Parcel:
     """Its place among all that this front has read."""
     row: Pdu | DurableEdu
     json: bytes
+    read_at: float
 
 
 class Dispatch:
@@ -72,10 +73,13 @@ class Dispatch:
         self.patience_s = front.settings.of(FederationSettings).patience
         self.tasks = Tasks()
         self.lingering = 0
+        self._credit = Credit(TRANSACTIONS_PER_S, BURST)
 
     def linger_s(self) -> float:
+        if self._credit.spend() and not self.lingering:
+            return 0.0
         # The spread keeps an event in a large room from starting all its requests at one instant.
-        usual_s = min(self.lingering / TRANSACTIONS_PER_S / 0.75, LONGEST_LINGER_S)
+        usual_s = min((self.lingering + 1) / TRANSACTIONS_PER_S / 0.75, LONGEST_LINGER_S)
         return usual_s * random.uniform(0.5, 1.0)
 
     def sign(self, pdu: Pdu) -> bytes:
@@ -194,12 +198,11 @@ class Destination:
             await self._postpone()
 
     async def _linger(self) -> None:
+        if not (seconds := self._dispatch.linger_s()):
+            return await asyncio.sleep(0)
         self._dispatch.lingering += 1
         try:
-            if self._dispatch.lingering > QUIET_DESTINATIONS:
-                await self._rest(self._dispatch.linger_s())
-            else:
-                await asyncio.sleep(0)
+            await self._rest(seconds)
         finally:
             self._dispatch.lingering -= 1
 

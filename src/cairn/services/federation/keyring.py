@@ -13,8 +13,14 @@ from cairn.federation.errors import RemoteError
 from cairn.federation.key_store import Keys, PublicKey, read_keys, store_keys, stored_keys
 from cairn.federation.settings import FederationSettings
 from cairn.federation.shared_work import SharedWork
-from cairn.protocol.canonical import MAX_INTEGER, JsonObject
-from cairn.protocol.signing import decode_base64, encode_base64, signatures_by, verify_json
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.signing import (
+    decode_base64,
+    encode_base64,
+    sign_json,
+    signatures_by,
+    verify_json,
+)
 from cairn.services.federation.outside import remote
 from cairn.services.federation.signer import Signer
 from cairn.services.front import Front
@@ -50,13 +56,9 @@ class Keyring:
         self._loads = SharedWork[None]()
         self._fetches = SharedWork[None]()
         self._fetch_slots = asyncio.Semaphore(MAX_FETCHES)
-        self._own = {
-            key_id: PublicKey(decode_base64(old.key) or b"", old.expired_ts)
-            for key_id, old in self._settings.old_keys.items()
-        } | {self._signer.key.key_id: PublicKey(self._signer.key.public_key, MAX_INTEGER)}
 
     def cached(self, server: str, key_id: str, valid_at_ms: int) -> bytes | None:
-        keys = self._own if server == self._front.server_name else self._keys.get(server)
+        keys = self._own() if server == self._front.server_name else self._keys.get(server)
         found = keys.get(key_id) if keys else None
         return found.key if found and found.valid_until_ms >= valid_at_ms else None
 
@@ -86,14 +88,34 @@ class Keyring:
 
     def published(self) -> JsonObject:
         """This server's signed statement of its own keys."""
-        key, old_keys = self._signer.key, self._settings.old_keys
-        document = {
-            "server_name": key.server_name,
-            "valid_until_ts": now_ms() + OWN_VALIDITY_MS,
-            "verify_keys": {key.key_id: {"key": encode_base64(key.public_key)}},
-            "old_verify_keys": msgspec.to_builtins(old_keys),
+        now = now_ms()
+        current = {own.key.key_id: own for own in self._signer.all_keys() if own.expires_ms > now}
+        document: JsonObject = {
+            "server_name": self._front.server_name,
+            "valid_until_ts": now + OWN_VALIDITY_MS,
+            "verify_keys": {
+                key_id: {"key": encode_base64(own.key.public_key)}
+                for key_id, own in current.items()
+            },
+            "old_verify_keys": {
+                key_id: {"key": encode_base64(old.key), "expired_ts": old.valid_until_ms}
+                for key_id, old in self._own().items()
+                if key_id not in current
+            },
         }
-        return self._signer.sign_json(document)
+        # Some servers want a signature by each key that is listed as current.
+        for own in current.values():
+            document = sign_json(document, own.key)
+        return document
+
+    def _own(self) -> Keys:
+        return {
+            key_id: PublicKey(decode_base64(old.key) or b"", old.expired_ts)
+            for key_id, old in self._settings.old_keys.items()
+        } | {
+            own.key.key_id: PublicKey(own.key.public_key, own.expires_ms)
+            for own in self._signer.all_keys()
+        }
 
     async def _load(self, server: str) -> None:
         self._keys[server] = await self._front.cluster.call(stored_keys, server)

@@ -24,4 +24,4 @@ def _make_web(front: Front) -> WebClient:
 
 def _make_remote(front: Front) -> FederationClient:
     discovery = Discovery(web(front), front.settings.of(FederationSettings).hosts)
-    return FederationClient(front.service(Signer).key, web(front), discovery)
+    return FederationClient(lambda: front.service(Signer).key, web(front), discovery)

@@ -5,8 +5,12 @@ shards' cursors, which repeats at most the last few seconds. Receivers ignore re
 """
 
 import asyncio
+import heapq
 import logging
+import time
 from itertools import chain, count
+
+from msgspec import Struct
 
 from cairn.cluster.client import Moved
 from cairn.protocol.errors import MatrixError
@@ -20,9 +24,18 @@ logger = logging.getLogger(__name__)
 
 WATCH_INTERVAL_S = 0.1
 ACKNOWLEDGE_INTERVAL_S = 2.0
+MAX_BACKLOGS = 10
 MAX_LAG_ROWS = 20_000
 MAX_IDLE_DESTINATIONS = 20_000
 SLICE_COPIES = 2000
+
+
+class Backlog(Struct):
+    """Events that wait for a server which has not been written off."""
+
+    server: str
+    events: int
+    lag_ms: int
 
 
 @standing
@@ -31,6 +44,10 @@ class Sender:
         self._front = front
         self._shift: _Shift | None = None
         front.tasks.spawn(self._watch_lanes())
+
+    def backlogs(self) -> list[Backlog]:
+        """The few servers whose next event is oldest."""
+        return self._shift.backlogs() if self._shift else []
 
     async def _watch_lanes(self) -> None:
         mask, view = 0, None
@@ -78,6 +95,15 @@ class _Shift:
         self._mask = 0
         self._dispatch.tasks.cancel()
 
+    def backlogs(self) -> list[Backlog]:
+        now = time.monotonic()
+        waiting = (each for each in self._destinations.values() if each.pdus)
+        oldest = heapq.nsmallest(MAX_BACKLOGS, waiting, key=lambda each: each.pdus[0].arrival)
+        return [
+            Backlog(each.server, len(each.pdus), int((now - each.pdus[0].read_at) * 1000))
+            for each in oldest
+        ]
+
     def _on_absence(self, server: str, retry_at_ms: int) -> None:
         if self._mask >> lane_of(server) & 1:
             self._destination(server).note_absence(retry_at_ms)
@@ -104,10 +130,10 @@ class _Shift:
             self._read[index] = place.number
 
     async def _distribute(self, index: int, pulled: Pulled) -> None:
-        work = 0
+        work, now = 0, time.monotonic()
         for number, row, servers in pulled.rows:
             json = self._dispatch.sign(row) if isinstance(row, Pdu) else row.json
-            parcel = Parcel(index, number, next(self._arrivals), row, json)
+            parcel = Parcel(index, number, next(self._arrivals), row, json, now)
             for server in servers:
                 self._destination(server).add(parcel)
             if (work := work + len(servers) + 50) > SLICE_COPIES:

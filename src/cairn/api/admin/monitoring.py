@@ -1,0 +1,91 @@
+"""Probes, metrics, and the dashboard with its figures."""
+
+import time
+from functools import cache
+from importlib.resources import files
+
+from cairn.api.admin.auth import require_watcher
+from cairn.api.http import Reply, Request, Response, route
+from cairn.cluster.viewing import FRONT_TIMEOUT_S
+from cairn.monitoring.metrics import exposition
+from cairn.monitoring.overview import observe, read_outlook
+from cairn.protocol.errors import not_found
+from cairn.services.site import Site
+
+HEALTH = "/health"
+
+_TEXT = "text/plain; charset=utf-8"
+_FRESH = (("cache-control", "no-store"),)
+_ASSETS = {
+    "index.html": "text/html",
+    "style.css": "text/css",
+    "app.js": "text/javascript",
+    "panels.js": "text/javascript",
+    "plot.js": "text/javascript",
+    "text.js": "text/javascript",
+    "icon.svg": "image/svg+xml",
+}
+_POLICY = (
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+    "require-trusted-types-for 'script'"
+)
+"""The last directive makes the browser refuse to turn any string into markup."""
+_PAGE_HEADERS = (
+    ("content-security-policy", _POLICY),
+    ("x-content-type-options", "nosniff"),
+    ("referrer-policy", "no-referrer"),
+    ("cache-control", "no-cache"),
+)
+
+
+@route("GET", HEALTH)
+async def health(request: Request) -> Reply:
+    return Response(b"OK", 200, _TEXT, _FRESH)
+
+
+@route("GET", "/ready")
+async def ready(request: Request) -> Reply:
+    """About this front alone. A failover stalls all fronts alike, and they hold its requests."""
+    front = request.front
+    is_in_touch = time.monotonic() < front.cluster.heard_at + FRONT_TIMEOUT_S
+    if is_in_touch and not front.service(Site).is_stopping.is_set():
+        return Response(b"OK", 200, _TEXT, _FRESH)
+    return Response(b"Not ready", 503, _TEXT, _FRESH)
+
+
+@route("GET", "/_cairn/admin/v1/metrics")
+async def metrics(request: Request) -> Reply:
+    await require_watcher(request)
+    text = exposition(await observe(request.front, with_plots=False))
+    return Response(text, 200, "text/plain; version=0.0.4; charset=utf-8", _FRESH)
+
+
+@route("GET", "/_cairn/admin/v1/overview")
+async def overview(request: Request) -> Reply:
+    await require_watcher(request)
+    return (await observe(request.front, with_plots=True)).overview
+
+
+@route("GET", "/_cairn/admin/v1/outlook")
+async def outlook(request: Request) -> Reply:
+    await require_watcher(request)
+    return await read_outlook(request.front)
+
+
+@route("GET", "/_cairn/dashboard")
+async def dashboard(request: Request) -> Reply:
+    return await dashboard_file(request, "index.html")
+
+
+@route("GET", "/_cairn/dashboard/{name}")
+async def dashboard_file(request: Request, name: str) -> Reply:
+    """These are the same on every server. All figures come from `overview`."""
+    if name not in _ASSETS:
+        raise not_found("The dashboard has no such file")
+    return Response(_read(name), 200, f"{_ASSETS[name]}; charset=utf-8", _PAGE_HEADERS)
+
+
+@cache
+def _read(name: str) -> bytes:
+    return (files("cairn.monitoring") / "dashboard" / name).read_bytes()

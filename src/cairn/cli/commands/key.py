@@ -1,0 +1,67 @@
+"""`cairn key`."""
+
+from pathlib import Path
+from typing import Any
+
+import click
+from rich.console import Console
+from rich.table import Table
+
+from cairn.cli import options
+from cairn.cli.connect import with_access
+from cairn.cli.quantities import format_time
+from cairn.federation.own_keys import OwnKey, key_in_use
+from cairn.node.rotation import read_own_keys, rotate_key
+from cairn.protocol.canonical import MAX_INTEGER
+from cairn.protocol.signing import encode_base64
+
+
+@click.group("key")
+def command() -> None:
+    """See or change the key with which the server signs."""
+
+
+@command.command("list")
+@options.directory_option
+@options.json_option
+def list_keys(directory: Path, as_json: bool) -> None:
+    """Show the public keys, oldest first."""
+    _report(with_access(directory, read_own_keys), as_json)
+
+
+@command.command()
+@options.directory_option
+@options.json_option
+def rotate(directory: Path, as_json: bool) -> None:
+    """Sign with a new key from now on. What the old keys signed stays verifiable."""
+    _report(with_access(directory, rotate_key), as_json)
+
+
+@command.command()
+@options.directory_option
+def export(directory: Path) -> None:
+    """Print the private key in use, in the form that other homeservers read."""
+    click.echo(key_in_use(with_access(directory, read_own_keys)).to_text())
+
+
+def _report(keys: list[OwnKey], as_json: bool) -> None:
+    rows = [_row(own, keys) for own in keys]
+    if as_json:
+        options.print_json({"keys": rows})
+        return
+    table = Table("Key", "State", box=None, pad_edge=False)
+    table.add_column("Public key", overflow="fold")
+    for row in rows:
+        until = f", valid to {format_time(row['expires_ms'])}" if row["expires_ms"] else ""
+        table.add_row(row["key_id"], row["state"] + until, row["public_key"])
+    Console(markup=False, highlight=False).print(table)
+
+
+def _row(own: OwnKey, keys: list[OwnKey]) -> dict[str, Any]:
+    other_state = "announced" if own.began_ms is None else "old"
+    return {
+        "key_id": own.key.key_id,
+        "public_key": encode_base64(own.key.public_key),
+        "state": "in use" if own.key is key_in_use(keys) else other_state,
+        "expires_ms": None if own.expires_ms == MAX_INTEGER else own.expires_ms,
+    }

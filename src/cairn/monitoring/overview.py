@@ -1,0 +1,140 @@
+"""All that is known of the cluster at one moment. Each part is optional, and none waits long."""
+
+import asyncio
+import contextlib
+import heapq
+from dataclasses import dataclass
+
+from humanfriendly import format_timespan
+from msgspec import Struct
+
+from cairn.cluster.access import Access
+from cairn.cluster.health import Health, examine
+from cairn.cluster.roster import NodeEntry
+from cairn.cluster.shard import now_ms
+from cairn.monitoring.activity import NodeActivity
+from cairn.monitoring.survey import LISTED, Survey, Surveyor
+from cairn.monitoring.traffic import Point, gather_activity, plot
+from cairn.move.operator import Operator, Status
+from cairn.services.federation.sender import Backlog
+from cairn.services.front import Front
+from cairn.services.site import Site
+from cairn.storage.errors import Unavailable
+
+MOVE_PATIENCE_S = 2.5
+WORRYING_LAG_MS = 300_000
+
+
+class Outlook(Struct):
+    """What only a running front can tell."""
+
+    survey: Survey | None
+    lag_ms: int
+    """The age of the oldest event that waits for a server which has not been written off."""
+    lagging: list[Backlog]
+    warnings: list[str]
+
+
+class NodeRow(Struct):
+    name: str
+    host: str
+    role: str
+    up: bool
+    is_voting: bool
+    log: str
+    shards: int
+    disk: dict[str, int]
+    free_bytes: int | None
+
+
+class Overview(Struct):
+    server_name: str
+    time_ms: int
+    ready: bool
+    healthy: bool
+    can_lose: int
+    unserved_shards: int
+    budget_bytes: int
+    pressure: int
+    problems: list[str]
+    nodes: list[NodeRow]
+    outlook: Outlook
+    move: Status | None
+    traffic: list[Point]
+
+
+@dataclass(frozen=True, slots=True)
+class Observation:
+    overview: Overview
+    activity: dict[str, NodeActivity]
+
+
+async def read_outlook(front: Front) -> Outlook:
+    access = front.service(Site).access
+    return _outlook(
+        *await asyncio.gather(front.service(Surveyor).latest(), gather_activity(access, False))
+    )
+
+
+async def observe(front: Front, with_plots: bool) -> Observation:
+    access = front.service(Site).access
+    health, survey, activity, move = await asyncio.gather(
+        examine(access),
+        front.service(Surveyor).latest(),
+        gather_activity(access, with_plots),
+        _move(front, access),
+    )
+    view = health.view or front.cluster.view
+    overview = Overview(
+        server_name=front.server_name,
+        time_ms=now_ms(),
+        ready=health.is_ready(),
+        healthy=health.is_healthy(),
+        can_lose=health.spare_nodes(),
+        unserved_shards=front.cluster.shard_count - sum(map(health.shards_on, health.reports)),
+        budget_bytes=view.budget_bytes or access.charter.budget_bytes,
+        pressure=view.pressure,
+        problems=health.problems(),
+        nodes=[_row(health, node) for node in health.roster.nodes],
+        outlook=_outlook(survey, activity),
+        move=move,
+        traffic=await plot(list(activity.values())),
+    )
+    return Observation(overview, activity)
+
+
+def _outlook(survey: Survey | None, activity: dict[str, NodeActivity]) -> Outlook:
+    backlogs = [backlog for node in activity.values() for backlog in node.backlogs]
+    lagging = heapq.nlargest(LISTED, backlogs, key=lambda backlog: backlog.lag_ms)
+    warnings = list(survey.budget.warnings) if survey else []
+    if lagging and lagging[0].lag_ms > WORRYING_LAG_MS:
+        warnings.append(
+            f"Sending to {lagging[0].server} is {format_timespan(lagging[0].lag_ms // 1000)} "
+            "behind. If many servers are, add a node with cairn node add --front."
+        )
+    return Outlook(survey, lagging[0].lag_ms if lagging else 0, lagging, warnings)
+
+
+def _row(health: Health, node: NodeEntry) -> NodeRow:
+    report = health.reports[node.name]
+    return NodeRow(
+        name=node.name,
+        host=node.host,
+        role=node.role,
+        up=report is not None,
+        is_voting=report is not None and report.is_voting,
+        log=report.log_state if report else "down",
+        shards=health.shards_on(node.name),
+        disk=report.disk if report else {},
+        free_bytes=report.free_bytes if report else None,
+    )
+
+
+async def _move(front: Front, access: Access) -> Status | None:
+    if front.cluster.view.departure is None:
+        return None
+    with contextlib.closing(Operator(access)) as operator:
+        try:
+            return await asyncio.wait_for(operator.status(), MOVE_PATIENCE_S)
+        except (Unavailable, TimeoutError):
+            return Status("unknown", problems=["One of the two clusters does not answer."])

@@ -1,0 +1,133 @@
+"""The figures that take a pass over every shard, and keeping them so that asking stays quick."""
+
+import asyncio
+import heapq
+import time
+
+from msgspec import Struct
+
+from cairn.cluster.operations import operation
+from cairn.cluster.shard import Shard, now_ms
+from cairn.cluster.tables import parts_of
+from cairn.federation.absences import ABSENCES
+from cairn.rooms.actions.summaries import summarise
+from cairn.rooms.registry import open_room, room_ids
+from cairn.rooms.room import Room
+from cairn.services.budget.report import BudgetReport, budget_report
+from cairn.services.front import Front
+
+LISTED = 10
+MAX_NAME_CHARACTERS = 200
+PATIENCE_S = 1.5
+MIN_REST_S, REST_FACTOR, MAX_REST_S = 2.0, 20, 120.0
+"""A survey is reused for this many times as long as it took, which bounds what watching costs."""
+
+
+class RoomSize(Struct):
+    room_id: str
+    name: str | None
+    members: int
+    events: int
+    json_bytes: int
+    """Before packing and copies."""
+    cut: int
+    swept: int
+    """Of the `cut` events behind the newest checkpoint, how many have been dealt with."""
+    compacted_ms: int | None
+
+
+class Absentee(Struct):
+    server: str
+    since_ms: int
+    retry_at_ms: int
+
+
+class Share(Struct):
+    """Of one shard, or of all."""
+
+    rooms: int
+    largest: list[RoomSize]
+    last_compacted: list[RoomSize]
+    absent_servers: int
+    newly_absent: list[Absentee]
+
+
+class Survey(Struct):
+    time_ms: int
+    budget: BudgetReport
+    contents: Share
+
+
+@operation
+def survey_shard(shard: Shard, index: int) -> Share:
+    rooms, absent = [], []
+    for room_id in room_ids(shard):
+        if (room := open_room(shard, room_id)) is not None:
+            rooms.append(_size(room))
+        shard.pause()
+    for key, absence in ABSENCES.under(shard):
+        absent.append(Absentee(parts_of(key, str)[0], absence.since_ms, absence.retry_at_ms))
+        shard.pause()
+    share = _merge([Share(len(rooms), rooms, rooms, len(absent), absent)])
+    for size in (*share.largest, *share.last_compacted):
+        if (room := open_room(shard, size.room_id)) is not None:
+            summary = summarise(room)
+            name = summary.name or summary.canonical_alias
+            size.name = name and name[:MAX_NAME_CHARACTERS]
+    return share
+
+
+def _size(room: Room) -> RoomSize:
+    head, checkpoint = room.head, room.checkpoint
+    return RoomSize(
+        room_id=room.room_id,
+        name=None,
+        members=room.member_count("join"),
+        events=head.last,
+        json_bytes=head.message_bytes + head.state_bytes,
+        cut=head.cut,
+        swept=head.swept,
+        compacted_ms=checkpoint.created_ts if checkpoint else None,
+    )
+
+
+def _merge(shares: list[Share]) -> Share:
+    rooms = [room for share in shares for room in share.largest]
+    compacted = [room for share in shares for room in share.last_compacted if room.compacted_ms]
+    absent = [absentee for share in shares for absentee in share.newly_absent]
+    return Share(
+        rooms=sum(share.rooms for share in shares),
+        largest=heapq.nlargest(LISTED, rooms, key=lambda room: room.json_bytes),
+        last_compacted=heapq.nlargest(
+            LISTED, compacted, key=lambda room: (room.swept < room.cut, room.compacted_ms or 0)
+        ),
+        absent_servers=sum(share.absent_servers for share in shares),
+        newly_absent=heapq.nlargest(LISTED, absent, key=lambda absentee: absentee.since_ms),
+    )
+
+
+class Surveyor:
+    """Surveys only when asked, and one at a time."""
+
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        self._latest: Survey | None = None
+        self._running: asyncio.Task[None] | None = None
+        self._next_at = 0.0
+
+    async def latest(self) -> Survey | None:
+        """If the shards are slow or down, the last that was finished. `time_ms` tells its age."""
+        if (self._running is None or self._running.done()) and time.monotonic() > self._next_at:
+            self._running = self._front.tasks.spawn(self._survey())
+        if self._running is not None:
+            await asyncio.wait([self._running], timeout=PATIENCE_S)
+        return self._latest
+
+    async def _survey(self) -> None:
+        began = time.monotonic()
+        budget, shares = await asyncio.gather(
+            budget_report(self._front), self._front.cluster.call_all(survey_shard)
+        )
+        self._latest = Survey(now_ms(), budget, _merge(shares))
+        rest_s = min(max(MIN_REST_S, REST_FACTOR * (time.monotonic() - began)), MAX_REST_S)
+        self._next_at = time.monotonic() + rest_s

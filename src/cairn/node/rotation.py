@@ -1,0 +1,61 @@
+"""Changing the signing key of a running cluster."""
+
+import asyncio
+import secrets
+
+from msgspec.structs import replace
+
+from cairn.cluster import directory
+from cairn.cluster.access import Access
+from cairn.cluster.directory import DEPARTURE_KEY, ROTATIONS_KEY, SEAL_KEY
+from cairn.cluster.home import SetupError
+from cairn.cluster.shard import now_ms
+from cairn.cluster.viewing import FRONT_TIMEOUT_S
+from cairn.federation.own_keys import OwnKey, Rotation, own_keys, parse_rotations
+from cairn.move.cutover import Phase
+from cairn.move.state import Standing, read_values
+from cairn.protocol.signing import KEY_PREFIX, SigningKey
+from cairn.storage.log import Change, read_key
+
+MAX_ROTATIONS = 48
+"""Every key stays in the published list, of which other servers read only so much."""
+
+
+async def read_own_keys(access: Access) -> list[OwnKey]:
+    try:
+        text = access.home.key_file.read_text()
+    except FileNotFoundError:
+        raise SetupError("This cluster holds no key: it is a standby, or has moved.") from None
+    first = SigningKey.from_text(access.charter.server_name, text)
+    return own_keys(first, parse_rotations(await read_key(access.log, ROTATIONS_KEY)))
+
+
+async def rotate_key(access: Access) -> list[OwnKey]:
+    """Announce a key, then take it into use. After an interruption, this finishes that key."""
+    await read_own_keys(access)
+    rotations = parse_rotations(await read_key(access.log, ROTATIONS_KEY))
+    if not rotations or rotations[-1].began_ms is not None:
+        if len(rotations) >= MAX_ROTATIONS:
+            raise SetupError(f"The key has been rotated {MAX_ROTATIONS} times, which is the limit.")
+        announced = Rotation(KEY_PREFIX + secrets.token_hex(4), secrets.token_bytes(32))
+        await _swap(access, rotations, rotations := [*rotations, announced])
+    await _let_fronts_hear()
+    await _swap(access, rotations, [*rotations[:-1], replace(rotations[-1], began_ms=now_ms())])
+    await _let_fronts_hear()
+    return await read_own_keys(access)
+
+
+async def _swap(access: Access, old: list[Rotation], new: list[Rotation]) -> None:
+    """A cutover sends the list ahead when it begins, so from then on the list must not change."""
+    departure, seal = await read_values(access.log, DEPARTURE_KEY, SEAL_KEY)
+    if seal or Standing.parse(departure, None).phase is Phase.READYING:
+        raise SetupError("A cutover is under way. Rotate the key when it is over.")
+    before = directory.encode(old) if old else None
+    expect = [(ROTATIONS_KEY, before), (DEPARTURE_KEY, departure), (SEAL_KEY, None)]
+    if not (await access.log.commit([Change(expect, [(ROTATIONS_KEY, directory.encode(new))])]))[0]:
+        raise SetupError("Another rotation or a move came first. See cairn key list.")
+
+
+async def _let_fronts_hear() -> None:
+    """A front that has had no news for this long is no longer given anything to send."""
+    await asyncio.sleep(FRONT_TIMEOUT_S)
