@@ -2,11 +2,13 @@
 
 A frame is a version byte, a 4-byte length and a MessagePack list of messages. Everything sent in
 one turn of the event loop shares a frame, and messages arrive in the order they were sent.
+Notices and unhurried calls wait a moment for company, as a frame costs more than what it carries.
 """
 
 import asyncio
 import logging
 import struct
+import time
 from collections.abc import Callable, Mapping
 from typing import Any, cast
 
@@ -23,12 +25,17 @@ MAX_FRAME_BYTES = 256 << 20
 MAX_UNSENT_BYTES = 512 << 20
 FRAME_TARGET_BYTES = 1 << 20
 PING_INTERVAL_S = 0.5
+GATHER_S = 0.05
+"""How long after a frame the next one waits, if nothing in it is in a hurry."""
 SILENT_PINGS = 6
 """Unanswered pings that end a connection. Counted, so that our own stall blames no peer."""
 
 _CALL, _REPLY, _REFUSAL, _UNAVAILABLE, _PING, _PONG = range(6)
 _HEADER = struct.Struct(">BI")
 NOTHING = Raw(msgspec.msgpack.encode(None))
+
+UNHURRIED: set[str] = set()
+"""The names of calls that no client waits for."""
 
 Handler = Callable[["Connection", int, Raw], None]
 """Takes the connection, the number to answer (0 for a notice) and the encoded arguments."""
@@ -51,6 +58,9 @@ class Connection(asyncio.Protocol):
         self._received = bytearray()
         self._unsent: list[tuple[int, int, str, Raw]] = []
         self._unsent_bytes = 0
+        self._is_hurrying = self._is_gathering = False
+        self._flushed_at = 0.0
+        self._unhurried_calls: set[int] = set()
         self._calls: dict[int, asyncio.Future[Raw]] = {}
         self._last_call = 0
         self._silent_pings = 0
@@ -64,19 +74,22 @@ class Connection(asyncio.Protocol):
             return reply
         self._last_call += 1
         self._calls[self._last_call] = reply
-        self._send(_CALL, self._last_call, name, body)
+        self._send(_CALL, self._last_call, name, body, name in UNHURRIED)
         if not self._is_watching:
             self._is_watching, self._silent_pings = True, 0
             self._loop.call_later(PING_INTERVAL_S, self._watch_peer)
         return reply
 
     def notify(self, name: str, body: Raw) -> None:
-        self._send(_CALL, 0, name, body)
+        self._send(_CALL, 0, name, body, can_wait=True)
 
     def reply(self, number: int, body: Raw) -> None:
-        self._send(_REPLY, number, "", body)
+        can_wait = number in self._unhurried_calls
+        self._unhurried_calls.discard(number)
+        self._send(_REPLY, number, "", body, can_wait)
 
     def refuse(self, number: int, error: BaseException) -> None:
+        self._unhurried_calls.discard(number)
         if isinstance(error, Unavailable):
             self._send(_UNAVAILABLE, number, str(error), NOTHING)
             return
@@ -132,6 +145,8 @@ class Connection(asyncio.Protocol):
 
     def _dispatch(self, kind: int, number: int, name: str, body: Raw) -> None:
         if kind == _CALL:
+            if name in UNHURRIED:
+                self._unhurried_calls.add(number)
             try:
                 self._handlers[name](self, number, body)
             except Exception as error:
@@ -146,19 +161,30 @@ class Connection(asyncio.Protocol):
             else:
                 reply.set_exception(Unavailable(name))
 
-    def _send(self, kind: int, number: int, name: str, body: Raw) -> None:
-        if not self._unsent:
+    def _send(self, kind: int, number: int, name: str, body: Raw, can_wait: bool = False) -> None:
+        if self._is_hurrying or (can_wait and self._is_gathering):
+            pass
+        elif can_wait and (early_s := self._flushed_at + GATHER_S - time.monotonic()) > 0:
+            self._is_gathering = True
+            self._loop.call_later(early_s, self._end_gathering)
+        else:
+            self._is_hurrying = True
             self._loop.call_soon(self._flush)
         self._unsent.append((kind, number, name, body))
         self._unsent_bytes += len(body)
         if self._unsent_bytes > FRAME_TARGET_BYTES:
             self._flush()
 
+    def _end_gathering(self) -> None:
+        self._is_gathering = False
+        self._flush()
+
     def _flush(self) -> None:
+        self._is_hurrying = False
         messages, self._unsent, self._unsent_bytes = self._unsent, [], 0
         if not messages or not self.is_open or self._transport.is_closing():
             return
-        frame = _encode(messages)
+        frame, self._flushed_at = _encode(messages), time.monotonic()
         self._transport.write(_HEADER.pack(WIRE_VERSION, len(frame)) + frame)
         if self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             self._loop.call_soon(self.close)

@@ -15,6 +15,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from xxhash import xxh3_64_intdigest
 
+from cairn.cluster.connection import UNHURRIED
 from cairn.cluster.shard import Shard
 from cairn.cluster.signature import Signature
 
@@ -55,6 +56,12 @@ def command(function: Callable[Concatenate[Shard, P], R]) -> Operation[P, R]:
     What it wrote before a pause may be committed without the reply, and then it runs again.
     """
     return Operation(function, is_once=True)
+
+
+def unhurried(declared: Operation[P, R]) -> Operation[P, R]:
+    """Let the calls of an operation, and its replies, wait briefly to share a frame."""
+    UNHURRIED.add(declared.name)
+    return declared
 
 
 def job(interval_s: float) -> Callable[[Callable[[Shard], None]], Callable[[Shard], None]]:

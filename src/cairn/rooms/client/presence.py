@@ -10,7 +10,7 @@ from typing import ClassVar
 import msgspec
 from lru import LRU
 
-from cairn.cluster.operations import job, operation
+from cairn.cluster.operations import job, operation, unhurried
 from cairn.cluster.outbox import post
 from cairn.cluster.settings import Section
 from cairn.cluster.shard import Shard, now_ms
@@ -102,6 +102,7 @@ def _introduce(shard: Shard, user_id: str, room_id: str) -> None:
         post(shard, note_presence, room_id, read_presence(shard, user_id))
 
 
+@unhurried
 @operation
 def receive_presence(shard: Shard, index: int, updates: list[Presence]) -> None:
     for presence in updates:

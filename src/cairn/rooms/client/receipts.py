@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from cairn.cluster.operations import job, operation
+from cairn.cluster.operations import job, operation, unhurried
 from cairn.cluster.shard import Shard, now_ms
 from cairn.cluster.tables import Keep, Retention, key_of
 from cairn.protocol.canonical import JsonObject
@@ -100,6 +100,7 @@ def add_receipt(
         broadcast_edu(shard, room_id, "m.receipt", {room_id: {kind: read}})
 
 
+@unhurried
 @operation
 def receive_receipts(shard: Shard, index: int, receipts: list[tuple[str, Receipt]]) -> None:
     """A remote server has put its users' receipts in order, so the last to arrive is the newest."""

@@ -3,7 +3,7 @@
 import time
 from dataclasses import dataclass, field
 
-from cairn.cluster.operations import job, operation
+from cairn.cluster.operations import job, operation, unhurried
 from cairn.cluster.shard import Shard
 from cairn.rooms.client.speakers import require_speaker, room_of_speaker
 from cairn.rooms.client.updates import ROOM, Typing
@@ -77,6 +77,7 @@ def set_typing(shard: Shard, room_id: str, user_id: str, timeout_ms: int) -> Non
         _tell_servers(shard, room_id, user_id, is_typing=bool(timeout_ms))
 
 
+@unhurried
 @operation
 def receive_typing(shard: Shard, index: int, notices: list[tuple[str, str, bool]]) -> None:
     for room_id, user_id, is_typing in notices:

@@ -15,7 +15,7 @@ import msgspec
 from lru import LRU
 
 from cairn.cluster.directory import View
-from cairn.cluster.operations import job, operation
+from cairn.cluster.operations import job, operation, unhurried
 from cairn.cluster.outbox import Courier
 from cairn.cluster.shard import Shard
 from cairn.cluster.tables import Keep, Records, Retention
@@ -31,7 +31,7 @@ MAX_PULLED_ROWS = 1000
 MAX_PULLED_BYTES = 2 << 20
 MAX_PULLED_COPIES = 20_000
 IDLE_POLL_S = 15.0
-GATHER_S = 0.1
+GATHER_S = 0.4
 """The least time between two answers to a front, so that a busy shard is read in batches."""
 
 
@@ -164,9 +164,12 @@ class OutboundLog:
         return pulled
 
     def acknowledge(self, mask: int, number: int, behind: dict[str, int]) -> None:
-        cursors = {lane: Cursor(number) for lane in lanes_in(mask)}
+        level = Cursor(number)
+        cursors = dict.fromkeys(lanes_in(mask), level)
         for server, reached in behind.items():
-            cursors[lane_of(server)].behind[server] = reached
+            if cursors[lane := lane_of(server)] is level:
+                cursors[lane] = Cursor(number)
+            cursors[lane].behind[server] = reached
         for lane, cursor in cursors.items():
             if number >= self._cursors[lane].number:
                 self._cursors[lane] = cursor
@@ -189,7 +192,8 @@ class OutboundLog:
             self._shard.pause()
 
     def _horizon(self) -> int:
-        return min(min([cursor.number, *cursor.behind.values()]) for cursor in self._cursors)
+        numbers = [cursor.number for cursor in self._cursors]
+        return min(numbers + [min(c.behind.values()) for c in self._cursors if c.behind])
 
     def _load(self) -> None:
         stored = list(ROWS.under(self._shard))
@@ -311,11 +315,13 @@ def _fenced(shard: Shard, front: str, lanes: bytes) -> int:
     return mask
 
 
+@unhurried
 @operation
 def pull(shard: Shard, index: int, front: str, lanes: bytes, place: Place) -> Pulled:
     return shard.local(OutboundLog).pull(front, _fenced(shard, front, lanes), place)
 
 
+@unhurried
 @operation
 def acknowledge(
     shard: Shard, index: int, front: str, lanes: bytes, number: int, behind: dict[str, int]

@@ -67,7 +67,8 @@ class Authenticator:
     async def look_up(self, token: str) -> Session:
         if user_id := user_named_in(token, self._front.server_name):
             await self._feed.follow([user_id])
-            session = self.known(token)
+            # Not `known`: a lease that has just lapsed says nothing against the token.
+            session = self._sessions.get(hash_token(token))
             if len(self._users) > MAX_USERS:
                 self._drop(next(iter(self._users)))
             if session is not None:

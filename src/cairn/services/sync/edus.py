@@ -1,12 +1,14 @@
-"""Typing notices, receipts and presence from other servers, passed on in one call a shard."""
+"""Typing notices, receipts and presence from other servers, passed on in batches."""
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Annotated, Any, Literal
 
 import msgspec
 
+from cairn.cluster.operations import Operation
 from cairn.cluster.shard import now_ms
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject
 from cairn.protocol.identifiers import fits_identifier, is_event_id, is_room_id, server_of
@@ -16,6 +18,41 @@ from cairn.rooms.client.typists import receive_typing
 from cairn.rooms.client.updates import Presence, Receipt
 from cairn.services.federation.edus import edu_handler
 from cairn.services.front import Front
+
+GATHER_S = 0.2
+MAX_UNDER_WAY = 2000
+"""Items for one shard. More are dropped, as these EDUs are best effort."""
+
+
+class _Relay:
+    """Passes on what it is given at once if it has been idle, and else in one call a shard."""
+
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        self._batches: dict[tuple[Operation[Any, None], int], list[Any]] = defaultdict(list)
+        self._under_way = [0] * front.cluster.shard_count
+        self._next_round = 0.0
+
+    def add(self, operation: Operation[Any, None], key: str, item: object) -> None:
+        shard = self._front.cluster.shard_of(key)
+        if self._under_way[shard] < MAX_UNDER_WAY:
+            if not self._batches:
+                wait_s = max(0.0, self._next_round - time.monotonic())
+                asyncio.get_running_loop().call_later(wait_s, self._send)
+            self._under_way[shard] += 1
+            self._batches[operation, shard].append(item)
+
+    def _send(self) -> None:
+        self._next_round = time.monotonic() + GATHER_S
+        for (operation, shard), items in self._batches.items():
+            self._front.tasks.spawn(self._call(operation, shard, items))
+        self._batches.clear()
+
+    async def _call(self, operation: Operation[Any, None], shard: int, items: list[Any]) -> None:
+        try:
+            await self._front.cluster.call(operation, shard, items)
+        finally:
+            self._under_way[shard] -= len(items)
 
 
 class _Typing(msgspec.Struct):
@@ -45,7 +82,6 @@ class _Presence(msgspec.Struct):
 async def on_presence(front: Front, origin: str, contents: list[JsonObject]) -> None:
     if not front.settings.of(PresenceSettings).enabled:
         return
-    found: dict[int, list[Presence]] = defaultdict(list)
     for content in contents:
         for value in content["push"] if isinstance(content.get("push"), list) else ():
             try:
@@ -55,33 +91,28 @@ async def on_presence(front: Front, origin: str, contents: list[JsonObject]) -> 
             if server_of(heard.user_id) == origin:
                 active_ms = max(0, now_ms() - heard.last_active_ago)
                 presence = Presence(0, heard.user_id, heard.presence, heard.status_msg, active_ms)
-                found[front.cluster.shard_of(heard.user_id)].append(presence)
-    await asyncio.gather(*[front.cluster.call(receive_presence, *item) for item in found.items()])
+                front.service(_Relay).add(receive_presence, heard.user_id, presence)
 
 
 @edu_handler("m.typing")
 async def on_typing(front: Front, origin: str, contents: list[JsonObject]) -> None:
-    notices: dict[int, list[tuple[str, str, bool]]] = defaultdict(list)
     for content in contents:
         try:
             notice = msgspec.convert(content, _Typing)
         except msgspec.ValidationError:
             continue
         if server_of(notice.user_id) == origin and is_room_id(notice.room_id):
-            shard = front.cluster.shard_of(notice.room_id)
-            notices[shard].append((notice.room_id, notice.user_id, notice.typing))
-    await asyncio.gather(*[front.cluster.call(receive_typing, *item) for item in notices.items()])
+            item = (notice.room_id, notice.user_id, notice.typing)
+            front.service(_Relay).add(receive_typing, notice.room_id, item)
 
 
 @edu_handler("m.receipt")
 async def on_receipts(front: Front, origin: str, contents: list[JsonObject]) -> None:
-    found: dict[int, list[tuple[str, Receipt]]] = defaultdict(list)
     for content in contents:
         for room_id, kinds in content.items():
             if is_room_id(room_id) and isinstance(kinds, dict):
                 for receipt in _receipts_in(kinds.get(PUBLIC_RECEIPT), origin):
-                    found[front.cluster.shard_of(room_id)].append((room_id, receipt))
-    await asyncio.gather(*[front.cluster.call(receive_receipts, *item) for item in found.items()])
+                    front.service(_Relay).add(receive_receipts, room_id, (room_id, receipt))
 
 
 def _receipts_in(users: Any, origin: str) -> Iterator[Receipt]:

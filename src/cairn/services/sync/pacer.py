@@ -10,6 +10,7 @@ from collections import deque
 from typing import ClassVar
 
 from cairn.cluster.settings import Seconds, Section
+from cairn.services.credit import Credit
 
 TICK_S = 0.02
 
@@ -17,23 +18,22 @@ TICK_S = 0.02
 class SyncSettings(Section, frozen=True):
     table: ClassVar[str] = "sync"
 
-    prompt_replies_per_second: int = 400
+    prompt_replies_per_second: int = 200
     """How many long-polls a front worker answers each second without holding them."""
-    longest_hold: Seconds = Seconds(0.4)
+    longest_hold: Seconds = Seconds(0.5)
 
 
 class Pacer:
     def __init__(self, settings: SyncSettings) -> None:
-        self._rate = settings.prompt_replies_per_second
+        rate = settings.prompt_replies_per_second
         self._hold_s = float(settings.longest_hold)
-        self._credit = float(self._rate)
-        self._credited_at = time.monotonic()
+        self._credit = Credit(rate, rate)
         self._held: deque[tuple[float, asyncio.Future[None]]] = deque()
         """At most one for each open request, in the order of their news."""
 
     def admits(self) -> bool:
         """Whether one more reply may go now."""
-        return not self._held and self._spend(time.monotonic())
+        return not self._held and self._credit.spend()
 
     def release(self, waiter: asyncio.Future[None], news_at: float) -> None:
         """Complete `waiter` when its turn comes, or once its news has waited the longest hold."""
@@ -44,18 +44,10 @@ class Pacer:
             asyncio.get_running_loop().call_later(TICK_S, self._tick)
         self._held.append((news_at + self._hold_s, waiter))
 
-    def _spend(self, now: float) -> bool:
-        self._credit = min(self._rate, self._credit + (now - self._credited_at) * self._rate)
-        self._credited_at = now
-        if self._credit < 1:
-            return False
-        self._credit -= 1
-        return True
-
     def _tick(self) -> None:
         now, held = time.monotonic(), self._held
         # Overdue replies use up credit too, or a front at its busiest would add early ones.
-        while held and (self._spend(now) or held[0][0] <= now):
+        while held and (self._credit.spend() or held[0][0] <= now):
             waiter = held.popleft()[1]
             if not waiter.done():
                 waiter.set_result(None)
