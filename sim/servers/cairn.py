@@ -50,6 +50,7 @@ class Cairn(Homeserver):
         *,
         nodes: int = 1,
         engine: str = "rocksdb",
+        shards: int | None = None,
         budget: str | None = None,
         settings: Mapping[str, str] | None = None,
         server_name: str | None = None,
@@ -74,6 +75,7 @@ class Cairn(Homeserver):
         self._program = program or Path(sys.executable).parent / "cairn"
         self._standby = standby
         self._options = ["--nodes", str(nodes), "--engine", engine]
+        self._options += ["--shards", str(shards)] if shards else []
         self._options += ["--budget", budget] if budget else []
         self._options += ["--standby"] if standby else []
 
