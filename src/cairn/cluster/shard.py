@@ -15,10 +15,12 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Hashable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, Protocol, TypeVar, cast
 
 from greenlet import getcurrent, greenlet
 
+from cairn.cluster.back_lane import back_lane
 from cairn.cluster.connection import Connection
 from cairn.cluster.overlay import Overlay, Writes
 from cairn.cluster.settings import Settings
@@ -70,6 +72,7 @@ class Call:
     """The reply waits for these."""
     cleanups: list[Callable[[], None]] = field(default_factory=list)
     """Run when the operation has ended and its writes are committed."""
+    is_background: bool = False
 
 
 @dataclass(slots=True)
@@ -116,9 +119,11 @@ class Shard:
 
     def local(self, factory: Callable[["Shard"], T]) -> T:
         """This shard's one instance of a class: the place for caches. It must not suspend."""
-        if factory not in self._locals:
-            self._locals[factory] = factory(self)
-        return cast(T, self._locals[factory])
+        try:
+            instance: T = self._locals[factory]
+        except KeyError:
+            instance = self._locals[factory] = factory(self)
+        return instance
 
     def next_position(self) -> int:
         """The next number in the shard's one stream, from which sync tokens are made."""
@@ -134,6 +139,8 @@ class Shard:
         fiber = getcurrent()
         future.add_done_callback(lambda _: self._enter(fiber))
         self._suspend()
+        if self.call.is_background:
+            self._slice_end = 0.0
         if future.cancelled():
             raise Unavailable("The shard is closing")
         return future.result()
@@ -142,15 +149,37 @@ class Shard:
         """Declare the writes so far consistent, and give way if this slice is used up."""
         self._end_step()
         if time.monotonic() > self._slice_end or self.store.pending_bytes > CROWDED_BYTES:
-            self._loop.call_soon(self._enter, getcurrent())
+            if self.call.is_background and not self._is_holding_others_up():
+                back_lane(self._loop).join(partial(self._enter, getcurrent()))
+            else:
+                self._loop.call_soon(self._enter, getcurrent())
             self._suspend()
+
+    @contextmanager
+    def in_background(self) -> Iterator[None]:
+        """For a long read that live events outrank. Entering is a pause."""
+        call, was_background = self.call, self.call.is_background
+        call.is_background, self._slice_end = True, 0.0
+        try:
+            self.pause()
+            yield
+        finally:
+            call.is_background = was_background
 
     @contextmanager
     def lock(self, key: Hashable) -> Iterator[None]:
         """Take turns with other operations, in order. Re-entrant. Waiting counts as a pause."""
-        if self._lock_holders.get(key) is self.call:
+        is_taken = self.acquire(key)
+        try:
             yield
-            return
+        finally:
+            if is_taken:
+                self.release(key)
+
+    def acquire(self, key: Hashable) -> bool:
+        """The first half of `lock`. False if this operation has it already, and must keep it."""
+        if self._lock_holders.get(key) is self.call:
+            return False
         if key in self._locks:
             turn: asyncio.Future[None] = self._loop.create_future()
             self._locks[key].append(turn)
@@ -159,14 +188,17 @@ class Shard:
         else:
             self._locks[key] = deque()
         self._lock_holders[key] = self.call
-        try:
-            yield
-        finally:
-            del self._lock_holders[key]
-            if self._locks[key]:
-                self._locks[key].popleft().set_result(None)
-            else:
-                del self._locks[key]
+        return True
+
+    def release(self, key: Hashable) -> None:
+        """Harmless for an operation that let go of the lock, and failed before taking it back."""
+        if self._lock_holders.get(key) is not self.call:
+            return
+        del self._lock_holders[key]
+        if self._locks[key]:
+            self._locks[key].popleft().set_result(None)
+        else:
+            del self._locks[key]
 
     def after_commit(self, callback: Callable[[], None]) -> None:
         """Call back, outside any operation, once all writes so far are committed."""
@@ -248,16 +280,19 @@ class Shard:
             self._alone is not None or self.store.pending_bytes > CROWDED_BYTES
         )
 
-    def _enter(self, entrant: greenlet | Call) -> None:
+    def _is_holding_others_up(self) -> bool:
+        return any(self._locks[k] for k, call in self._lock_holders.items() if call is self.call)
+
+    def _enter(self, entrant: greenlet | Call, slice_s: float = SLICE_S) -> None:
         if entrant is not self._alone and (self._queued or self._must_queue()):
             self._queued.append(entrant)
         else:
-            self._switch_to(entrant)
+            self._switch_to(entrant, slice_s)
 
-    def _switch_to(self, entrant: greenlet | Call) -> None:
+    def _switch_to(self, entrant: greenlet | Call, slice_s: float = SLICE_S) -> None:
         if entrant is not self._alone:
             self._step_writes = self.store.write_count
-        self._slice_end = time.monotonic() + SLICE_S
+        self._slice_end = time.monotonic() + slice_s
         if not isinstance(entrant, Call):
             entrant.switch()
         elif self.is_open:

@@ -46,6 +46,7 @@ class Outcome(Struct, gc=False):
     changes: dict[StateKey, int] = {}
     target: StateVersion | None = None
     """Instead of `changes`, if they are too many for one step."""
+    needs_resolver: bool = True
     equal: list[StateVersion] = []
     """Versions that hold the same state as the new current one."""
 
@@ -96,12 +97,29 @@ def admit(room: "Room", arrival: Arrival, moves_tips: bool = True, is_own: bool 
             outcome.changes[event.key] = record.number
             outcome.after = head.current + 1
         return commit(room, arrival, record, outcome, is_own)
+    if outcome.is_tip and _only_lags(room, arrival, outcome):
+        return commit(room, arrival, store(room, arrival), outcome, is_own)
     if is_state:
         number = store_outlier(room, arrival).number
         outcome.after = room.history.derive(arrival.before, {event.key: number})
     if outcome.tips is not None:
         _resolve_tips(room, outcome, outcome.tips)
     return commit(room, arrival, store(room, arrival), outcome, is_own)
+
+
+def _only_lags(room: "Room", arrival: Arrival, outcome: Outcome) -> bool:
+    """Fill in the outcome, if the event's state and the other extremities' only lag."""
+    event, lag = arrival.event, arrival.lag
+    states = [tip.state for tip in outcome.tips or ()]
+    if lag is None or room.lags.union(states, lag) != (room.head.current, 0):
+        return False
+    if event.state_key is not None:
+        number = store(room, arrival).number
+        if (after := room.lags.after_step(arrival.before, lag, event.key, number)) is None:
+            return False
+        outcome.after, outcome.changes = after, {event.key: number}
+    outcome.needs_resolver = False
+    return True
 
 
 def _covered(room: "Room", arrival: Arrival) -> set[int]:
@@ -185,7 +203,7 @@ def _move_tips(
     tip = Tip(number, event.event_id, event.depth, outcome.after)
     if outcome.is_tip:
         head.tips.append(tip)
-    if 1 < len(head.tips) <= MAX_CITED_PARENTS and head.target is None:
+    if outcome.needs_resolver and 1 < len(head.tips) <= MAX_CITED_PARENTS and head.target is None:
         room.resolvers.remember_tips(each.number for each in head.tips)
     if is_own or (head.own_tip is not None and head.own_tip.number in outcome.covered):
         head.own_tip = tip

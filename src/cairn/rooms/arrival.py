@@ -11,6 +11,7 @@ from cairn.protocol.names import CREATE, MEMBER, StateKey
 from cairn.rooms.model import Cursor, StateVersion, Verdict
 from cairn.rooms.outline import outline
 from cairn.rooms.record import AUTH, KIND, PLACED, Record
+from cairn.rooms.resolution.lag import Lag, has_step
 from cairn.rooms.schema import ANCHORS, PREFIX_BYTES
 
 if TYPE_CHECKING:
@@ -33,6 +34,8 @@ class Arrival(Struct, gc=False):
     children: list[int] = []
     """Events that were placed without this one."""
     before: StateVersion = 0
+    lag: Lag | None = None
+    """Set if `before` is the current state, or only lags behind it."""
     cursor: Cursor | None = None
     """Its place in a gap. None for the end of the timeline."""
 
@@ -126,10 +129,22 @@ def _cited_from_current(room: "Room", arrival: Arrival) -> dict[str, Event]:
 
 def check_state(room: "Room", arrival: Arrival, state: StateVersion, otherwise: Verdict) -> None:
     """Judge by some state an event that its own auth events allow."""
-    is_same = arrival.cites_current and state == room.head.current
+    is_same = arrival.cites_current and (
+        state == room.head.current or (state == arrival.before and _has_caught_up(room, arrival))
+    )
     if not is_same and arrival.verdict is Verdict.ACCEPTED:
         reason = check_against_state(arrival.event, room.version, authorities(room, state))
         arrival.refuse(otherwise, reason)
+
+
+def _has_caught_up(room: "Room", arrival: Arrival) -> bool:
+    """Whether the state before it lags only under keys that do not bear on it."""
+    if (lag := arrival.lag) is None:
+        return False
+    for key in arrival.auth:
+        if key[0] == MEMBER and not has_step(lag, room.history.newest(key).since):
+            return False
+    return True
 
 
 def authorities(room: "Room", state: StateVersion) -> StateLookup:

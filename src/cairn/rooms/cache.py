@@ -1,5 +1,6 @@
 """Bounded caches that all the rooms of a process share."""
 
+from collections.abc import Callable
 from itertools import count
 from typing import Generic, TypeVar
 
@@ -20,9 +21,10 @@ def new_owner() -> int:
 class Cache(Generic[K, V]):
     """Two generations of a dictionary. A hit costs one lookup, and eviction is wholesale."""
 
-    __slots__ = ("_old", "_room_left", "_weight", "_young")
+    __slots__ = ("_old", "_room_left", "_weigh", "_weight", "_young")
 
-    def __init__(self, weight: int) -> None:
+    def __init__(self, weight: int, weigh: Callable[[V], int] | None = None) -> None:
+        self._weigh = weigh
         self._weight = self._room_left = weight // 2
         self._young: dict[K, V] = {}
         self._old: dict[K, V] = {}
@@ -35,12 +37,9 @@ class Cache(Generic[K, V]):
 
     def put(self, key: K, value: V) -> None:
         self._young[key] = value
-        self._room_left -= self.weigh(value)
+        self._room_left -= 1 if self._weigh is None else self._weigh(value)
         if self._room_left < 0:
             self._old, self._young, self._room_left = self._young, {}, self._weight
 
     def clear(self) -> None:
         self._old, self._young, self._room_left = {}, {}, self._weight
-
-    def weigh(self, value: V) -> int:
-        return 1

@@ -39,12 +39,7 @@ _BODIES = {MESSAGE: schema.MESSAGES, AUTH: schema.AUTH_EVENTS, OTHER: schema.OTH
 _AUTH_TYPES = AUTH_TYPES | {HISTORY_VISIBILITY}
 
 
-class _EventCache(Cache[int, Event]):
-    def weigh(self, value: Event) -> int:
-        return len(value.json) + 900
-
-
-_events = _EventCache(64 << 20)
+_events: Cache[int, Event] = Cache(64 << 20, lambda event: len(event.json) + 900)
 _records: Cache[int, Record] = Cache(80_000)
 _numbers: Cache[tuple[int, str], int] = Cache(60_000)
 
@@ -126,8 +121,8 @@ class EventStore:
             raise MissingEventError(f"{self._head.room_id} lacks {event_id}")
         return record.number
 
-    def by_id(self, event_id: str) -> Event:
-        return self.event(self.require(event_id))
+    def original_by_id(self, event_id: str) -> Event:
+        return self.original(self.require(event_id))
 
     def unknown_among(self, event_ids: Iterable[str]) -> list[str]:
         unknown = []
@@ -182,6 +177,13 @@ class EventStore:
 
     def event(self, number: int) -> Event:
         return _events.get(self._owner + number) or self._load(number, *self.read(number))
+
+    def original(self, number: int) -> Event:
+        """For resolution alone: an auth event as it was before any recent redaction."""
+        event = self.event(number)
+        if self._head.originals and (row := schema.ORIGINALS.get(self._shard, self.key(number))):
+            return load_event(row[8:], event.event_id, self.version)
+        return event
 
     def entry(self, number: int) -> Entry | None:
         record = self.record(number)

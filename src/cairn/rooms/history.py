@@ -30,7 +30,7 @@ MAX_DEPTH = 8
 """Of side lines that branch from side lines. Past it, a state is rewritten from the trunk."""
 CHANGES_PER_VERSION = 256
 
-_PLACE = (1 << LINE_SHIFT) - 1
+LAST_TRUNK_VERSION = _PLACE = (1 << LINE_SHIFT) - 1
 _VALUE = struct.Struct(">QI")
 """An event number, and the trunk version since which the key has had it."""
 _ABSENT = (0, 0)
@@ -46,6 +46,9 @@ class Newest(Struct, gc=False):
     since: StateVersion
     membership: str | None
     event_id: str
+    previous: int = 0
+    previous_since: StateVersion = LAST_TRUNK_VERSION
+    """The value before, if it was replaced lately. Most reads of the past want that one."""
 
 
 _NEVER_SET = Newest(0, 0, None, "")
@@ -57,6 +60,8 @@ class _Line:
         self.ancestry = ancestry
         self.parent = ancestry[-1]
         self.indexed = start
+        self.end = 0
+        """Its last version, if that was written while this object was cached."""
         self.values: dict[StateKey, list[tuple[StateVersion, int]]] = {}
 
 
@@ -80,14 +85,18 @@ class StateHistory:
     # Reading.
 
     def get(self, version: StateVersion, key: StateKey) -> int:
-        while version > _PLACE:
+        while version > LAST_TRUNK_VERSION:
             line = self._indexed_line(version)
             values = line.values.get(key, ())
             if values and (place := bisect_right(values, version, key=itemgetter(0))):
                 return values[place - 1][1]
             version = line.parent
         newest = self.newest(key)
-        return newest.number if newest.since <= version else self._superseded(key_of(*key), version)
+        if newest.since <= version:
+            return newest.number
+        if newest.previous_since <= version:
+            return newest.previous
+        return self._superseded(key_of(*key), version)
 
     def newest(self, key: StateKey) -> Newest:
         newest = _newest.get((self._owner, key))
@@ -130,7 +139,7 @@ class StateHistory:
         left, right = self._parting(old, new)
         for sign, (first, *rest) in ((-1, left), (1, right)):
             for span in [(min(left[0], right[0]), first), *((at & ~_PLACE, at) for at in rest)]:
-                for _, numbers in self._changes(*span):
+                for _, numbers in self.changes(*span):
                     self._shard.pause()
                     for removed, added in zip(numbers[::2], numbers[1::2], strict=True):
                         net[removed] = net.get(removed, 0) - sign
@@ -144,6 +153,11 @@ class StateHistory:
                 was, now = difference.get(key, _ABSENT)
                 difference[key] = (was, number) if sign > 0 else (number, now)
         return difference
+
+    def change_at(self, version: StateVersion) -> list[int]:
+        """The old and new event numbers, in turn, by which a version differs from the last."""
+        numbers = _recent_changes.get(self._owner + version)
+        return numbers or next(self.changes(version - 1, version))[1]
 
     def distance(self, one: StateVersion, other: StateVersion) -> int:
         """How many versions lie between two: a guess at the cost of their difference."""
@@ -172,7 +186,8 @@ class StateHistory:
         applied = []
         for key, number in changes.items():
             old, membership = self.newest(key), self.membership(key, number)
-            new = Newest(number, version, membership, event_id(number) if number else "")
+            name = event_id(number) if number else ""
+            new = Newest(number, version, membership, name, old.number, old.since)
             row_key = self._prefix + key_of(*key)
             if old.number:
                 value = _VALUE.pack(old.number, old.since)
@@ -191,7 +206,7 @@ class StateHistory:
         if not changes:
             return parent
         version = parent
-        if parent <= _PLACE or CHANGES.get(self._shard, self._key(parent + 1)) is not None:
+        if not self._is_end(parent):
             ancestry = self._ancestry(parent)
             if len(ancestry) > MAX_DEPTH:
                 inherited = self.difference(ancestry[0], parent)
@@ -206,7 +221,28 @@ class StateHistory:
             self._shard.pause()
         return version
 
+    def can_extend(self, parent: StateVersion) -> bool:
+        return len(self._ancestry(parent)) <= MAX_DEPTH
+
+    def extend(self, parent: StateVersion, numbers: list[int]) -> StateVersion:
+        """Like `derive`, given old and new event numbers in turn. It never pauses."""
+        version = parent if self._is_end(parent) else self._branch(parent)
+        for start in range(0, len(numbers), 2 * CHANGES_PER_VERSION):
+            version += 1
+            self._save_changes(version, numbers[start : start + 2 * CHANGES_PER_VERSION])
+        return version
+
+    def _is_end(self, version: StateVersion) -> bool:
+        """Whether a side line can go on from here."""
+        if version <= LAST_TRUNK_VERSION:
+            return False
+        if end := self._line(version).end:
+            return end == version
+        return CHANGES.get(self._shard, self._key(version + 1)) is None
+
     def _save_changes(self, version: StateVersion, numbers: list[int]) -> None:
+        if version > LAST_TRUNK_VERSION:
+            self._line(version).end = version
         CHANGES.put(self._shard, self._key(version), pack_numbers(numbers))
         if len(numbers) <= _FEW_NUMBERS:
             _recent_changes.put(self._owner + version, numbers)
@@ -267,7 +303,7 @@ class StateHistory:
     def _indexed_line(self, version: StateVersion) -> _Line:
         line = self._line(version)
         if line.indexed < version:
-            for at, numbers in self._changes(line.indexed, version):
+            for at, numbers in self.changes(line.indexed, version):
                 pairs = zip(numbers[::2], numbers[1::2], strict=True)
                 values = [
                     (self._graph.node(old or new).key, new) for old, new in pairs if old != new
@@ -279,7 +315,7 @@ class StateHistory:
                         line.values.setdefault(key, []).append((at, new))
         return line
 
-    def _changes(self, after: StateVersion, last: StateVersion) -> Iterator[tuple[int, list[int]]]:
+    def changes(self, after: StateVersion, last: StateVersion) -> Iterator[tuple[int, list[int]]]:
         """Each version in the span, with its old and new event numbers in turn."""
         while after < last and (numbers := _recent_changes.get(self._owner + after + 1)):
             after += 1
@@ -298,7 +334,9 @@ class StateHistory:
 
     def _ancestry(self, version: StateVersion) -> tuple[StateVersion, ...]:
         """The last version on each line from the trunk to this one."""
-        return (*self._line(version).ancestry, version) if version > _PLACE else (version,)
+        if version <= LAST_TRUNK_VERSION:
+            return (version,)
+        return (*self._line(version).ancestry, version)
 
     def _parting(
         self, one: StateVersion, other: StateVersion

@@ -107,14 +107,24 @@ def _judge(room: "Room", event: Event, supplied: States) -> Arrival | Received |
         return Missing(
             [each for each in arrival.absent_parents if each not in supplied], missing_auth
         )
-    before = None
-    if len(states) > 1 and not arrival.absent_parents:
-        before = room.resolvers.recall(parent.number for parent in arrival.parents)
-    arrival.before = state_before(room, states) if before is None else before
+    _find_state_before(room, arrival, states)
     check_state(room, arrival, arrival.before, Verdict.REJECTED)
     if room.head.gaps:
         arrival.children = room.order.waiting_children(arrival.fingerprint)
     return arrival
+
+
+def _find_state_before(room: "Room", arrival: Arrival, states: set[StateVersion]) -> None:
+    if len(states) == 1:
+        (before,) = states
+        arrival.lag = (before, 0) if before == room.head.current else room.lags.union(states)
+    elif states and (lag := room.lags.union(states)):
+        arrival.lag, before = lag, room.lags.name(lag)
+    else:
+        parents = (parent.number for parent in arrival.parents)
+        recalled = None if arrival.absent_parents else room.resolvers.recall(parents)
+        before = state_before(room, states) if recalled is None else recalled
+    arrival.before = before
 
 
 def state_before(room: "Room", states: set[StateVersion]) -> StateVersion:
@@ -122,7 +132,8 @@ def state_before(room: "Room", states: set[StateVersion]) -> StateVersion:
         return next(iter(states), 0)
     if states == {tip.state for tip in room.head.tips}:
         return room.head.current
-    return room.resolvers.resolve(states)
+    lag = room.lags.union(states)
+    return room.resolvers.resolve(states) if lag is None else room.lags.name(lag)
 
 
 def _state_for_soft_failure(room: "Room", arrival: Arrival) -> StateVersion:

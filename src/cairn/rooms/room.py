@@ -10,7 +10,7 @@ what the caller writes next is committed together with the event.
 """
 
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager
 
 from cairn.cluster.shard import Shard
 from cairn.protocol.canonical import JsonObject
@@ -39,9 +39,10 @@ from cairn.rooms.model import (
     Unknown,
 )
 from cairn.rooms.resolution.chains import Chains
+from cairn.rooms.resolution.lag import Lags
 from cairn.rooms.resolution.pool import Resolvers
 from cairn.rooms.roster import Roster
-from cairn.rooms.settling import settle
+from cairn.rooms.settling import Writing
 from cairn.rooms.timeline import Timeline
 
 _NO_STATES: Mapping[str, StateVersion] = {}
@@ -65,7 +66,8 @@ class Room:
         self.order = Timeline(shard, prefix, head, self.events)
         self.roster = Roster(shard, prefix, head)
         self.chains = Chains(shard, self.graph, self.history)
-        self.resolvers = Resolvers(shard, self.events, self.graph, self.history)
+        self.lags = Lags(shard, self.version, self.graph, self.history)
+        self.resolvers = Resolvers(shard, prefix, self.events, self.graph, self.history)
 
     # The room as it is now.
 
@@ -98,13 +100,9 @@ class Room:
 
     # Writing.
 
-    @contextmanager
-    def writing(self) -> Iterator[None]:
+    def writing(self) -> AbstractContextManager[None]:
         """The writers' lock. It is re-entrant, and both taking and leaving it may pause."""
-        with self.shard.lock(self.prefix):
-            settle(self)
-            yield
-            settle(self)
+        return Writing(self)
 
     def receive(
         self, event: Event, parent_states: Mapping[str, StateVersion] = _NO_STATES
@@ -115,6 +113,14 @@ class Room:
         that turns out to be a missing parent goes into its gap. An outlier gets its place.
         """
         return ingest.receive(self, event, parent_states)
+
+    def receive_in_turn(
+        self, event: Event, parent_states: Mapping[str, StateVersion] = _NO_STATES
+    ) -> Received | Missing:
+        """Like `receive`, but other writers may have the room while a long fork is resolved."""
+        return self.resolvers.letting_others_write(
+            lambda: ingest.receive(self, event, parent_states)
+        )
 
     def backfill(
         self, events: Sequence[Event], parent_states: Mapping[str, StateVersion] = _NO_STATES

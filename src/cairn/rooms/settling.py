@@ -24,6 +24,35 @@ _Change = tuple[StateKey, int, str]
 """A key, with its new event's number and ID."""
 
 
+class Writing:
+    """A room's lock, with the room settled at both ends. A generator would cost twice as much."""
+
+    __slots__ = ("_is_taken", "_room")
+
+    def __init__(self, room: "Room") -> None:
+        self._room = room
+
+    def __enter__(self) -> None:
+        room = self._room
+        self._is_taken = room.shard.acquire(room.prefix)
+        try:
+            settle(room)
+        except BaseException:
+            self._release()
+            raise
+
+    def __exit__(self, failure: object, *_: object) -> None:
+        try:
+            if failure is None:
+                settle(self._room)
+        finally:
+            self._release()
+
+    def _release(self) -> None:
+        if self._is_taken:
+            self._room.shard.release(self._room.prefix)
+
+
 def settle(room: "Room") -> None:
     head, target = room.head, room.head.target
     if target is None:
