@@ -14,6 +14,7 @@ from cairn.storage.log import Change, Log, single
 
 FULL_ROUND_BYTES = 512 << 10
 """Small, as etcd keeps its last 5,000 transactions in memory. One more batch of any size fits."""
+BUSY_FACTOR, BUSY_EXTRA_S = 2.5, 0.004
 
 
 @dataclass(slots=True)
@@ -55,7 +56,7 @@ class _Attempt:
 class Committer:
     def __init__(self, log: Log) -> None:
         self.interval_s = 0.0
-        """The least time between transactions. The log's cost follows their number."""
+        """The least time between transactions."""
         self._log = log
         self._waiting: dict[int, Holding] = {}
         self._wake = asyncio.Event()
@@ -71,11 +72,27 @@ class Committer:
             if (early_s := self._next_round - time.monotonic()) > 0:
                 await asyncio.sleep(early_s)
             self._wake.clear()
-            attempts = self._gather()
-            if attempts:
-                self._next_round = time.monotonic() + self.interval_s
+            started, gathered = time.monotonic(), self._gather()
+            is_shared = sum(len(attempt.batch.replies) for attempt in gathered) > 1
+            attempts = gathered
             while attempts := await self._try(attempts):
                 await asyncio.sleep(directory.RETRY_S)
+            if gathered:
+                size = sum(attempt.batch.size for attempt in gathered)
+                self._next_round = started + self._spacing_s(is_shared, size)
+
+    def _spacing_s(self, is_shared: bool, size: int) -> float:
+        """The log's cost follows the number of transactions, and every node pays for each.
+
+        So rounds are spaced out while several callers share them. A lone caller would gain
+        nothing by that, and neither would rounds that are large already.
+        """
+        if (is_shared or self._has_callers()) and size < FULL_ROUND_BYTES:
+            return BUSY_FACTOR * self.interval_s + BUSY_EXTRA_S
+        return self.interval_s
+
+    def _has_callers(self) -> bool:
+        return any(holding.shard.batch.replies for holding in self._waiting.values())
 
     def _gather(self) -> list[_Attempt]:
         attempts: list[_Attempt] = []

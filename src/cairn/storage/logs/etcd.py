@@ -94,6 +94,8 @@ class EtcdLog:
         self._check_at = 0.0
         self._avoid_until: dict[str, float] = {}
         self._watcher: asyncio.Task[None] | None = None
+        self._reading: asyncio.Task[Any] | None = None
+        self._spans: list[Span] = []
 
     async def commit(self, changes: Sequence[Change]) -> list[bool]:
         measure_commit(changes)
@@ -101,8 +103,20 @@ class EtcdLog:
         return [each.response_txn.succeeded for each in reply.responses]
 
     async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
-        reply = await self._transact(read_request(spans))
-        return [[(kv.key, kv.value) for kv in each.response_range.kvs] for each in reply.responses]
+        """Reads that start in one turn of the loop share a call: each asks every member."""
+        if self._reading is None:
+            self._spans = []
+            self._reading = asyncio.create_task(self._read_together(self._spans))
+            # Retrieved here, in case every caller has been cancelled.
+            self._reading.add_done_callback(lambda task: task.cancelled() or task.exception())
+        first = len(self._spans)
+        self._spans += spans
+        responses = (await asyncio.shield(self._reading))[first : first + len(spans)]
+        return [[(kv.key, kv.value) for kv in each.response_range.kvs] for each in responses]
+
+    async def _read_together(self, spans: list[Span]) -> Any:
+        self._reading = None
+        return (await self._transact(read_request(spans))).responses
 
     def is_crowded(self) -> bool:
         return self._used_bytes > self._quota_bytes // 2
