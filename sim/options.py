@@ -6,7 +6,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +21,7 @@ from sim.servers.synapse_tuned import TunedSynapse
 from sim.target import Target
 from sim.workloads import parts
 from sim.workloads.fleet import Fleet, allow_many_files
+from sim.workloads.meddling import Meddling
 from sim.workloads.spec import Site, Spec, Workload
 from sim.workloads.world import Census
 
@@ -49,6 +50,15 @@ _DECORATORS = (
     click.option("--engine", default="rocksdb", help="cairn: storage engine."),
     click.option("--budget", help="cairn: disk budget."),
     click.option("--set", "settings", multiple=True, metavar="KEY=VALUE", help="cairn: a setting."),
+    click.option("--compact", metavar="AGE", help="cairn: keep compacting what is this old."),
+    click.option(
+        "--kill",
+        "kills",
+        type=(_COUNT, _COUNT),
+        multiple=True,
+        metavar="STAGE NODES",
+        help="cairn: kill this many nodes during that timed stage, counted from 1.",
+    ),
     click.option("--program", type=_PATH, help="cairn: another build's `cairn` command."),
     click.option("--server-name", help="external: the target's name."),
     click.option("--addresses", help="external: its nodes' TLS ports, as host:port,host:port."),
@@ -85,6 +95,8 @@ class Options:
     engine: str
     budget: str | None
     settings: tuple[str, ...]
+    compact: str | None
+    kills: tuple[tuple[int, int], ...]
     program: Path | None
     server_name: str | None
     addresses: str | None
@@ -122,13 +134,21 @@ class Options:
             else:
                 server = running.enter_context(self._launch())
                 names = tuple(f"127.0.0.1:{free_port()}" for _ in range(spec.census.servers))
-                site = Site(Target.of(server), names, server.authority.issue(), "127.0.0.1")
+                site = Site(_spread(server), names, server.authority.issue(), "127.0.0.1")
             fleet = running.enter_context(Fleet(spec, site, cells, self.processes))
             click.echo(f"Setting up {spec.census}", err=True)
             started = time.monotonic()
             fleet.set_up()
             click.echo(f"Set up in {time.monotonic() - started:.0f} s", err=True)
             yield fleet, server
+
+    def meddling(self, server: Homeserver | None) -> Meddling | None:
+        if not (self.compact or self.kills):
+            return None
+        if not isinstance(server, Cairn):
+            raise click.UsageError("--compact and --kill need --target cairn")
+        kills = {stage + bool(self.warmup): count for stage, count in self.kills}
+        return Meddling(server, self.compact, kills)
 
     def _external_site(self, part: int) -> Site:
         if not (self.server_name and self.addresses and self.ca and (self.ca / "ca.key").exists()):
@@ -173,3 +193,11 @@ class Options:
             settings=dict(setting.partition("=")[::2] for setting in self.settings),
             program=self.program,
         )
+
+
+def _spread(server: Homeserver) -> Target:
+    """Nodes that share a port race for its connections, so use each node's own."""
+    target = Target.of(server)
+    if isinstance(server, Cairn) and len(nodes := server.status()["nodes"]) > 1:
+        return replace(target, urls=tuple(node["federation_url"] for node in nodes))
+    return target

@@ -156,12 +156,15 @@ class HttpClient:
 
     async def _connect(self) -> _Connection:
         url = self._url
-        secure = url.scheme == "https"
+        secure, host = url.scheme == "https", url.hostname or ""
+        # The nodes of a cluster on this machine share the certificate of its one name.
+        name = "127.0.0.1" if host.startswith("127.") else host
         async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
             _, connection = await asyncio.get_running_loop().create_connection(
                 _Connection,
-                url.hostname or "",
+                host,
                 url.port or (443 if secure else 80),
                 ssl=(self._tls or True) if secure else None,
+                server_hostname=name if secure else None,
             )
         return connection

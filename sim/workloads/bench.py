@@ -1,5 +1,6 @@
 """Runs stages from one machine, and searches for the highest rate that holds the limits."""
 
+import contextlib
 import itertools
 import math
 import time
@@ -8,6 +9,7 @@ from collections.abc import Callable
 from sim.matrix.signing import Json
 from sim.servers.homeserver import Homeserver
 from sim.workloads.fleet import Fleet
+from sim.workloads.meddling import Meddling
 from sim.workloads.report import P99_LIMITS_SECONDS, ServerCost, is_complete, report
 from sim.workloads.spec import Stage
 
@@ -18,7 +20,14 @@ _MAX_SEARCH_STAGES = 16
 class Bench:
     """`server` is the target, if it runs on this machine and can be measured."""
 
-    def __init__(self, fleet: Fleet, server: Homeserver | None, drain_seconds: float) -> None:
+    def __init__(
+        self,
+        fleet: Fleet,
+        server: Homeserver | None,
+        drain_seconds: float,
+        meddling: Meddling | None = None,
+    ) -> None:
+        self._meddling = meddling
         self._fleet = fleet
         self._server = server
         self._drain_seconds = drain_seconds
@@ -29,9 +38,11 @@ class Bench:
         disk_before, cpu_before = (server.disk_bytes(), server.cpu_seconds()) if server else (0, 0)
         processes_before = self._cpu_by_process()
         stage = Stage(next(self._numbers), rate, seconds, time.time() + _NOTICE_SECONDS)
-        self._fleet.offer(stage)
+        with self._meddling.during(stage) if self._meddling else contextlib.nullcontext():
+            self._fleet.offer(stage)
+            processes_after = self._cpu_by_process()
         cores: dict[str, list[float]] = {}
-        for process, used in self._cpu_by_process().items():
+        for process, used in processes_after.items():
             if process in processes_before:
                 share = (used - processes_before[process]) / seconds
                 cores.setdefault(process[0], []).append(share)
