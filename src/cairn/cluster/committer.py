@@ -10,7 +10,7 @@ from cairn.cluster.records import encode_record
 from cairn.cluster.replica import Replica, extend_digest
 from cairn.cluster.shard import Batch, Shard
 from cairn.storage.errors import Unavailable
-from cairn.storage.log import Change, Log, single
+from cairn.storage.log import Change, Log, read_keys
 
 FULL_ROUND_BYTES = 512 << 10
 """Small, as etcd keeps its last 5,000 transactions in memory. One more batch of any size fits."""
@@ -74,9 +74,7 @@ class Committer:
             self._wake.clear()
             started, gathered = time.monotonic(), self._gather()
             is_shared = sum(len(attempt.batch.replies) for attempt in gathered) > 1
-            attempts = gathered
-            while attempts := await self._try(attempts):
-                await asyncio.sleep(directory.RETRY_S)
+            await self._commit(gathered)
             if gathered:
                 size = sum(attempt.batch.size for attempt in gathered)
                 self._next_round = started + self._spacing_s(is_shared, size)
@@ -104,15 +102,21 @@ class Committer:
             holding = self._waiting.pop(index)
             if (batch := holding.shard.cut()) is None:
                 continue
-            if batch.writes:
-                record = encode_record(batch.writes)
-                digest = extend_digest(holding.replica.digest, record)
-                head = directory.encode(Head(holding.shard.epoch, holding.sequence + 1, digest))
-                attempts.append(_Attempt(holding, batch, head, record, digest))
-                size += len(record)
-            else:
+            if not batch.writes:
                 _land(holding, batch, None)
+            elif attempt := _prepare(holding, batch):
+                attempts.append(attempt)
+                size += len(attempt.record)
         return attempts
+
+    async def _commit(self, attempts: list[_Attempt]) -> None:
+        """A batch lands or its shard closes, since later batches are built on what it wrote."""
+        try:
+            while attempts := await self._try(attempts):
+                await asyncio.sleep(directory.RETRY_S)
+        except Exception as error:
+            for attempt in attempts:
+                attempt.holding.shard.host.give_up(attempt.holding.shard, error)
 
     async def _try(self, attempts: list[_Attempt]) -> list[_Attempt]:
         """Commit, and return the attempts whose outcome is still open."""
@@ -135,12 +139,11 @@ class Committer:
         """A refusal means that an earlier try landed, that we are deposed, or a seal."""
         keys = (directory.tenure_key, directory.head_key)
         try:
-            found = await self._log.read(
-                [single(key(attempt.holding.shard.index)) for attempt in refused for key in keys]
+            values = await read_keys(
+                self._log, *[key(each.holding.shard.index) for each in refused for key in keys]
             )
         except Unavailable:
             return refused
-        values = [rows[0][1] if rows else None for rows in found]
         held_back = []
         for attempt, tenure, head in zip(refused, values[::2], values[1::2], strict=True):
             holding = attempt.holding
@@ -151,6 +154,17 @@ class Committer:
             else:
                 holding.shard.host.give_up(holding.shard, Unavailable("The shard has a new owner"))
         return held_back
+
+
+def _prepare(holding: Holding, batch: Batch) -> _Attempt | None:
+    try:
+        record = encode_record(batch.writes)
+    except Exception as error:
+        holding.shard.host.give_up(holding.shard, error)
+        return None
+    digest = extend_digest(holding.replica.digest, record)
+    head = directory.encode(Head(holding.shard.epoch, holding.sequence + 1, digest))
+    return _Attempt(holding, batch, head, record, digest)
 
 
 def _land(holding: Holding, batch: Batch, attempt: _Attempt | None) -> None:

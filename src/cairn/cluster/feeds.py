@@ -157,9 +157,9 @@ class Feed(Generic[T]):
 
     def drop(self, key: str) -> None:
         shard = self._shard_of.pop(key, None)
-        if shard is not None and (connection := self._feeds.connection_to(shard)):
-            arguments = pack((shard, self._topic.name, key))
-            connection.notify(unfollow.name, pack((shard, b"", arguments)))
+        # A follow under way may yet start the key again, and must not then be undone unseen.
+        if shard is not None and key not in self._starting:
+            self._unfollow(shard, key)
 
     def receive(self, shard: int, key: str, is_first: bool, value: Raw) -> None:
         if is_first:
@@ -187,3 +187,10 @@ class Feed(Generic[T]):
         finally:
             for key in keys:
                 del self._starting[key]
+                if key not in self._shard_of:
+                    self._unfollow(shard, key)
+
+    def _unfollow(self, shard: int, key: str) -> None:
+        if connection := self._feeds.connection_to(shard):
+            arguments = pack((shard, self._topic.name, key))
+            connection.notify(unfollow.name, pack((shard, b"", arguments)))

@@ -18,7 +18,7 @@ from cairn.cluster.replica import Replica
 from cairn.cluster.shard import Host, Shard
 from cairn.cluster.topics import Audience
 from cairn.storage.engine import Engine
-from cairn.storage.log import Change, Log, single
+from cairn.storage.log import Change, Log, read_keys, single
 
 logger = logging.getLogger(__name__)
 
@@ -50,12 +50,12 @@ class Keeper:
         self._log = log
         self._claim: Tenure | None = None
         """Our entry in the log, which outlasts the open shard until it is released."""
-        self._closed: Shard | None = None
+        self._dismissal: asyncio.Future[list[None]] | None = None
         self._needed_at = time.monotonic()
 
     def has_work(self) -> bool:
         seat = self._seat()
-        if self._closed is not None:
+        if self._dismissal is not None:
             return True
         if self._should_serve():
             return self.holding is None
@@ -87,14 +87,16 @@ class Keeper:
     def close(self) -> None:
         """Stop serving at once. Whatever was not committed is dropped."""
         if self.holding is not None:
-            self._closed, self.holding, self.archiver = self.holding.shard, None, None
+            shard, self.holding, self.archiver = self.holding.shard, None, None
             self._needed_at = time.monotonic()
-            self._closed.close()
+            shard.close()
+            # Now, so that the word travels ahead of any lease that this worker grants later.
+            self._dismissal = shard.local(Audience).dismiss()
 
     async def dismiss_fronts(self) -> None:
-        if self._closed is not None:
-            await self._closed.local(Audience).dismiss()
-            self._closed = None
+        if self._dismissal is not None:
+            await asyncio.shield(self._dismissal)
+            self._dismissal = None
 
     def _seat(self) -> Seat:
         plan = self._cluster.view.plan
@@ -145,8 +147,7 @@ class Keeper:
     async def _open(self, claim: Tenure) -> None:
         await self.replica.catch_up()
         keys = (directory.head_key(self.index), directory.manifest_key(self.index))
-        found = await self._log.read([single(key) for key in keys])
-        head, manifest = (rows[0][1] if rows else None for rows in found)
+        head, manifest = await read_keys(self._log, *keys)
         if not self._heartbeat.is_member or self._heartbeat.incarnation != claim.incarnation:
             return
         last = directory.decode(head, type=Head) if head else Head()

@@ -93,10 +93,10 @@ class Audience:
                     shard.add_effect(current.urgent[front])
                 shard.call.effects.append(current.urgent[front])
 
-    async def dismiss(self) -> None:
-        """Return once no front can still answer from what this closed shard told it."""
+    def dismiss(self) -> asyncio.Future[list[None]]:
+        """Done once no front can still answer from what this closed shard told it."""
         body = pack((self._shard.index, self._shard.epoch))
-        await asyncio.gather(*[_make_known(front, LOST, body) for front in self.followed])
+        return asyncio.gather(*[_make_known(front, LOST, body) for front in self.followed])
 
     def _send(self, sent: _Round) -> None:
         for front, updates in sent.updates.items():

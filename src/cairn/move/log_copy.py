@@ -9,10 +9,10 @@ import asyncio
 from cairn.cluster import directory
 from cairn.cluster.directory import Head, Manifest
 from cairn.move.source import Excerpt
-from cairn.move.state import ARRIVING, parse_head, read_values
+from cairn.move.state import ARRIVING, parse_head
 from cairn.storage.engine import Row
 from cairn.storage.errors import Unavailable
-from cairn.storage.log import Change, Log
+from cairn.storage.log import Change, Log, read_keys
 
 
 class LogCopy:
@@ -68,7 +68,7 @@ class LogCopy:
         self._note([written.get(key, old) for key, old in guards[:2]])
 
     async def _load(self) -> None:
-        self._note(await read_values(self._log, *self._keys))
+        self._note(await read_keys(self._log, *self._keys))
 
     def _note(self, stored: list[bytes | None]) -> None:
         head, manifest = stored

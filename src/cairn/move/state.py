@@ -11,7 +11,7 @@ from cairn.cluster import directory
 from cairn.cluster.directory import ARRIVAL_KEY, DEPARTURE_KEY, SEAL_KEY, Head, Tenure, View
 from cairn.move.cutover import Arrival, Departure, Phase, Sighting, State, Swap
 from cairn.storage.engine import Row, prefix_end
-from cairn.storage.log import Change, Log, Span, single
+from cairn.storage.log import Change, Log, Span, read_keys, single
 
 ARRIVING, LEAVING = b"arriving", b"leaving"
 """The values of the seal. They differ, so that a copy's late write cannot land in a later move."""
@@ -47,12 +47,8 @@ class Standing:
         return self.departure.phase if self.departure else None
 
 
-async def read_values(log: Log, *keys: bytes) -> list[bytes | None]:
-    return [rows[0][1] if rows else None for rows in await log.read([single(k) for k in keys])]
-
-
 async def read_standing(log: Log) -> Standing:
-    return Standing.parse(*await read_values(log, DEPARTURE_KEY, ARRIVAL_KEY))
+    return Standing.parse(*await read_keys(log, DEPARTURE_KEY, ARRIVAL_KEY))
 
 
 def parse_head(value: bytes | None) -> Head:
@@ -126,7 +122,7 @@ class Watch:
 
     async def refresh(self) -> None:
         async with self._reading:
-            values = await read_values(self._log(), DEPARTURE_KEY, ARRIVAL_KEY)
+            values = await read_keys(self._log(), DEPARTURE_KEY, ARRIVAL_KEY)
             if values != self._values:
                 self._values, self.standing = values, Standing.parse(*values)
                 self.since, self._is_handled = time.monotonic(), False

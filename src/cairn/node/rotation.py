@@ -13,9 +13,9 @@ from cairn.cluster.shard import now_ms
 from cairn.cluster.viewing import FRONT_TIMEOUT_S
 from cairn.federation.own_keys import OwnKey, Rotation, own_keys, parse_rotations
 from cairn.move.cutover import Phase
-from cairn.move.state import Standing, read_values
+from cairn.move.state import Standing
 from cairn.protocol.signing import KEY_PREFIX, SigningKey
-from cairn.storage.log import Change, read_key
+from cairn.storage.log import Change, read_key, read_keys
 
 MAX_ROTATIONS = 48
 """Every key stays in the published list, of which other servers read only so much."""
@@ -47,7 +47,7 @@ async def rotate_key(access: Access) -> list[OwnKey]:
 
 async def _swap(access: Access, old: list[Rotation], new: list[Rotation]) -> None:
     """A cutover sends the list ahead when it begins, so from then on the list must not change."""
-    departure, seal = await read_values(access.log, DEPARTURE_KEY, SEAL_KEY)
+    departure, seal = await read_keys(access.log, DEPARTURE_KEY, SEAL_KEY)
     if seal or Standing.parse(departure, None).phase is Phase.READYING:
         raise SetupError("A cutover is under way. Rotate the key when it is over.")
     before = directory.encode(old) if old else None

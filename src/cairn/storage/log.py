@@ -55,6 +55,10 @@ def single(key: bytes) -> Span:
     return Span(key, key + b"\0")
 
 
+async def read_keys(log: Log, *keys: bytes) -> list[bytes | None]:
+    """Their values at one instant."""
+    return [rows[0][1] if rows else None for rows in await log.read([single(k) for k in keys])]
+
+
 async def read_key(log: Log, key: bytes) -> bytes | None:
-    (rows,) = await log.read([single(key)])
-    return rows[0][1] if rows else None
+    return (await read_keys(log, key))[0]
