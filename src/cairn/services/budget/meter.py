@@ -27,6 +27,8 @@ class Meter:
 
     async def read(self) -> Gauge:
         reports = await gather_reports(self._access)
+        if any(report and not self._disks.get(name) for name, report in reports.items()):
+            self._readings.clear()  # What a node held before it first answered is not growth.
         self._disks = {
             name: report.disk if report else self._disks.get(name, {})
             for name, report in reports.items()
