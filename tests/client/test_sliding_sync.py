@@ -49,6 +49,16 @@ async def test_the_window_holds_the_most_recent_rooms_and_slides(ada, bob):
     assert (await connection.next())["rooms"] == {}
 
 
+async def test_no_amount_of_state_bumps_a_room(ada):
+    older, newer = [await ada.create_room() for _ in range(2)]
+    for room in (older, newer):
+        await ada.say(room, "hello")
+    for number in range(40):
+        await ada.set_state(older, "m.room.topic", {"topic": str(number)})
+    rooms = (await Connection(ada, lists=window(1)).next())["rooms"]
+    assert rooms[older]["bump_stamp"] <= rooms[newer]["bump_stamp"]
+
+
 async def test_a_position_works_again_and_on_any_front(ada):
     room = await ada.create_room()
     connection = Connection(ada, lists=window(9))

@@ -37,7 +37,7 @@ class Conversation:
         text, data = f"{device.name} {occasion}", os.urandom(FILE_BYTES).hex()
         await device.drop_room_key(self.room_id)
         self.texts[await device.say(self.room_id, text)] = text
-        # The Rust crypto may share a key again from a later index, and nio then forgets the earlier.
+        # The Rust crypto may share a key again at a later index, and nio then drops the earlier.
         await device.drop_room_key(self.room_id)
         self.files[await device.send_file(self.room_id, data)] = data
 

@@ -2,8 +2,8 @@
 
 from sim.target import Target
 from tests.client.readers import Member
-from tests.real_clients.people import PASSWORD, register
 from tests.real_clients.conversation import Conversation
+from tests.real_clients.people import PASSWORD, register
 
 
 async def test_the_room_list_follows_activity(cairn, sign_in):

@@ -22,6 +22,16 @@ class Tip(Struct, array_like=True, gc=False):
     state: StateVersion
 
 
+class Card(Struct, array_like=True, gc=False):
+    """The few facts by which a client's list of rooms is sorted and filtered."""
+
+    active_ms: int = 0
+    """When the last event arrived."""
+    bumped_ms: int = 0
+    is_encrypted: bool = False
+    room_type: str | None = None
+
+
 class Head(Struct, array_like=True):
     """Stored by position, so new fields go last and have defaults."""
 
@@ -60,6 +70,12 @@ class Head(Struct, array_like=True):
     message_bytes: int = 0
     """JSON that a cut could drop, before any packing. After the first cut, an estimate."""
     state_bytes: int = 0
+    originals: int = 0
+    """How many redacted auth events are still held whole."""
+    moves: int = 0
+    """How often an event has changed its place in the timeline."""
+    card: Card | None = None
+    """Kept by `client.cards`. None in a row from before this field."""
 
 
 _encode = msgspec.msgpack.Encoder().encode

@@ -52,6 +52,14 @@ def open_room(shard: Shard, room_id: str) -> Room | None:
     return room if room is not None and room.head.tips else None
 
 
+def peek_head(shard: Shard, room_id: str) -> Head | None:
+    """For a glance at many rooms: it opens none, and so evicts none. It never suspends."""
+    if (room := shard.local(OpenRooms).recent.get(room_id)) is not None:
+        return room.head
+    prefix = ROOM_PREFIXES.get(shard, room_id.encode())
+    return None if prefix is None else load_head(shard, prefix)
+
+
 def require_room(shard: Shard, room_id: str) -> Room:
     if (room := open_room(shard, room_id)) is None:
         raise not_found("This server does not know that room")

@@ -1,12 +1,14 @@
-"""The few facts by which a client's list of rooms is sorted and filtered."""
+"""Keeping each room's card in its head, which every event rewrites anyway.
 
-import msgspec
-from lru import LRU
+So sorting a member's thousand rooms reads one row for each, and no event or state.
+"""
 
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard import Shard, now_ms
 from cairn.protocol import names
-from cairn.rooms.model import END
-from cairn.rooms.registry import open_room
+from cairn.rooms.head import Card, save_head
+from cairn.rooms.model import Entry, StateChange
+from cairn.rooms.observers import on_event, on_state_change
+from cairn.rooms.registry import open_room, peek_head
 from cairn.rooms.room import Room
 
 ENCRYPTION_KEY = ("m.room.encryption", "")
@@ -22,44 +24,47 @@ BUMP_TYPES = frozenset(
     }
 )
 """The events that bring a room to the top of a list."""
-BUMP_SEARCH = (1, 32)
-MAX_CACHED = 4096
-
-
-class Card(msgspec.Struct, array_like=True, gc=False):
-    active_ms: int = 0
-    """When the last event arrived."""
-    bumped_ms: int = 0
-    is_encrypted: bool = False
-    room_type: str | None = None
-
-
-class _Cache:
-    def __init__(self, shard: Shard) -> None:
-        self.cards: LRU[str, tuple[int, Card]] = LRU(MAX_CACHED)
+MAX_TYPE_LENGTH = 255
+_CARD_KEYS = frozenset({names.CREATE_KEY, ENCRYPTION_KEY})
 
 
 def current_card(shard: Shard, room_id: str) -> Card:
     """It is up to date at the moment of return, even if reading suspended."""
-    if (room := open_room(shard, room_id)) is None:
-        return Card()
-    cards = shard.local(_Cache).cards
-    while (cached := cards.get(room_id)) is None or cached[0] != room.position:
-        cards[room_id] = (room.position, card_of(room))
-    return cached[1]
+    head = peek_head(shard, room_id)
+    if head is not None and head.card is not None and head.target is None:
+        return head.card
+    room = open_room(shard, room_id)
+    return Card() if room is None else card_of(room)
 
 
 def card_of(room: Room) -> Card:
+    head = room.head
+    if head.card is None:
+        card = Card(head.received_s * 1000, head.received_s * 1000)
+        _read_state(room, card)
+        head.card = head.card or card
+    return head.card
+
+
+def _read_state(room: Room, card: Card) -> None:
     create = room.state_event(names.CREATE_KEY)
     kind = None if create is None else create.content.get("type")
-    is_encrypted = bool(room.state_number(ENCRYPTION_KEY))
-    earliest, latest = room.head.received_s * 1000, room.head.received_s * 1000 + 999
-    card = Card(earliest, 0, is_encrypted, kind if isinstance(kind, str) else None)
-    for limit in BUMP_SEARCH:
-        for entry in room.timeline(END, limit, backwards=True).entries:
-            # The sender's clock is believed only as far as ours agrees with it.
-            card.bumped_ms = min(entry.event.origin_server_ts, latest)
-            card.active_ms = max(card.active_ms, card.bumped_ms)
-            if entry.event.type in BUMP_TYPES:
-                return card
-    return card
+    card.room_type = kind[:MAX_TYPE_LENGTH] if isinstance(kind, str) else None
+    card.is_encrypted = bool(room.state_number(ENCRYPTION_KEY))
+
+
+@on_state_change
+def _note_state(room: Room, changes: list[StateChange]) -> None:
+    for change in changes:
+        if change.key in _CARD_KEYS:
+            _read_state(room, card_of(room))
+            # A slice of a large change has saved the head already, and may be the last to commit.
+            save_head(room.shard, room.prefix, room.head)
+
+
+@on_event
+def _note_event(room: Room, entry: Entry) -> None:
+    card = room.head.card or card_of(room)
+    card.active_ms = now_ms()
+    if entry.event.type in BUMP_TYPES:
+        card.bumped_ms = card.active_ms

@@ -8,7 +8,8 @@ import msgspec
 
 from cairn.cluster.shard import Shard
 from cairn.cluster.topics import Topic
-from cairn.rooms.client.cards import Card, current_card
+from cairn.rooms.client.cards import current_card
+from cairn.rooms.head import Card
 
 PRIVATE_RECEIPT = "m.read.private"
 MAIN_THREAD = "main"

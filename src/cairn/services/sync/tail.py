@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from cairn.protocol import names
 from cairn.protocol.names import StateKey
-from cairn.rooms.client.cards import BUMP_TYPES, ENCRYPTION_KEY, Card
+from cairn.rooms.client.cards import BUMP_TYPES, ENCRYPTION_KEY
 from cairn.rooms.client.cursors import position_token
 from cairn.rooms.client.news import News, View, Viewer
 from cairn.rooms.client.push_rules import HIGHLIGHT, NOTIFY
@@ -25,6 +25,7 @@ from cairn.rooms.client.updates import (
     Typing,
     Update,
 )
+from cairn.rooms.head import Card
 
 if TYPE_CHECKING:
     from cairn.services.sync.watcher import Watcher

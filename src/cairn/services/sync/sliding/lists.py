@@ -6,8 +6,9 @@ from dataclasses import dataclass, field
 from cairn.accounts.memberships import PENDING, Membership
 from cairn.protocol import names
 from cairn.protocol.canonical import decode_json
-from cairn.rooms.client.cards import ENCRYPTION_KEY, Card
+from cairn.rooms.client.cards import ENCRYPTION_KEY
 from cairn.rooms.client.news import View
+from cairn.rooms.head import Card
 from cairn.services.sync.hub import Reader
 from cairn.services.sync.sliding.request import Body, Config, ListFilters, view_for
 
