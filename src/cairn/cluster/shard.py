@@ -23,6 +23,7 @@ from greenlet import getcurrent, greenlet
 from cairn.cluster.back_lane import back_lane
 from cairn.cluster.connection import Connection
 from cairn.cluster.overlay import Overlay, Writes
+from cairn.cluster.pacer import pacer
 from cairn.cluster.settings import Settings
 from cairn.cluster.tasks import Tasks
 from cairn.protocol.errors import MatrixError
@@ -108,7 +109,11 @@ class Shard:
         self._locals: dict[Callable[[Shard], Any], Any] = {}
         self._in_flight: Batch | None = None
         self._alone: greenlet | None = None
-        self._queued: deque[greenlet | Call] = deque()
+        self._pacer = pacer(self._loop)
+        self._queued: deque[Call] = deque()
+        self._resuming: deque[greenlet] = deque()
+        self._owed_s = 0.0
+        """To operations under way. They share the time with new ones, however many those are."""
         self._locks: dict[Hashable, deque[asyncio.Future[None]]] = {}
         self._lock_holders: dict[Hashable, Call] = {}
         self._effects: set[asyncio.Future[None]] = set()
@@ -148,12 +153,16 @@ class Shard:
     def pause(self) -> None:
         """Declare the writes so far consistent, and give way if this slice is used up."""
         self._end_step()
-        if time.monotonic() > self._slice_end or self.store.pending_bytes > CROWDED_BYTES:
+        if self.must_give_way():
             if self.call.is_background and not self._is_holding_others_up():
-                back_lane(self._loop).join(partial(self._enter, getcurrent()))
+                back_lane(self._loop).join(partial(self._enter_from_back_lane, getcurrent()))
             else:
                 self._loop.call_soon(self._enter, getcurrent())
             self._suspend()
+
+    def must_give_way(self) -> bool:
+        """Whether `pause` would suspend."""
+        return time.monotonic() > self._slice_end or self.store.pending_bytes > CROWDED_BYTES
 
     @contextmanager
     def in_background(self) -> Iterator[None]:
@@ -283,11 +292,23 @@ class Shard:
     def _is_holding_others_up(self) -> bool:
         return any(self._locks[k] for k, call in self._lock_holders.items() if call is self.call)
 
-    def _enter(self, entrant: greenlet | Call, slice_s: float = SLICE_S) -> None:
-        if entrant is not self._alone and (self._queued or self._must_queue()):
+    def _enter(self, entrant: greenlet | Call) -> None:
+        is_in_line = self._queued or self._resuming or self._must_queue()
+        if entrant is self._alone or (not is_in_line and self._pacer.has_time()):
+            self._switch_to(entrant)
+            return
+        if isinstance(entrant, Call):
             self._queued.append(entrant)
         else:
-            self._switch_to(entrant, slice_s)
+            self._resuming.append(entrant)
+        if not is_in_line:
+            self._wake_queued()
+
+    def _enter_from_back_lane(self, fiber: greenlet, slice_s: float) -> None:
+        if self._must_queue():
+            self._resuming.append(fiber)
+        else:
+            self._switch_to(fiber, slice_s)
 
     def _switch_to(self, entrant: greenlet | Call, slice_s: float = SLICE_S) -> None:
         if entrant is not self._alone:
@@ -301,16 +322,21 @@ class Shard:
             entrant.done(None, Unavailable("The shard closed"))
 
     def _wake_queued(self) -> None:
-        if self._queued:
-            self._loop.call_soon(self._run_queued)
+        if self._queued or self._resuming:
+            self._pacer.join(self._run_queued)
 
     def _run_queued(self) -> None:
-        deadline = time.monotonic() + SLICE_S
-        while self._queued and not self._must_queue():
-            if time.monotonic() > deadline:
+        while (self._queued or self._resuming) and not self._must_queue():
+            if not self._pacer.has_time():
                 self._wake_queued()
                 return
-            self._switch_to(self._queued.popleft())
+            started = time.monotonic()
+            if self._resuming and (self._owed_s >= 0 or not self._queued):
+                self._switch_to(self._resuming.popleft())
+                self._owed_s = max(self._owed_s - (time.monotonic() - started), -SLICE_S)
+            else:
+                self._switch_to(self._queued.popleft())
+                self._owed_s = min(self._owed_s + (time.monotonic() - started), SLICE_S)
 
     def _suspend(self) -> None:
         call = self.call

@@ -1,6 +1,8 @@
 """Taking the events of a transaction: each gets its verdict, or a place in the inbox."""
 
+from collections import deque
 from collections.abc import Mapping
+from contextlib import nullcontext
 from itertools import islice
 
 from cairn.cluster.operations import operation
@@ -34,11 +36,17 @@ def version_of(shard: Shard, room_id: str) -> tuple[str, bool] | None:
 @operation
 def receive_events(shard: Shard, index: int, origin: str, events: list[Event]) -> dict[str, str]:
     """Errors by event ID. A rejected event is no error: it is stored, as its children need it."""
-    errors = {}
+    errors: dict[str, str] = {}
+    by_room: dict[str, deque[Event]] = {}
     for event in events:
-        if (error := _receive(shard, origin, event)) is not None:
-            errors[event.event_id] = error
-        shard.pause()
+        by_room.setdefault(event.room_id, deque()).append(event)
+    for room_id, waiting in by_room.items():
+        while waiting:
+            room = open_room(shard, room_id)
+            # Held for a whole slice: once others queue for it, each taking costs a turn.
+            with room.writing() if room else nullcontext():
+                _receive_some(shard, room, origin, waiting, errors)
+            shard.pause()
     return errors
 
 
@@ -75,8 +83,20 @@ def settle_unverified(
         inbox.remove_unverified(room_id, origin, event_id)
 
 
-def _receive(shard: Shard, origin: str, event: Event) -> str | None:
-    room, inbox = open_room(shard, event.room_id), shard.local(Inbox)
+def _receive_some(
+    shard: Shard, room: Room | None, origin: str, waiting: deque[Event], errors: dict[str, str]
+) -> None:
+    while waiting:
+        event = waiting.popleft()
+        if (error := _receive(shard, room, origin, event)) is not None:
+            errors[event.event_id] = error
+        if room is None or not room.is_settled or shard.must_give_way():
+            return
+        shard.pause()
+
+
+def _receive(shard: Shard, room: Room | None, origin: str, event: Event) -> str | None:
+    inbox = shard.local(Inbox)
     if room is None or not room.is_joined:
         if not join_under_way(shard, event.room_id):
             return NOT_IN_ROOM
@@ -84,13 +104,12 @@ def _receive(shard: Shard, origin: str, event: Event) -> str | None:
         return None
     if not is_allowed(room, origin):
         return SHUT_OUT
-    with room.writing():
-        outcome = verdict_on(room, event)
-        if isinstance(outcome, Missing):
-            hold(inbox, origin, event, outcome.parents)
-            return None
-        if event.event_id in inbox.awaited:
-            release_children(room, inbox, event.event_id)
+    outcome = verdict_on(room, event)
+    if isinstance(outcome, Missing):
+        hold(inbox, origin, event, outcome.parents)
+        return None
+    if event.event_id in inbox.awaited:
+        release_children(room, inbox, event.event_id)
     return None if outcome.number else outcome.reason
 
 
@@ -99,7 +118,7 @@ def verdict_on(
 ) -> Received | Missing:
     """Like `room.receive`, but an event that is refused outright disturbs no other."""
     try:
-        return room.receive(event, parent_states) if parent_states else room.receive(event)
+        return room.receive_in_turn(event, parent_states or {})
     except MatrixError as refusal:
         if is_passing(refusal):
             raise

@@ -1,0 +1,46 @@
+"""How long all the shards of a process may run operations in one turn of the event loop.
+
+A commit or a heartbeat crosses the loop several times. If every waiting operation had its slice
+on every turn, a backlog would stretch each crossing, until a worker that was only busy lost its
+lease. So a turn is short whatever the backlog, and the rest waits in the shards' queues.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from weakref import WeakKeyDictionary
+
+TURN_S = 0.004
+
+
+class Pacer:
+    def __init__(self) -> None:
+        self._ends_at: float | None = None
+        self._waiting: dict[Callable[[], None], None] = {}
+
+    def has_time(self) -> bool:
+        """Whether another operation may start. The first of a turn always may."""
+        if self._ends_at is not None:
+            return time.monotonic() < self._ends_at
+        self._ends_at = time.monotonic() + TURN_S
+        asyncio.get_running_loop().call_soon(self._next_turn)
+        return True
+
+    def join(self, run_queued: Callable[[], None]) -> None:
+        """Call back in a later turn, after those that joined before."""
+        self._waiting[run_queued] = None
+        self.has_time()
+
+    def _next_turn(self) -> None:
+        self._ends_at = None
+        while self._waiting and self.has_time():
+            run_queued = next(iter(self._waiting))
+            del self._waiting[run_queued]
+            run_queued()
+
+
+_pacers: WeakKeyDictionary[asyncio.AbstractEventLoop, Pacer] = WeakKeyDictionary()
+
+
+def pacer(loop: asyncio.AbstractEventLoop) -> Pacer:
+    return _pacers.setdefault(loop, Pacer())
