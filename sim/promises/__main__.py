@@ -12,11 +12,10 @@ from typing import Any
 import click
 
 from sim.promises.external import RemoteOperator
-from sim.promises.faults import FAULTS
 from sim.promises.host_faults import HOST_FAULTS
 from sim.promises.hosts import isolate
 from sim.promises.judge.verdict import judge
-from sim.promises.local import MOVE, Trial, draw_faults, run_trial
+from sim.promises.local import MOVE, NAMED_FAULTS, Trial, draw_faults, run_trial
 from sim.promises.record import Recorder, now, read_record
 from sim.promises.session import Load, Session, Site
 from sim.servers.authority import Authority
@@ -52,7 +51,7 @@ def cli() -> None:
 @click.option("--out", type=_PATH, required=True, help="A new directory for the record and logs.")
 @click.option("--nodes", type=click.IntRange(min=3), default=5)
 @click.option("--engine", default="rocksdb")
-@click.option("--fault", "faults", type=click.Choice([*FAULTS, MOVE, *HOST_FAULTS]), multiple=True)
+@click.option("--fault", "faults", type=click.Choice([*NAMED_FAULTS, MOVE]), multiple=True)
 @click.option("--draw", type=click.IntRange(min=0), default=3, help="Without --fault.")
 @click.option(
     "--hosts", is_flag=True, help="Give each node a network, a disk and a clock. Needs root."

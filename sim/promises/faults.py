@@ -5,8 +5,7 @@ from collections.abc import Callable, Sequence
 
 import psutil
 
-from sim.promises.hosts import HostedCairn
-from sim.promises.rig import Rig
+from sim.promises.rig import NODE_BUDGET_BYTES, Rig
 from sim.servers.cairn import Node
 from sim.servers.processes import is_running, send_signal
 
@@ -31,11 +30,7 @@ def _erase(rig: Rig, name: str, victims: Sequence[Node], *, replace: bool = Fals
     with rig.fault(name, victims):
         rig.cluster.erase(*victims)
         rig.linger()
-        for node in victims if replace else ():
-            rig.cluster.run("node", "replace", node.name, "--no-wait")
-        # `cairn up` starts a replacement itself.
-        if not replace or isinstance(rig.cluster, HostedCairn):
-            rig.cluster.restart(*victims)
+        (rig.replace if replace else rig.cluster.restart)(*victims)
 
 
 def _others(rig: Rig, first: Sequence[Node]) -> list[Node]:
@@ -161,6 +156,30 @@ def _pause_then_erase(rig: Rig) -> None:
         cluster.restart(*second)
 
 
+def resize(rig: Rig) -> None:
+    """Two nodes come and two others go. The any-minority promise must hold at each size."""
+    leaving = rig.pick(2)
+    with rig.fault("add two nodes"):
+        rig.set_budget(NODE_BUDGET_BYTES * (len(rig.cluster.nodes()) + len(leaving)))
+        for _ in leaving:
+            rig.cluster.run("node", "add")
+    _erase(rig, "erase minority", rig.minority())
+    with rig.fault("remove two nodes", leaving):
+        rig.cluster.run("node", "remove", *(node.name for node in leaving))
+    _erase(rig, "erase minority", rig.minority())
+
+
+def stay_down(rig: Rig) -> None:
+    """For longer than any of the server's own timeouts, retries and stored replies last."""
+    victims = rig.minority()
+    with rig.fault("pause minority for five minutes", victims):
+        rig.cluster.pause(*victims)
+        rig.linger(300, 300)
+        rig.cluster.resume(*victims)
+
+
+UNDRAWN_FAULTS: dict[str, Fault] = {"resize": resize, "stay-down": stay_down}
+"""Only by name: one needs `cairn up`, and the other is slow."""
 FAULTS: dict[str, Fault] = {
     "kill": lambda rig: _kill(rig, "kill one", rig.pick(1)),
     "pause": lambda rig: _pause(rig, "pause one", rig.pick(1)),

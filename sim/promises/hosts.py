@@ -188,6 +188,12 @@ class HostedCairn(Cairn):
         for node in nodes:
             self._start(self.hosts[node.name])
 
+    def replace(self, node: Node) -> None:
+        export = self.directory / "export"
+        self.run("node", "replace", node.name, "--export", str(export))
+        self._install(self.hosts[node.name], export)
+        shutil.rmtree(export)
+
     def disk_bytes(self) -> int:
         return sum(host.used_bytes() for host in self.hosts.values())
 
@@ -204,10 +210,13 @@ class HostedCairn(Cairn):
         )
         for host in self.hosts.values():
             host.build()
-            shutil.copytree(self.data, host.disk, dirs_exist_ok=True)
-            _run("sync --file-system", host.disk)
-            self._up = self._start(host)
+            self._up = self._install(host, self.data)
         wait_until(self.is_ready, self._up, self.log, timeout_seconds)
+
+    def _install(self, host: Host, home: Path) -> subprocess.Popen[bytes]:
+        shutil.copytree(home, host.disk, dirs_exist_ok=True)
+        _run("sync --file-system", host.disk)
+        return self._start(host)
 
     def _start(self, host: Host) -> subprocess.Popen[bytes]:
         path = [str(Path(__file__).parent / "skewed"), *filter(None, [os.getenv("PYTHONPATH")])]

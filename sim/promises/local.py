@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from sim.promises.doors import Doors
-from sim.promises.faults import FAULTS, Fault
+from sim.promises.faults import FAULTS, UNDRAWN_FAULTS, Fault
 from sim.promises.host_faults import HOST_FAULTS
 from sim.promises.hosts import LOAD_ADDRESS, HostedCairn
 from sim.promises.record import Recorder
@@ -25,6 +25,7 @@ from sim.servers.processes import LaunchError
 from sim.target import Target
 
 MOVE = "move"
+NAMED_FAULTS = FAULTS | UNDRAWN_FAULTS | HOST_FAULTS
 _QUIET_SECONDS = 8.0
 _WORKERS = {"processes.fronts": "1", "processes.shard_workers": "1"}
 _MOVE_ATTEMPTS = 10
@@ -110,7 +111,7 @@ class _Stage:
             if fault == MOVE:
                 self._move(rig, doors)
             else:
-                ((FAULTS | HOST_FAULTS)[fault] if isinstance(fault, str) else fault)(rig)
+                (NAMED_FAULTS[fault] if isinstance(fault, str) else fault)(rig)
             rig.linger(1, 3)
 
     def _move(self, rig: Rig, doors: Doors) -> None:

@@ -53,6 +53,10 @@ class Rig:
             return None
         return cluster.disk_bytes(), self._budgets[cluster]
 
+    def set_budget(self, size: int) -> None:
+        self._budgets[self.cluster] = size
+        self.cluster.run("budget", "set", str(size))
+
     @contextlib.contextmanager
     def fault(self, name: str, victims: Sequence[Node] = ()) -> Iterator[None]:
         """Do the harm and undo it inside. This then waits until the cluster is healthy."""
@@ -97,10 +101,17 @@ class Rig:
         finally:
             self.cluster.resume(*nodes)
 
+    def replace(self, *nodes: Node) -> None:
+        for node in nodes:
+            if isinstance(self.cluster, HostedCairn):
+                self.cluster.replace(node)
+            else:
+                self.cluster.run("node", "replace", node.name, "--no-wait")
+
     def roll_back(self, nodes: Sequence[Node]) -> None:
         for node in nodes:
             shutil.rmtree(node.directory)
-            self._copy_of(node).rename(node.directory)
+            subprocess.run(["mv", self._copy_of(node), node.directory], check=True)
 
     def flip_bytes(self, directory: Path, share: float) -> dict[Path, bytes]:
         """Invert a few bytes in that share of the files, in place. Returns what they now hold."""
