@@ -136,6 +136,30 @@ async def test_aliases_and_the_directory(users, cairn):
     assert await ada.call("GET", "rooms", room, "state", "m.room.canonical_alias", "") == {}
 
 
+async def test_the_directory_follows_its_rooms_in_order_of_size(users):
+    ada, bob, eve = users
+    name = secrets.token_hex(6)
+    rooms = sorted([await ada.create_room(name=name, visibility="public") for _ in range(5)])
+
+    async def listed():
+        body = {"limit": 2, "filter": {"generic_search_term": name.upper()}}
+        pages = [await bob.call("POST", "publicRooms", body=body)]
+        while since := pages[-1].get("next_batch"):
+            pages.append(await bob.call("POST", "publicRooms", body={**body, "since": since}))
+        return [rooms.index(room["room_id"]) for page in pages for room in page["chunk"]]
+
+    assert await listed() == [0, 1, 2, 3, 4]
+    for user, number in ((bob, 4), (eve, 4), (eve, 2)):
+        await user.join(rooms[number])
+    assert await listed() == [4, 2, 0, 1, 3]
+    await ada.set_state(rooms[0], "m.room.name", {"name": "Something else"})
+    await ada.call("PUT", "directory", "list", "room", rooms[2], body={"visibility": "private"})
+    await ada.call("POST", "rooms", rooms[3], "leave", body={})
+    assert await listed() == [4, 1]
+    await ada.call("PUT", "directory", "list", "room", rooms[2], body={"visibility": "public"})
+    assert await listed() == [4, 2, 1]
+
+
 @pytest.mark.parametrize(("old", "new"), [("9", "12"), ("12", "10"), ("12", "12")])
 async def test_an_upgrade_carries_settings_bans_and_aliases(users, old, new):
     ada, bob, eve = users

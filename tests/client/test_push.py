@@ -164,6 +164,21 @@ async def test_notifications_are_listed_in_pages(ada, bob, room):
     assert await page(only="highlight") == ([(ids[2], False)], None)
 
 
+async def test_pages_of_notifications_run_across_many_rooms(ada, bob):
+    rooms = [await bob.join(await ada.create_room()) for _ in range(60)]
+    sent = []
+    for batch in (rooms, rooms[:10]):
+        sent += [(await ada.say(room, "hello"))[0] for room in batch]
+        await asyncio.sleep(1)  # Rooms are passed over by the second of their last event.
+    listed, token = [], None
+    while token or not listed:
+        path = "/_matrix/client/v3/notifications"
+        reply = (await bob.ask("GET", path, limit=1 if len(listed) < 12 else 20, from_=token)).ok()
+        listed, token = listed + reply["notifications"], reply.get("next_token")
+    assert sorted(n["event"]["event_id"] for n in listed) == sorted(sent)
+    assert [n["ts"] for n in listed] == sorted((n["ts"] for n in listed), reverse=True)
+
+
 async def test_a_gateway_hears_of_messages_and_invites(ada, bob, room, gateway):
     url, received = gateway
     await ada.say(room, "before the pusher")

@@ -52,6 +52,12 @@ def rooms_of(shard: Shard, user_id: str, kinds: tuple[str, ...] = ("join",)) -> 
 
 
 @operation
+def is_in_any(shard: Shard, user_id: str, room_ids: list[str], kinds: tuple[str, ...]) -> bool:
+    held = (MEMBERSHIPS.get(shard, user_id, room_id) for room_id in room_ids)
+    return any(each and each.membership in kinds for each in held)
+
+
+@operation
 def all_memberships(shard: Shard, user_id: str) -> dict[str, Membership]:
     return dict(memberships_of(shard, user_id))
 

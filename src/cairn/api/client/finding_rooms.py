@@ -9,8 +9,9 @@ from cairn.api.client.membership import locate_room
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param
+from cairn.protocol.numbers import parse_count
 from cairn.rooms.actions.aliases import aliases_of
-from cairn.rooms.actions.summaries import is_published
+from cairn.rooms.actions.listings import is_published
 from cairn.services.accounts.limits import LOOKUP, SEND, limit_rate
 from cairn.services.rooms import aliases, directory, spaces
 from cairn.services.rooms.directory import DirectorySettings, Listing
@@ -95,14 +96,14 @@ async def hierarchy(request: Request, room_id: str) -> Reply:
     depth = min(request.count("max_depth", MAX_SPACE_DEPTH), MAX_SPACE_DEPTH)
     only_suggested = request.flag("suggested_only")
     shape = f"{depth}.{only_suggested:d}."
-    offset = (request.param("from") or shape + "0").removeprefix(shape)
-    if not (offset.isascii() and offset.isdigit() and len(offset) < 10):
+    token = request.param("from") or shape + "0"
+    if (offset := parse_count(token.removeprefix(shape), most_digits=9)) is None:
         raise invalid_param("from is not valid, or was given with other parameters")
     walks = request.front.service(spaces.Walks)
-    rooms, has_more = await walks.page(user_id, room_id, depth, only_suggested, int(offset), limit)
+    rooms, has_more = await walks.page(user_id, room_id, depth, only_suggested, offset, limit)
     page: JsonObject = {"rooms": rooms}
     if has_more:
-        page["next_batch"] = f"{shape}{int(offset) + len(rooms)}"
+        page["next_batch"] = f"{shape}{offset + len(rooms)}"
     return page
 
 

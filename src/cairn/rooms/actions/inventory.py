@@ -7,7 +7,8 @@ from msgspec import Struct
 from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.protocol import names
-from cairn.rooms.actions.summaries import PUBLISHED, summarise
+from cairn.rooms.actions.listings import PUBLISHED
+from cairn.rooms.actions.summaries import summarise
 from cairn.rooms.registry import open_room, require_room, room_ids
 from cairn.rooms.room import Room
 

@@ -4,20 +4,17 @@ from msgspec import Struct
 
 from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention, parts_of
 from cairn.protocol import names
 from cairn.protocol.acl import server_allowed
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.client_format import stripped_event
-from cairn.protocol.errors import not_found
 from cairn.rooms.actions.restricted import admitting_rooms
+from cairn.rooms.client.summary import setting
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 
 SPACE_CHILD = "m.space.child"
 MAX_CHILDREN = 2000
-
-PUBLISHED = Records(194, "published rooms", bool, Retention(Keep.FLOOR, "Until it is withdrawn."))
 
 
 class Summary(Struct, omit_defaults=True):
@@ -43,42 +40,6 @@ class Summary(Struct, omit_defaults=True):
         return self.world_readable or self.join_rule in ("public", "knock", "knock_restricted")
 
 
-class Search(Struct):
-    generic_search_term: str | None = None
-    room_types: list[str | None] | None = None
-
-
-@operation
-def set_published(shard: Shard, room_id: str, is_published: bool) -> None:
-    if is_published:
-        PUBLISHED.put(shard, room_id, value=True)
-    else:
-        PUBLISHED.delete(shard, room_id)
-
-
-@operation
-def is_published(shard: Shard, room_id: str) -> bool:
-    if open_room(shard, room_id) is None:
-        raise not_found("This server does not know that room")
-    return PUBLISHED.get(shard, room_id) is not None
-
-
-@operation
-def published_rooms(
-    shard: Shard, index: int, search: Search, limit: int, for_peer: bool
-) -> tuple[int, list[Summary]]:
-    """How many match, and the largest of them."""
-    matches = []
-    for key, _ in PUBLISHED.under(shard):
-        room = open_room(shard, parts_of(key, str)[0])
-        if room is not None and room.is_joined and (not for_peer or _federates(room)):
-            summary = summarise(room)
-            if _matches(summary, search):
-                matches.append(summary)
-        shard.pause()
-    return len(matches), sorted(matches, key=directory_order)[:limit]
-
-
 @operation
 def describe_room(shard: Shard, room_id: str, viewer: str, with_children: bool) -> Summary | None:
     """None unless we are in the room. The caller decides whether the viewer may see the result.
@@ -91,7 +52,7 @@ def describe_room(shard: Shard, room_id: str, viewer: str, with_children: bool) 
     summary = summarise(room)
     if viewer.startswith("@"):
         summary.membership = room.membership(viewer)
-    elif not _federates(room) or not server_allowed(room.state_event(names.SERVER_ACL_KEY), viewer):
+    elif not federates(room) or not server_allowed(room.state_event(names.SERVER_ACL_KEY), viewer):
         return None
     elif viewer in room.joined_servers:
         summary.membership = "join"
@@ -100,10 +61,6 @@ def describe_room(shard: Shard, room_id: str, viewer: str, with_children: bool) 
     if with_children:
         summary.children_state = _children(room) if summary.room_type == "m.space" else []
     return summary
-
-
-def directory_order(summary: Summary) -> tuple[int, str]:
-    return -summary.num_joined_members, summary.room_id
 
 
 def is_world_readable(room: Room) -> bool:
@@ -129,21 +86,11 @@ def summarise(room: Room) -> Summary:
 
 
 def _text(room: Room, type: str, field: str) -> str | None:
-    event = room.state_event((type, ""))
-    value = event.content.get(field) if event else None
-    return value if isinstance(value, str) and value else None
+    return setting(room, type, field) or None
 
 
-def _federates(room: Room) -> bool:
+def federates(room: Room) -> bool:
     return room.event(room.state_number(names.CREATE_KEY)).content.get("m.federate", True) is True
-
-
-def _matches(summary: Summary, search: Search) -> bool:
-    if search.room_types and summary.room_type not in search.room_types:
-        return False
-    term = (search.generic_search_term or "").casefold()
-    texts = (summary.name, summary.topic, summary.canonical_alias)
-    return not term or any(term in text.casefold() for text in texts if text)
 
 
 def _children(room: Room) -> list[JsonObject]:

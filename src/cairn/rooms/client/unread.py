@@ -7,6 +7,7 @@ mentions are stored, so that one still counts when it is further back than that.
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from operator import itemgetter
 
 import msgspec
 from lru import LRU
@@ -25,7 +26,7 @@ from cairn.rooms.client.summary import NAME, setting
 from cairn.rooms.client.updates import Alert
 from cairn.rooms.model import Entry
 from cairn.rooms.observers import on_redaction
-from cairn.rooms.registry import open_room
+from cairn.rooms.registry import open_room, peek_head
 from cairn.rooms.room import Room
 
 MAX_SCANNED = 2 * MAX_UNREAD
@@ -106,12 +107,8 @@ def read_notifications(
     """Up to `limit` of each room's newest after a position."""
     found: list[Notification] = []
     for room_id in room_ids:
-        if (room := open_room(shard, room_id)) and (sight := Sight(room, viewer)).is_joined:
-            after = max(since, sight.standing.position)
-            notifying = list(_notifying(sight, _read_marks(sight), after, room.position))
-            for alert, _, is_read in notifying[-limit:]:
-                if (entry := room.entry(alert.number)) and sight.sees(entry):
-                    found.append(_notification(sight, entry, alert, is_read))
+        for sight, entry, alert, _, is_read in _shown(shard, viewer, room_id, since, limit):
+            found.append(_notification(sight, entry, alert, is_read))
         shard.pause()
     return found
 
@@ -126,15 +123,41 @@ def list_notifications(
     least_level: int,
     limit: int,
 ) -> list[Notification]:
-    """The newest of all these rooms together."""
-    newest: list[Notification] = []
-    for room_id in room_ids:
-        for found in read_notifications(shard, index, viewer, [room_id], 0, MAX_SCANNED):
-            is_earlier = before is None or found.cutoff() < before
-            if is_earlier and level_of(found.actions) >= least_level:
-                newest.append(found)
-        newest = sorted(newest, key=Notification.cutoff)[-limit:]
-    return newest
+    """The newest of all these rooms together. Rooms too quiet to matter are not opened."""
+    heads = [(peek_head(shard, room_id), room_id) for room_id in room_ids]
+    latest = [(_end_of(head.received_s), room_id) for head, room_id in heads if head]
+    newest: list[tuple[Cutoff, Sight, Entry, Alert, bool]] = []
+    for latest_ms, room_id in sorted(latest, reverse=True):
+        if len(newest) == limit and (latest_ms, room_id) < newest[0][0][:2]:
+            break
+        for sight, entry, alert, level, is_read in _shown(shard, viewer, room_id, 0, MAX_SCANNED):
+            cutoff = _time_of(sight.room, entry), room_id, entry.position
+            if level >= least_level and (before is None or cutoff < before):
+                newest.append((cutoff, sight, entry, alert, is_read))
+        newest = sorted(newest, key=itemgetter(0))[-limit:]
+        shard.pause()
+    return [_notification(*found[1:]) for found in newest]
+
+
+def _shown(
+    shard: Shard, viewer: Viewer, room_id: str, since: int, limit: int
+) -> Iterator[tuple[Sight, Entry, Alert, int, bool]]:
+    if (room := open_room(shard, room_id)) and (sight := Sight(room, viewer)).is_joined:
+        after = max(since, sight.standing.position)
+        notifying = list(_notifying(sight, _read_marks(sight), after, room.position))
+        for alert, level, is_read in notifying[-limit:]:
+            if (entry := room.entry(alert.number)) and sight.sees(entry):
+                yield sight, entry, alert, level, is_read
+
+
+def _time_of(room: Room, entry: Entry) -> int:
+    """The sender's clock is believed only up to the event's arrival."""
+    record = room.events.record(entry.number) or room.head
+    return min(entry.event.origin_server_ts, _end_of(record.received_s))
+
+
+def _end_of(second: int) -> int:
+    return second * 1000 + 999
 
 
 def _read_marks(sight: Sight) -> dict[str, int]:
@@ -211,7 +234,7 @@ def _notification(sight: Sight, entry: Entry, alert: Alert, is_read: bool) -> No
     return Notification(
         room.room_id,
         entry.position,
-        event.origin_server_ts,
+        _time_of(room, entry),
         sight.render(entry),
         _actions(sight.viewer, entry, alert),
         is_read,

@@ -25,7 +25,7 @@ from cairn.rooms.actions.founding import (
     apply_settings,
     found_room,
 )
-from cairn.rooms.actions.summaries import set_published
+from cairn.rooms.actions.listings import set_published
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.front import Front
 from cairn.services.rooms.aliases import checked_alias

@@ -7,9 +7,11 @@ from cairn.cluster.settings import Section
 from cairn.federation.client import endpoint
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden, invalid_param, not_found
+from cairn.protocol.numbers import parse_count
 from cairn.rooms.actions.aliases import standing_in
-from cairn.rooms.actions.summaries import Search, directory_order, published_rooms, set_published
+from cairn.rooms.actions.listings import Search, rank_published, set_published, summarise_published
 from cairn.services.accounts.authenticator import Requester
+from cairn.services.accounts.scatter import scatter
 from cairn.services.federation.outside import remote
 from cairn.services.front import Front
 
@@ -32,15 +34,18 @@ class Listing(Struct, omit_defaults=True):
 
 
 async def list_rooms(front: Front, listing: Listing, for_peer: bool = False) -> JsonObject:
-    since = listing.since or "0"
-    if not (since.isascii() and since.isdigit() and len(since) < 10) or listing.limit < 0:
+    start = parse_count(listing.since or "0", most_digits=9)
+    if start is None or listing.limit < 0:
         raise invalid_param("since or limit is not valid")
-    start, limit = int(since), min(listing.limit or MAX_PAGE, MAX_PAGE)
+    limit = min(listing.limit or MAX_PAGE, MAX_PAGE)
     search, end = listing.filter or Search(), start + limit
-    shares = await front.cluster.call_all(published_rooms, search, end, for_peer)
-    rooms = sorted((room for _, share in shares for room in share), key=directory_order)
+    shares = await front.cluster.call_all(rank_published, search, end, for_peer)
+    ranks = sorted(rank for _, share in shares for rank in share)[start:end]
+    parts = await scatter(front, summarise_published, [room_id for _, room_id in ranks])
+    found = {room.room_id: room for part in parts for room in part}
+    rooms = [found[room_id] for _, room_id in ranks if room_id in found]
     total = sum(count for count, _ in shares)
-    page: JsonObject = {"chunk": rooms[start:end], "total_room_count_estimate": total}
+    page: JsonObject = {"chunk": rooms, "total_room_count_estimate": total}
     if end < total:
         page["next_batch"] = str(end)
     if start:

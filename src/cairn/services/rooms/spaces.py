@@ -8,7 +8,7 @@ from lru import LRU
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cairn.accounts.memberships import rooms_of
+from cairn.accounts.memberships import is_in_any
 from cairn.federation.client import endpoint
 from cairn.federation.errors import RemoteError
 from cairn.protocol.canonical import JsonObject
@@ -52,20 +52,19 @@ class Walk:
         self._only_suggested = only_suggested
 
     async def take(self, front: Front, count: int) -> list[Summary]:
-        joined = set(await front.cluster.call(rooms_of, self._user_id, ("join", "invite")))
         rooms: list[Summary] = []
         while self.stack and len(rooms) < count:
             step = self.stack.pop()
-            if step.room_id not in self._seen and (room := await self._visit(front, step, joined)):
+            if step.room_id not in self._seen and (room := await self._visit(front, step)):
                 rooms.append(room)
             if len(self._seen) > MAX_ROOMS_WALKED:
                 self.stack.clear()
         return rooms
 
-    async def _visit(self, front: Front, step: _Step, joined: set[str]) -> Summary | None:
+    async def _visit(self, front: Front, step: _Step) -> Summary | None:
         self._seen.add(step.room_id)
         answer = await _describe(front, self._user_id, step, self._only_suggested)
-        if answer is None or not _is_visible(answer.room, joined):
+        if answer is None or not await _user_may_see(front, self._user_id, answer.room):
             return None
         links = _links(answer.room, self._only_suggested)
         if step.depth < self._max_depth:
@@ -105,8 +104,7 @@ class Walks:
 async def preview_room(front: Front, user_id: str | None, room_id: str, via: list[str]) -> Summary:
     """Only a signed-in user can make us ask other servers."""
     answer = await _describe(front, user_id or "@", _Step(room_id, via if user_id else ()), False)
-    joined = await front.cluster.call(rooms_of, user_id, ("join", "invite")) if user_id else []
-    if answer is None or not _is_visible(answer.room, set(joined)):
+    if answer is None or not await _user_may_see(front, user_id, answer.room):
         raise not_found("That room is unknown, or you may not see it")
     membership = (answer.room.membership or "leave") if user_id else None
     return replace(answer.room, children_state=None, membership=membership)
@@ -157,8 +155,11 @@ async def _describe(
     return None
 
 
-def _is_visible(room: Summary, joined: set[str]) -> bool:
-    return room.is_open() or not joined.isdisjoint([room.room_id, *room.allowed_room_ids])
+async def _user_may_see(front: Front, user_id: str | None, room: Summary) -> bool:
+    if room.is_open():
+        return True
+    rooms = [room.room_id, *room.allowed_room_ids[:MAX_ROOMS_WALKED]]
+    return bool(user_id and await front.cluster.call(is_in_any, user_id, rooms, ("join", "invite")))
 
 
 async def _peer_may_see(front: Front, origin: str, room: Summary) -> bool:

@@ -7,7 +7,7 @@ from cairn.protocol.versions import RoomVersion
 from cairn.rooms.actions import founding
 from cairn.rooms.actions.aliases import Alias, aliases_of, read_alias, swap_alias
 from cairn.rooms.actions.founding import Legacy, Setting
-from cairn.rooms.actions.summaries import is_published, set_published
+from cairn.rooms.actions.listings import is_published, set_published
 from cairn.services.front import Front
 from cairn.services.rooms.creation import start_room
 
