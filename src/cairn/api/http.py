@@ -16,12 +16,12 @@ from urllib.parse import unquote_plus
 import msgspec
 
 from cairn.protocol.errors import MatrixError, bad_json, invalid_param, missing_param
+from cairn.protocol.numbers import parse_count
 from cairn.services.front import Front
 
 T = TypeVar("T")
 
 MAX_JSON_BYTES = 1 << 20
-MAX_INTEGER_DIGITS = 18
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,9 +84,15 @@ class Request(ABC):
         text = self.param(name)
         if text is None:
             return default
-        if not (text.isascii() and text.isdigit() and len(text) <= MAX_INTEGER_DIGITS):
+        if (number := parse_count(text)) is None:
             raise invalid_param(f"{name} must be a non-negative integer")
-        return int(text)
+        return number
+
+    def is_backwards(self, default: str = "f") -> bool:
+        direction = self.param("dir") or default
+        if direction not in ("b", "f"):
+            raise invalid_param("dir must be b or f")
+        return direction == "b"
 
     def flag(self, name: str, default: bool = False) -> bool:
         text = self.param(name)

@@ -4,6 +4,7 @@ from cairn.api.admin.auth import require_admin
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import not_found
+from cairn.protocol.numbers import parse_count
 from cairn.rooms.actions import reports
 from cairn.rooms.actions.reports import REPORTS_SHARD, Report
 
@@ -43,8 +44,7 @@ async def dismiss_report(request: Request, number: str) -> Reply:
 
 async def _find(request: Request, number: str) -> Report:
     await require_admin(request)
-    is_number = number.isascii() and number.isdigit() and len(number) < 18
-    call = request.front.cluster.call
-    if not is_number or not (report := await call(reports.read_report, REPORTS_SHARD, int(number))):
+    wanted, call = parse_count(number), request.front.cluster.call
+    if wanted is None or not (report := await call(reports.read_report, REPORTS_SHARD, wanted)):
         raise not_found("There is no such report")
     return report

@@ -20,7 +20,7 @@ DEFAULT_LIMIT = 10
 async def messages(request: Request, room_id: str) -> Reply:
     viewer, wanted = await viewer_in(request, room_id), _filter(request)
     limit = min(request.count("limit", wanted.capped_limit(DEFAULT_LIMIT)), MAX_LIMIT)
-    walk = Walk(request.param("from"), request.param("to"), is_backwards(request), limit, wanted)
+    walk = Walk(request.param("from"), request.param("to"), request.is_backwards(), limit, wanted)
     return await timeline.messages(request.front, room_id, viewer, walk)
 
 
@@ -43,7 +43,7 @@ async def context(request: Request, room_id: str, event_id: str) -> Reply:
 async def event_at(request: Request, room_id: str) -> Reply:
     who = await authenticate(request)
     request.required("ts")
-    ts, backwards = request.count("ts", 0), is_backwards(request)
+    ts, backwards = request.count("ts", 0), request.is_backwards()
     return await timeline.event_at(request.front, room_id, who.user_id, ts, backwards)
 
 
@@ -106,13 +106,6 @@ async def forget_room(request: Request, room_id: str) -> Reply:
 async def viewer_in(request: Request, room_id: str) -> Viewer:
     who = await authenticate(request)
     return await viewer_of(request.front, who.user_id, who.device_id, room_id)
-
-
-def is_backwards(request: Request, default: str = "f") -> bool:
-    direction = request.param("dir") or default
-    if direction not in ("b", "f"):
-        raise invalid_param("dir must be b or f")
-    return direction == "b"
 
 
 async def _reader(request: Request, room_id: str) -> str:

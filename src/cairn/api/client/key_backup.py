@@ -5,9 +5,10 @@ import msgspec
 from cairn.accounts import backups
 from cairn.accounts.backups import LATEST, Backup
 from cairn.api.client.auth import authenticate
-from cairn.api.http import MAX_INTEGER_DIGITS, Reply, Request, Response, route
+from cairn.api.http import Reply, Request, Response, route
 from cairn.protocol.canonical import JsonObject, encode_checked
 from cairn.protocol.errors import invalid_param, not_found
+from cairn.protocol.numbers import parse_count
 from cairn.services.keys.backups import Room, Session, back_up, restore
 
 VERSIONS = "/_matrix/client/v3/room_keys/version"
@@ -115,10 +116,9 @@ async def delete_keys(request: Request, room_id: str = "", session_id: str = "")
 def _number(version: str | None) -> int:
     if version is None:
         return LATEST
-    is_number = version.isascii() and version.isdigit() and len(version) <= MAX_INTEGER_DIGITS
-    if not is_number or int(version) == LATEST:
+    if (number := parse_count(version)) is None or number == LATEST:
         raise not_found("There is no such backup")
-    return int(version)
+    return number
 
 
 def _tally(backup: Backup) -> JsonObject:

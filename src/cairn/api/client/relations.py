@@ -32,11 +32,10 @@ async def relations(
     type: str | None = None,
 ) -> Reply:
     front, viewer = request.front, await viewer_in(request, room_id)
-    if (direction := request.param("dir") or "b") not in ("b", "f"):
-        raise invalid_param("dir must be b or f")
+    backwards = request.is_backwards(default="b")
     start, stop = (room_token(front, room_id, request.param(name)) for name in ("from", "to"))
     recurse = request.flag("recurse")
-    query = Query(start, stop, direction == "b", _limit(request), rel_type, type, recurse)
+    query = Query(start, stop, backwards, _limit(request), rel_type, type, recurse)
     listed, absent = await front.cluster.call(read_relations, room_id, viewer, event_id, query)
     if listed is None:
         raise markers.no_such_event(front, room_id, event_id, absent or Unknown())

@@ -8,7 +8,6 @@ import orjson
 from cairn.api.federation.auth import authenticate
 from cairn.api.http import Reply, Request, Response, route
 from cairn.protocol.canonical import MAX_INTEGER
-from cairn.protocol.errors import invalid_param
 from cairn.services.federation.history import History
 
 MAX_BACKFILL, MAX_MISSING_EVENTS = 100, 1000
@@ -53,9 +52,9 @@ async def get_missing_events(request: Request, room_id: str) -> Reply:
 async def timestamp_to_event(request: Request, room_id: str) -> Reply:
     origin, history = (await authenticate(request)).origin, request.front.service(History)
     request.required("ts")
-    if (direction := request.required("dir")) not in ("b", "f"):
-        raise invalid_param("dir must be b or f")
-    return await history.nearest(origin, room_id, request.count("ts", 0), direction == "b")
+    request.required("dir")
+    backwards = request.is_backwards(default="")
+    return await history.nearest(origin, room_id, request.count("ts", 0), backwards)
 
 
 @route("GET", _V1 + "/event_auth/{room_id}/{event_id}")

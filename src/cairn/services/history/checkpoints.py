@@ -3,6 +3,7 @@
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.names import StateKey
+from cairn.protocol.numbers import parse_count
 from cairn.rooms.compaction.auditing import require_present
 from cairn.rooms.compaction.operations import MAX_ROWS, checkpoint_state, list_checkpoints
 from cairn.services.federation.signer import Signer
@@ -28,10 +29,10 @@ async def state_page(
     front: Front, asker: str, room_id: str, number: str, token: str | None
 ) -> JsonObject:
     await front.cluster.call(require_present, room_id, asker)
-    if not (number.isascii() and number.isdigit() and len(number) < 10):
+    if (wanted := parse_count(number, most_digits=9)) is None:
         raise invalid_param("A checkpoint is named by its number")
     after = _key_from(token) if token else None
-    rows = await front.cluster.call(checkpoint_state, room_id, int(number), after)
+    rows = await front.cluster.call(checkpoint_state, room_id, wanted, after)
     page: JsonObject = {
         "state": [
             {"type": type, "state_key": state_key, "event_id": event_id}
