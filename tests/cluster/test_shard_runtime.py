@@ -9,14 +9,9 @@ from cairn.protocol.errors import MatrixError
 from cairn.storage.log import Change
 from tests.cluster import ledger
 from tests.rigs.local import LocalCluster
+from tests.rigs.waiting import eventually
 
 NAMES = [f"account{number}" for number in range(12)]
-
-
-async def eventually(condition):
-    async with asyncio.timeout(60):
-        while not await condition():
-            await asyncio.sleep(0.05)
 
 
 async def test_transfers_apply_once_through_crashes_and_lost_replies(tmp_path):
@@ -121,7 +116,7 @@ async def test_the_log_empties_and_an_erased_engine_is_rebuilt(tmp_path, engine,
         async def log_is_empty():
             return await local.log.read([directory.records_after(0, 0, 1)]) == [[]]
 
-        await eventually(log_is_empty)
+        await eventually(log_is_empty, 60)
         await local.crash("w0", erase=True)
         await local.start_worker("w0")
         assert {name: await local.call(ledger.get_note, name) for name in notes} == notes
@@ -138,5 +133,5 @@ async def test_only_published_blobs_outlive_a_sweep(tmp_path, monkeypatch):
         async def swept():
             return not {dropped, orphan} & await local.vault.names(folder_of(0))
 
-        await eventually(swept)
+        await eventually(swept, 60)
         assert await local.call(ledger.get_blob, "k", kept) == b"kept"

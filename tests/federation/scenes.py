@@ -1,28 +1,18 @@
 """What the federation tests share."""
 
-import asyncio
 from dataclasses import dataclass
 
 from sim.clients import Client
 from sim.remote.link import Link
 from sim.remote.room import Room
 from sim.remote.server import RemoteServer
+from tests.rigs.waiting import eventually
 
 COMPACTED = "coop.kettleworth.compacted"
 
 
 def text(body):
     return {"msgtype": "m.text", "body": str(body)}
-
-
-async def eventually(check, timeout_s=30):
-    """The first true result of an async or plain function."""
-    async with asyncio.timeout(timeout_s):
-        while True:
-            result = check()
-            if result := await result if asyncio.iscoroutine(result) else result:
-                return result
-            await asyncio.sleep(0.05)
 
 
 def crash(cairn):

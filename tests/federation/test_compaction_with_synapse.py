@@ -6,7 +6,8 @@ import secrets
 import nio
 import pytest
 
-from tests.federation.scenes import bodies, eventually, same_state, text
+from tests.federation.scenes import bodies, same_state, text
+from tests.rigs.waiting import eventually
 
 
 @pytest.fixture

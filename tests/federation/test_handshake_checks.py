@@ -4,7 +4,8 @@ from urllib.parse import quote
 
 import pytest
 
-from tests.federation.scenes import Scene, eventually
+from tests.federation.scenes import Scene
+from tests.rigs.waiting import eventually
 
 
 @pytest.fixture

@@ -4,7 +4,8 @@ import pytest
 
 from sim.remote.federation import Federation
 from sim.target import Target
-from tests.federation.scenes import Scene, crash, eventually, text
+from tests.federation.scenes import Scene, crash, text
+from tests.rigs.waiting import eventually
 
 
 @pytest.fixture

@@ -6,7 +6,8 @@ import pytest
 
 from sim.remote.federation import Federation
 from sim.target import Target
-from tests.federation.scenes import Scene, bodies, eventually, same_state, text
+from tests.federation.scenes import Scene, bodies, same_state, text
+from tests.rigs.waiting import eventually
 
 
 @pytest.fixture(params=["cairn hosts", "synapse hosts"])

@@ -54,7 +54,7 @@ class Server:
         if address.startswith(_UNIX):
             listener = await loop.create_unix_server(self._accept, address.removeprefix(_UNIX))
         else:
-            listener = await loop.create_server(self._accept, *_split(address), ssl=tls)
+            listener = await loop.create_server(self._accept, *split_address(address), ssl=tls)
         self._listeners.append(listener)
 
     def close(self) -> None:
@@ -124,7 +124,9 @@ class Dialer:
                 if address.startswith(_UNIX):
                     await loop.create_unix_connection(lambda: connection, address[len(_UNIX) :])
                 else:
-                    await loop.create_connection(lambda: connection, *_split(address), ssl=self.tls)
+                    await loop.create_connection(
+                        lambda: connection, *split_address(address), ssl=self.tls
+                    )
         except OSError as error:
             raise Unavailable(f"Cannot reach {address}: {error!r}") from error
         finally:
@@ -133,6 +135,6 @@ class Dialer:
         return connection
 
 
-def _split(address: str) -> tuple[str, int]:
+def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     return host.strip("[]"), int(port)

@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cairn.cluster.certificates import Credentials
-from cairn.cluster.rpc import Dialer, Remote, Server
+from cairn.cluster.rpc import Dialer, Remote, Server, split_address
 from cairn.cluster.tasks import Tasks
 from cairn.storage.errors import Unavailable
 
@@ -45,10 +45,9 @@ class Gateway(Server):
     """Answers the other cluster. A node's fronts share one port."""
 
     async def open(self, address: str, secret: bytes) -> None:
-        host, _, port = address.rpartition(":")
         tls = _context(secret, is_server=True)
         listener = await asyncio.get_running_loop().create_server(
-            self._accept, host.strip("[]"), int(port), ssl=tls, reuse_port=True
+            self._accept, *split_address(address), ssl=tls, reuse_port=True
         )
         self._listeners.append(listener)
 

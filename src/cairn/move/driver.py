@@ -45,7 +45,7 @@ class Driver:
         front, log, phase = self._front, self._access.log, self._watch.standing.phase
         if phase is None or phase not in HELP_AFTER_S:
             return
-        if front.cluster.view.fronts()[:1] != [front.name]:
+        if not front.is_in_charge():
             if self._waited_s() < HELP_AFTER_S[phase]:
                 return
             await asyncio.sleep(HELPER_REST_S)

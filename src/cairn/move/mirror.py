@@ -11,6 +11,7 @@ from cairn.cluster.blobs import CATALOGUE
 from cairn.cluster.directory import SEAL_KEY, Manifest
 from cairn.cluster.overlay import Writes
 from cairn.cluster.replica import Replica
+from cairn.cluster.retrying import persist
 from cairn.cluster.tasks import Tasks
 from cairn.move import source
 from cairn.move.blob_copy import Pipe, Shelf
@@ -106,13 +107,9 @@ class Mirror:
         return copy.head.sequence, copy.head.digest
 
     async def _start(self) -> None:
-        while not self._is_loaded:
-            try:
-                await self._copy.load()
-                await self._shelf.take_stock()
-                self._is_loaded = True
-            except Unavailable:
-                await asyncio.sleep(FOLLOW_INTERVAL_S)
+        await persist(self._copy.load, FOLLOW_INTERVAL_S)
+        await persist(self._shelf.take_stock, FOLLOW_INTERVAL_S)
+        self._is_loaded = True
         self._replica.on_replay = self._note_blobs
         self._tasks.repeat(self._try_to_follow, FOLLOW_INTERVAL_S)
         self._tasks.repeat(self._copy_owed, BLOB_INTERVAL_S)

@@ -2,9 +2,8 @@
 
 import asyncio
 import contextlib
-import time
-from collections.abc import AsyncIterator, Callable, Sequence
-from typing import Any
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from typing import TypeVar
 
 import msgspec
 
@@ -12,6 +11,7 @@ from cairn.cluster import directory
 from cairn.cluster.access import Access
 from cairn.cluster.client import Cluster
 from cairn.cluster.directory import Tenure
+from cairn.cluster.retrying import persist
 from cairn.move import cutover, pairing, source, target
 from cairn.move.channel import Peer
 from cairn.move.cutover import Departure, Phase, Refused, Swap
@@ -20,6 +20,8 @@ from cairn.move.state import TENURES, carry_out, read_standing
 from cairn.move.target import CopyProgress
 from cairn.storage.engine import Row
 from cairn.storage.errors import Unavailable
+
+T = TypeVar("T")
 
 POLL_S = 0.25
 PATIENCE_S = 30.0
@@ -44,15 +46,8 @@ class Status(msgspec.Struct, frozen=True):
     problems: list[str] = []
 
 
-async def _persist(step: Callable[[], Any], patience_s: float = PATIENCE_S) -> Any:
-    deadline = time.monotonic() + patience_s
-    while True:
-        try:
-            return await step()
-        except Unavailable:
-            if time.monotonic() > deadline:
-                raise
-        await asyncio.sleep(POLL_S)
+async def _persist(step: Callable[[], Awaitable[T]], patience_s: float = PATIENCE_S) -> T:
+    return await persist(step, POLL_S, patience_s)
 
 
 class Operator:
@@ -137,8 +132,7 @@ class Operator:
         return _status(departure, progress, size, self._access.charter.shard_count, problems)
 
     async def _departure(self) -> Departure | None:
-        departure: Departure | None = (await _persist(lambda: read_standing(self._log))).departure
-        return departure
+        return (await _persist(lambda: read_standing(self._log))).departure
 
     async def _request(
         self, decide: Callable[[Departure | None], list[Swap[Departure]]], also: Sequence[Row] = ()

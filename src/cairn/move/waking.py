@@ -33,7 +33,7 @@ def peers_of_shard(shard: Shard, index: int) -> set[str]:
 
 async def wake_peers(front: Front) -> None:
     await asyncio.sleep(SETTLING_S)
-    if front.cluster.view.fronts()[:1] != [front.name]:
+    if not front.is_in_charge():
         return
     servers: set[str] = set()
     for index in range(front.cluster.shard_count):

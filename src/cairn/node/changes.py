@@ -2,7 +2,6 @@
 
 import asyncio
 import shutil
-import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -14,12 +13,14 @@ from cairn.cluster.directory import commit_for_certain, decode, encode
 from cairn.cluster.health import Health, examine
 from cairn.cluster.home import Home, SetupError
 from cairn.cluster.reports import gather_reports
+from cairn.cluster.retrying import persist
 from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.standing import ask_each, declare_lost
 from cairn.node.founding import check_roster
 from cairn.storage.errors import Unavailable
 from cairn.storage.log import Change, read_key
+from cairn.storage.vault.placement import spares
 
 LOG_PATIENCE_S = 20.0
 POLL_S = 0.3
@@ -68,7 +69,7 @@ async def replace_node(access: Access, name: str, host: str | None) -> None:
 async def give_up_on(access: Access, names: list[str], progress: Progress) -> None:
     """Let the others start the log without these nodes, and return once they have."""
     nodes = access.charter.roster.storage()
-    most = (len(nodes) - 1) // 2
+    most = spares(len(nodes))
     if len({find_node(access, name) for name in names} & set(nodes)) > most:
         raise SetupError(f"The data survives the loss of {most} of {len(nodes)} nodes, not more.")
     while True:
@@ -166,13 +167,9 @@ async def _edit(access: Access, edit: Callable[[list[NodeEntry]], list[NodeEntry
 
 
 async def _stored_roster(access: Access) -> bytes:
-    deadline = time.monotonic() + LOG_PATIENCE_S
-    while True:
-        try:
-            if stored := await read_key(access.log, ROSTER_KEY):
-                return stored
-            raise Unavailable("The cluster is still starting")
-        except Unavailable:
-            if time.monotonic() > deadline:
-                raise
-            await asyncio.sleep(POLL_S)
+    async def read() -> bytes:
+        if stored := await read_key(access.log, ROSTER_KEY):
+            return stored
+        raise Unavailable("The cluster is still starting")
+
+    return await persist(read, POLL_S, LOG_PATIENCE_S)

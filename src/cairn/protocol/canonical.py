@@ -26,7 +26,7 @@ def _refuse_float(text: str) -> NoReturn:
 
 
 _decode = msgspec.json.Decoder().decode
-_decode_without_floats = msgspec.json.Decoder(float_hook=_refuse_float).decode
+decode_without_floats = msgspec.json.Decoder(float_hook=_refuse_float).decode
 
 
 def decode_json(data: bytes | msgspec.Raw) -> Any:
@@ -73,7 +73,7 @@ def _encode_if_plain(value: Any) -> bytes | None:
     try:
         data = orjson.dumps(value, option=_PLAIN)
         # Reading it back in C finds floats sooner than walking the value in Python.
-        _decode_without_floats(data)
+        decode_without_floats(data)
     except (orjson.JSONEncodeError, msgspec.DecodeError):
         return None
     return data

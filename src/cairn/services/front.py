@@ -8,6 +8,7 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.feeds import Feeds
 from cairn.cluster.settings import Settings
 from cairn.cluster.tasks import Tasks
+from cairn.protocol.identifiers import server_of
 
 T = TypeVar("T")
 
@@ -49,6 +50,11 @@ class Front:
         self.tasks.cancel()
         self.feeds.tasks.cancel()
 
+    def is_in_charge(self, duty: int = 0) -> bool:
+        """Numbered duties go round the live fronts. While views differ, two may claim one."""
+        fronts = self.cluster.view.fronts()
+        return bool(fronts) and fronts[duty % len(fronts)] == self.name
+
     def is_local(self, identifier: str) -> bool:
         """Whether a user ID or room alias belongs to this server."""
-        return identifier.partition(":")[2] == self.server_name
+        return server_of(identifier) == self.server_name

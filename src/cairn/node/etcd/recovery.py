@@ -14,6 +14,8 @@ from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 
+from cairn.storage.vault.placement import spares
+
 _BOOTSTRAP_TERM = 1
 """The term of the entries that a founding member writes before any election."""
 
@@ -75,7 +77,7 @@ def decide(
     best = max(voters, key=lambda name: (copies[name].position, name), default=None)
     if missing:
         return (best and _top_up(copies, unbroken, copies[best])) or _wait_for(missing)
-    if best is None or len(nodes) - len(copies) > (len(nodes) - 1) // 2:
+    if best is None or len(nodes) - len(copies) > spares(len(nodes)):
         empty = ", ".join(name for name in nodes if name not in copies)
         return Wait(f"more than a minority of the disks is gone, so restore one of: {empty}")
     return _resume(copies, unbroken, copies[best]) or Reseed(best)

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from cairn.cluster.operations import job, operation, unhurried
 from cairn.cluster.shard import Shard
+from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.speakers import require_speaker, room_of_speaker
 from cairn.rooms.client.updates import ROOM, Typing
 from cairn.rooms.remote.outbound import broadcast_edu
@@ -89,7 +90,7 @@ def receive_typing(shard: Shard, index: int, notices: list[tuple[str, str, bool]
 @job(1.0)
 def expire_typing(shard: Shard) -> None:
     for room_id, user_id in shard.local(Typists).expire():
-        if user_id.partition(":")[2] == shard.server_name:
+        if server_of(user_id) == shard.server_name:
             _tell_servers(shard, room_id, user_id, is_typing=False)
 
 

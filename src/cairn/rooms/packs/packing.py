@@ -3,26 +3,19 @@
 import binascii
 from collections.abc import Sequence
 from itertools import pairwise
-from typing import Any, NoReturn
+from typing import Any
 
 import msgspec
 import orjson
 
 from cairn.cluster.sealed.columns import encode_column, encode_numbers, squeeze
-from cairn.protocol.canonical import JsonObject, encode_plain
+from cairn.protocol.canonical import JsonObject, decode_without_floats, encode_plain
 from cairn.protocol.hashes import content_hash
 from cairn.protocol.versions import DEFAULT_ROOM_VERSION
 from cairn.rooms.packs import form
 from cairn.rooms.packs.form import Pack, event_id_of, to_base64, to_event_id
 
 _FROM_URL_SAFE = str.maketrans("-_", "+/")
-
-
-def _refuse_float(text: str) -> NoReturn:
-    raise ValueError("A library may change how it spells floats")
-
-
-_decode_without_floats = msgspec.json.Decoder(float_hook=_refuse_float).decode
 
 
 class Packer:
@@ -72,7 +65,8 @@ class Packer:
     def _parse(self, value: bytes) -> tuple[str, JsonObject] | None:
         """None unless the value is an event of the usual shape, in canonical form, with its ID."""
         try:
-            pdu = _decode_without_floats(value[2 + value[1] :])
+            # A library may change how it spells floats.
+            pdu = decode_without_floats(value[2 + value[1] :])
             if not _is_usual(pdu):
                 return None
             event_id = event_id_of(pdu, value[0])

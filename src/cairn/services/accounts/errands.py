@@ -53,9 +53,8 @@ class Errands:
         self._bells[key].set()
 
     async def _adopt(self) -> None:
-        fronts = sorted(self._front.cluster.view.fronts())
         for key, index in self._shards.items():
-            is_ours = bool(fronts) and fronts[index % len(fronts)] == self._front.name
+            is_ours = self._front.is_in_charge(index)
             watcher = self._watchers.get(key)
             if is_ours and (watcher is None or watcher.done()):
                 self._watchers[key] = self._front.tasks.spawn(self._watch(key, index))

@@ -36,8 +36,7 @@ class Governor:
         front.tasks.repeat(self._review, REVIEW_INTERVAL_S)
 
     def _is_in_charge(self) -> bool:
-        view = self._front.cluster.view
-        return view.seal is None and view.fronts()[:1] == [self._front.name]
+        return self._front.cluster.view.seal is None and self._front.is_in_charge()
 
     async def _tick(self) -> None:
         if not self._is_in_charge():

@@ -9,6 +9,7 @@ from cairn.rooms.compaction.surveying import Ages, message_ages, stored_layers
 from cairn.services.budget.policy import Gauge
 from cairn.services.front import Front
 from cairn.services.site import Site
+from cairn.storage.vault.placement import spares
 
 GROWTH_WINDOW_S = 5.0
 HOT_COST = 3
@@ -47,7 +48,7 @@ class Meter:
 
     def parity_cost(self) -> float:
         nodes = len(self._access.charter.roster.storage())
-        return nodes / (nodes - (nodes - 1) // 2)
+        return nodes / (nodes - spares(nodes))
 
     async def layers(self) -> dict[str, int]:
         """Estimated bytes on disk. They add up to the last reading."""

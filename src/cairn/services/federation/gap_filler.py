@@ -47,9 +47,7 @@ class GapFiller:
         self._front.tasks.repeat(lambda: self._claim(index), 0.01)
 
     async def _claim(self, index: int) -> None:
-        fronts = self._front.cluster.view.fronts()
-        is_mine = bool(fronts) and fronts[index % len(fronts)] == self._front.name
-        if not is_mine or len(self._working) >= MAX_TRAYS_AT_ONCE:
+        if not self._front.is_in_charge(index) or len(self._working) >= MAX_TRAYS_AT_ONCE:
             await asyncio.sleep(1)
             return
         claimed = await self._front.cluster.call(claim_trays, index, TRAYS_PER_CLAIM)

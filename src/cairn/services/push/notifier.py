@@ -59,9 +59,8 @@ class Notifier:
         front.tasks.repeat(self._adopt, ADOPT_INTERVAL_S)
 
     async def _adopt(self) -> None:
-        fronts = sorted(self._front.cluster.view.fronts())
         for index, key in enumerate(self._keys):
-            if fronts and fronts[index % len(fronts)] == self._front.name:
+            if self._front.is_in_charge(index):
                 self._running.setdefault(key, {})
             elif key in self._running:
                 self._on_users(key, {}, is_first=True)
@@ -109,7 +108,9 @@ class _Courier:
     async def start(self) -> None:
         progress = await self._call(read_progress, self._user_id)
         await self._hub.prepare(self._watcher.reader)
-        self._rooms.resume(parse_token(progress) if progress else None, full_state=False)
+        shard_count = self._watcher.hub.front.cluster.shard_count
+        token = parse_token(progress, shard_count) if progress else None
+        self._rooms.resume(token, full_state=False)
 
     async def run(self) -> None:
         saved_at = time.monotonic()

@@ -5,6 +5,7 @@ import msgspec
 from cairn.accounts.account_data import GLOBAL, Entry, room_account_data
 from cairn.accounts.changes import Changes, account_changes
 from cairn.accounts.stream import EVERY_DEVICE
+from cairn.protocol.canonical import JsonObject
 from cairn.rooms.client.default_rules import PUSH_RULES
 from cairn.services.push.rules import default_content
 from cairn.services.sync.reply import Reply
@@ -23,11 +24,11 @@ def with_defaults(user_id: str, entries: list[Entry]) -> list[Entry]:
     return [(GLOBAL, PUSH_RULES, default_content(user_id)), *entries]
 
 
-def key_counts(changes: Changes) -> bytes:
-    return b'"device_one_time_keys_count":%b,"device_unused_fallback_key_types":%b' % (
-        _encode(changes.one_time_key_counts),
-        _encode(changes.unused_fallback_key_types),
-    )
+def key_counts(changes: Changes) -> JsonObject:
+    return {
+        "device_one_time_keys_count": changes.one_time_key_counts,
+        "device_unused_fallback_key_types": changes.unused_fallback_key_types,
+    }
 
 
 class AccountStream:
@@ -58,7 +59,7 @@ class AccountStream:
         self._owes_receipt = bool(changes.to_device)
         if self._owes_receipt or self.is_behind(token):
             watcher.wake()
-        counts = key_counts(changes)
+        counts = _encode(key_counts(changes))[1:-1]
         reply.is_urgent |= self.key_counts not in (b"", counts)
         self.key_counts = counts
         reply.add_events("to_device", changes.to_device)

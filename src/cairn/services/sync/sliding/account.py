@@ -8,7 +8,7 @@ from cairn.accounts.changes import Changes, account_changes
 from cairn.accounts.stream import EVERY_DEVICE
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.rooms.client.successors import DIRECT
-from cairn.services.sync.account import account_event, with_defaults
+from cairn.services.sync.account import account_event, key_counts, with_defaults
 from cairn.services.sync.device_lists import DeviceLists
 from cairn.services.sync.sliding.lists import Labels
 from cairn.services.sync.sliding.request import Extensions
@@ -61,8 +61,8 @@ class AccountExtensions:
             extensions["to_device"] = {"next_batch": str(changes.position), "events": events}
         if wanted.e2ee.enabled:
             lists.changed.update(changes.devices_changed)
-            extensions["e2ee"] = _key_counts(changes)
-            has_news |= previous is not None and _key_counts(previous) != extensions["e2ee"]
+            extensions["e2ee"] = key_counts(changes)
+            has_news |= previous is not None and key_counts(previous) != extensions["e2ee"]
         if wanted.account_data.enabled:
             entries, user_id = changes.account_data, self._watcher.reader.user_id
             if is_first:
@@ -94,13 +94,6 @@ class AccountExtensions:
         asked = (changes.position, acknowledged, is_enabled)
         self._last_asked = None if changes.to_device else asked
         return changes
-
-
-def _key_counts(changes: Changes) -> JsonObject:
-    return {
-        "device_one_time_keys_count": changes.one_time_key_counts,
-        "device_unused_fallback_key_types": changes.unused_fallback_key_types,
-    }
 
 
 def _account_data(entries: list[Entry]) -> JsonObject:
