@@ -2,7 +2,7 @@
 
 import asyncio
 
-from cairn.cluster.blobs import condemn_blob, publish_blob, read_blob, store_blob
+from cairn.cluster.blobs import condemn_blob, publish_blob, store_blob
 from cairn.cluster.operations import command, operation
 from cairn.cluster.outbox import post
 from cairn.cluster.shard import Shard
@@ -67,7 +67,7 @@ def keep_blob(shard: Shard, key: str, data: bytes, is_published: bool) -> str:
 
 @operation
 def get_blob(shard: Shard, key: str, name: str) -> bytes:
-    return read_blob(shard, name)
+    return shard.wait(shard.host.vault.read(name))
 
 
 @operation

@@ -12,7 +12,6 @@ from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import sign_event
 from cairn.protocol.local_checks import check_local_event
 from cairn.protocol.names import POWER_LEVELS_KEY
-from cairn.protocol.power import PowerLevels
 from cairn.protocol.resolution import resolve
 from cairn.protocol.visibility import server_may_see, user_may_see, visibility_of
 from tests.oracle.graphs import VERSIONS
@@ -131,16 +130,6 @@ def test_unbanning_takes_the_ban_level_as_well_as_the_kick_level():
     assert "unban" in room.refusal(*unban)
     room.set_levels(users={BOB: 50}, ban=50)
     assert room.refusal(*unban) is None
-
-
-def test_a_redaction_applies_for_the_same_server_or_a_moderator():
-    room = ScriptedRoom()
-    room.join(BOB)
-    levels = PowerLevels.of(room.version, lambda key: room.events.get(room.state.get(key)))
-    by_alice, by_bob = (room.send(user, "m.room.redaction", None, {}) for user in (ALICE, BOB))
-    assert levels.redaction_applies(by_alice, by_bob) and levels.redaction_applies(by_bob, by_bob)
-    assert not levels.redaction_applies(by_bob, by_alice)
-    assert not levels.redaction_applies(by_alice, ScriptedRoom("11").join(BOB))
 
 
 def test_server_acls():

@@ -56,12 +56,14 @@ def test_our_events_form_one_line_however_many_extremities_there_are(on_shard):
 
 
 @pytest.mark.parametrize("is_redaction_first", [False, True])
-@pytest.mark.parametrize(("redactor", "applies"), [(ADA, True), ("@x:c.test", False)])
+@pytest.mark.parametrize(
+    ("redactor", "applies"), [(ADA, True), ("@y:b.test", True), ("@x:c.test", False)]
+)
 def test_redactions_apply_in_either_order(on_shard, is_redaction_first, redactor, applies):
     def work(shard):
         room = new_room(shard)
         branch = Branch(room)
-        receive(room, branch.member(EVE), branch.member("@x:c.test"))
+        receive(room, branch.member(EVE), branch.member("@y:b.test"), branch.member("@x:c.test"))
         target = branch.say(EVE, "secret")
         redaction = Branch(room).event(redactor, "m.room.redaction", {"redacts": target.event_id})
         receive(room, *([redaction, target] if is_redaction_first else [target, redaction]))

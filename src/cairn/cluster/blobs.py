@@ -8,8 +8,6 @@ from itertools import count
 
 from cairn.cluster.shard import Shard
 from cairn.cluster.tables import Keep, Retention, Table
-from cairn.storage.errors import Unavailable
-from cairn.storage.vault import BlobMissing
 
 CATALOGUE = Table(3, "blobs", Retention(Keep.FLOOR, "A row for each live blob."))
 
@@ -56,15 +54,6 @@ def condemn_blob(shard: Shard, name: str) -> None:
     CATALOGUE.delete(shard, name.encode())
     shard.local(Staging).names.discard(name)
     shard.after_commit(lambda: shard.local(Condemned).names.append(name))
-
-
-def read_blob(shard: Shard, name: str, offset: int = 0, length: int | None = None) -> bytes:
-    try:
-        return shard.wait(shard.host.vault.read(name, offset, length))
-    except BlobMissing as error:
-        if CATALOGUE.get(shard, name.encode()) is None:
-            raise Unavailable(f"Blob {name} was replaced during the read") from error
-        raise
 
 
 def listed_blobs(shard: Shard) -> dict[str, int]:

@@ -6,7 +6,6 @@ from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event, StateLookup
-from cairn.protocol.identifiers import server_of
 from cairn.protocol.versions import RoomVersion
 
 CREATOR_LEVEL = 2**53
@@ -76,13 +75,6 @@ class PowerLevels:
 
     def may(self, user_id: str, action: str) -> bool:
         return self.user(user_id) >= self.needed(action)
-
-    def redaction_applies(self, redaction: Event, target: Event) -> bool:
-        """Whether an accepted redaction takes effect, given the levels that authorised it."""
-        if redaction.room_id != target.room_id or target.type == names.CREATE:
-            return False
-        same_server = server_of(redaction.sender) == server_of(target.sender)
-        return same_server or self.may(redaction.sender, "redact")
 
 
 def creator_of(create: Event, version: RoomVersion) -> object:

@@ -2,10 +2,8 @@
 
 from collections.abc import Iterable
 
-from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.protocol.canonical import JsonObject, encode_canonical
-from cairn.rooms.remote.lanes import Recipients
 from cairn.rooms.remote.outbound_log import DurableEdu, OutboundLog
 
 
@@ -25,13 +23,6 @@ def broadcast_edu(shard: Shard, room_id: str, edu_type: str, content: JsonObject
     log = shard.local(OutboundLog)
     if (recipients := log.recipients(room_id)).mask:
         log.mention(recipients, _encode(edu_type, content))
-
-
-@operation
-def offer_edu(shard: Shard, key: str, servers: list[str], edu: bytes) -> None:
-    """Best effort, to the servers named. `key` picks a shard; `edu` is a whole canonical EDU."""
-    recipients = Recipients(server for server in servers if server != shard.server_name)
-    shard.local(OutboundLog).mention(recipients, edu)
 
 
 def _encode(edu_type: str, content: JsonObject) -> bytes:
