@@ -82,7 +82,7 @@ class RoomReader:
                 tail = reader.tails.get(room_id)
                 if membership.position > known or (is_joined and (full_state or not tail)):
                     watcher.moved.add(shard)
-                elif tail:
+                elif tail and is_joined:
                     watcher.watch(tail, since)
 
     def send_whole(self, room_id: str) -> None:
