@@ -107,7 +107,7 @@ def stash(
             is_inner = new.issuperset(event.prev_events)
             parents = event.prev_events if is_inner else room.missing_for([event]).parents
             is_news |= inbox.add(origin, event)
-            pending += [(parent, event_id) for parent in parents]
+            pending += [(parent, event_id) for parent in parents if not inbox.is_seen_to(parent)]
             shard.pause()
     return Stashed(list(stashed), is_news, still_wanted)
 
@@ -171,18 +171,22 @@ def unplaced(outcomes: Mapping[str, object]) -> list[str]:
 
 def _drain_once(room: Room, inbox: Inbox, origin: str) -> tuple[int, bool, list[Blocked]]:
     states = (ARRIVALS.get(room.shard, room.room_id) or Arrival()).parent_states
-    judged, blocked = 0, []
+    judged, blocked, has_trusted = 0, [], False
     waiting: set[str] = set()
     for held, event in inbox.events(room.room_id, origin):
         if not waiting.isdisjoint(event.prev_events):
             waiting.add(event.event_id)
         elif (missing := _judge(room, inbox, held, event, states)) is not None:
             waiting.add(event.event_id)
-            blocked.append(Blocked(held, missing))
+            if inbox.note_waiting(held, missing.parents):
+                has_trusted = True
+            else:
+                blocked.append(Blocked(held, missing))
         else:
             judged += 1
         room.shard.pause()
     first_in_line = [entry for entry in blocked if waiting.isdisjoint(entry.missing.parents)]
+    inbox.note_drained(room.room_id, origin, has_trusted and not blocked)
     return judged, bool(waiting), first_in_line
 
 

@@ -23,6 +23,9 @@ GRACE_S = 0.05
 """A missing parent is usually on its way from another server."""
 SECOND_IN_LINE_S = 1.0
 """The grace for an event whose parent is in the inbox too, and so is being seen to."""
+TRUSTED_S = 3.0
+"""For this long, an event in one tray is not fetched for another. After that it may be stuck."""
+MAX_WAITING_CHILDREN = 20
 FIRST_REST_S, LONGEST_REST_S = 1.0, 6 * 3600.0
 CLAIM_S = 10.0
 IDLE_POLL_S = 5.0
@@ -58,13 +61,15 @@ class _Tray:
     rest_s: float = 0.0
     has_news: bool = False
     stuck_since: float | None = None
+    is_in_line: bool = False
+    """The last drain left only events whose parents are being seen to."""
 
 
 class Inbox:
     def __init__(self, shard: Shard) -> None:
         self.awaited: LRU[str, list[Held]] = LRU(MAX_AWAITED)
         """Who waits for a parent. What this forgets is found by the next drain."""
-        self.recently_held: LRU[str, bool] = LRU(MAX_AWAITED)
+        self._held_at: LRU[str, float] = LRU(MAX_AWAITED)
         self._shard = shard
         self._trays: dict[tuple[str, str], _Tray] = {
             parts_of(key, str, str): _Tray(size) for key, size in TRAY_BYTES.under(shard)
@@ -89,7 +94,24 @@ class Inbox:
             return False
         EVENTS.put(self._shard, event.room_id, origin, event.depth, event.event_id, value=event)
         self._resize(event.room_id, origin, len(event.json))
+        self._held_at.setdefault(event.event_id, time.monotonic())
         return True
+
+    def is_seen_to(self, event_id: str) -> bool:
+        """Whether the event has lately come into some tray, so that nobody need fetch it."""
+        held_at = self._held_at.get(event_id)
+        return held_at is not None and time.monotonic() < held_at + TRUSTED_S
+
+    def note_waiting(self, held: Held, parents: list[str]) -> bool:
+        """Remember what an event lacks. Whether all of that is being seen to."""
+        for parent in parents:
+            if held not in (children := self.awaited.get(parent) or []):
+                self.awaited[parent] = [held, *children][:MAX_WAITING_CHILDREN]
+        return bool(parents) and all(map(self.is_seen_to, parents))
+
+    def note_drained(self, room_id: str, origin: str, is_in_line: bool) -> None:
+        if tray := self._trays.get((room_id, origin)):
+            tray.is_in_line = is_in_line
 
     def get(self, held: Held) -> Event | None:
         return EVENTS.get(self._shard, held.room_id, held.origin, held.depth, held.event_id)
@@ -98,6 +120,7 @@ class Inbox:
         if (event := self.get(held)) is not None:
             EVENTS.delete(self._shard, held.room_id, held.origin, held.depth, held.event_id)
             self._resize(held.room_id, held.origin, -len(event.json))
+            self._held_at.pop(held.event_id, None)
 
     def events(self, room_id: str, origin: str) -> Iterator[tuple[Held, Event]]:
         for _, event in EVENTS.under(self._shard, room_id, origin):
@@ -146,10 +169,14 @@ class Inbox:
 
     def release(self, room_id: str, origin: str, is_stuck: bool) -> None:
         if tray := self._trays.get((room_id, origin)):
+            is_in_line, tray.is_in_line = tray.is_in_line, False
+            is_stuck = is_stuck and not is_in_line
             longer_s = min(max(tray.rest_s * 2, FIRST_REST_S), LONGEST_REST_S)
             tray.rest_s = longer_s if is_stuck else 0.0
             tray.stuck_since = (tray.stuck_since or time.monotonic()) if is_stuck else None
             rest_s = min(tray.rest_s, FIRST_REST_S) if tray.has_news else tray.rest_s
+            if is_in_line:
+                rest_s = GRACE_S if tray.has_news else SECOND_IN_LINE_S
             tray.claimed_until, tray.due_at = 0.0, time.monotonic() + rest_s
             self._announce()
 

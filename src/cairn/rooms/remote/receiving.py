@@ -19,8 +19,7 @@ from cairn.rooms.room import Room
 
 NOT_IN_ROOM = "This server is not in the room"
 SHUT_OUT = "The room's server ACL shuts this server out"
-MAX_RELEASED = 100
-MAX_WAITING_CHILDREN = 20
+MAX_RELEASED = 1000
 UNVERIFIED_PAGE = 50
 
 
@@ -133,11 +132,7 @@ def is_passing(refusal: MatrixError) -> bool:
 def hold(inbox: Inbox, origin: str, event: Event, missing_parents: list[str]) -> None:
     inbox.require_space(event.room_id, origin)
     inbox.add(origin, event)
-    held = held_as(origin, event)
-    for parent in missing_parents:
-        inbox.awaited[parent] = [held, *inbox.awaited.get(parent, ())][:MAX_WAITING_CHILDREN]
-    is_second = bool(missing_parents) and all(p in inbox.recently_held for p in missing_parents)
-    inbox.recently_held[event.event_id] = True
+    is_second = inbox.note_waiting(held_as(origin, event), missing_parents)
     inbox.call_for_work(event.room_id, origin, SECOND_IN_LINE_S if is_second else GRACE_S)
 
 
