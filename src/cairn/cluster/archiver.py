@@ -19,6 +19,7 @@ from cairn.cluster.overlay import Writes
 from cairn.cluster.records import encode_record, encode_segment
 from cairn.cluster.replica import RECORDS_PER_READ
 from cairn.cluster.shard import now_ms
+from cairn.cluster.timetable import Timetable
 from cairn.storage.errors import Unavailable
 from cairn.storage.log import Change, Log, read_key
 
@@ -31,6 +32,8 @@ MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES = 32 << 10, 2 << 20
 LOG_SHARE_OF_BUDGET = 1 / 2000
 """For one copy of all shards' untrimmed records. Every storage node keeps a few copies."""
 MAX_SEGMENTS = 256
+SPARE_SHARE_OF_BUDGET = 1 / 500
+"""For segments that are kept only to put off a snapshot."""
 SNAPSHOT_BLOB_BYTES = 2 << 20
 SNAPSHOT_MAX_AGE_MS = 24 * 3600 * 1000
 """Deleted and overwritten rows linger in segments for no longer than this."""
@@ -42,8 +45,6 @@ UPKEEP_INTERVAL_S = 10.0
 class Archiver:
     def __init__(self, holding: Holding, log: Log, manifest: bytes | None) -> None:
         self.manifest = directory.decode(manifest, type=Manifest) if manifest else Manifest()
-        self.endangered = 0
-        """How many of the shard's blobs could not survive the loss of any minority."""
         self._holding = holding
         self._shard = holding.shard
         self._vault = holding.shard.host.vault
@@ -54,9 +55,15 @@ class Archiver:
         self._segment_due = 0.0
 
     def start(self) -> None:
-        self._shard.tasks.repeat(self._trim_if_due, TICK_S)
-        self._shard.tasks.repeat(self._snapshot_if_due, TICK_S)
-        self._shard.tasks.repeat(self._sweep_and_mend, UPKEEP_INTERVAL_S)
+        timetable, condemned = self._shard.local(Timetable), self._shard.local(Condemned)
+        timetable.add(self._trim_if_due, TICK_S, self._has_untrimmed)
+        timetable.add(
+            self._snapshot_if_due, TICK_S, lambda: bool(condemned.names) or self._is_snapshot_due()
+        )
+        timetable.add(self._sweep_and_mend, UPKEEP_INTERVAL_S)
+
+    def _has_untrimmed(self) -> bool:
+        return self._holding.sequence > self.manifest.trimmed
 
     async def _trim_if_due(self) -> None:
         host, holding = self._shard.host, self._holding
@@ -105,17 +112,21 @@ class Archiver:
         if condemned.names:
             names, condemned.names = condemned.names, []
             await self._vault.delete(names)
-        manifest = self.manifest
-        is_due = (
+        if self._is_snapshot_due() and not await self._is_pinned():
+            self._shard.wants_snapshot = False
+            await self._snapshot()
+
+    def _is_snapshot_due(self) -> bool:
+        """When the segments outgrow the snapshot, or later where disk is plentiful."""
+        host, manifest = self._shard.host, self.manifest
+        affordable = int(host.budget_bytes * SPARE_SHARE_OF_BUDGET) // host.shard_count
+        spare = min(manifest.snapshot_bytes + MAX_SEGMENT_BYTES, affordable)
+        return self._holding.sequence > manifest.snapshot_sequence and (
             self._shard.wants_snapshot
-            or manifest.segment_bytes() > manifest.snapshot_bytes
+            or manifest.segment_bytes() > manifest.snapshot_bytes + spare
             or len(manifest.segments) > MAX_SEGMENTS
             or now_ms() - manifest.snapshot_ms > SNAPSHOT_MAX_AGE_MS
         )
-        is_due = is_due and self._holding.sequence > manifest.snapshot_sequence
-        if is_due and not await self._is_pinned():
-            self._shard.wants_snapshot = False
-            await self._snapshot()
 
     async def _is_pinned(self) -> bool:
         """A new snapshot would make a cluster that is copying the present one start again."""
@@ -183,5 +194,5 @@ class Archiver:
         unlisted = stored - protected - listed
         if garbage := [name for name in unlisted if epoch_of(name) <= shard.epoch]:
             await self._vault.delete(garbage)
-        live = sorted(self.manifest.blobs() | listed)
-        self.endangered = await self._vault.mend(folder, live) if live else 0
+        if live := sorted(self.manifest.blobs() | listed):
+            await self._vault.mend(folder, live)

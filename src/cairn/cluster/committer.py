@@ -14,7 +14,8 @@ from cairn.storage.log import Change, Log, read_keys
 
 FULL_ROUND_BYTES = 512 << 10
 """Small, as etcd keeps its last 5,000 transactions in memory. One more batch of any size fits."""
-BUSY_FACTOR, BUSY_EXTRA_S = 2.5, 0.004
+BUSY_CALLERS = 5
+"""With this many callers in and behind a round, rounds are spaced as widely as they get."""
 
 
 @dataclass(slots=True)
@@ -57,6 +58,7 @@ class Committer:
     def __init__(self, log: Log) -> None:
         self.interval_s = 0.0
         """The least time between transactions."""
+        self.busy_extra_s = 0.0
         self._log = log
         self._waiting: dict[int, Holding] = {}
         self._wake = asyncio.Event()
@@ -73,24 +75,21 @@ class Committer:
                 await asyncio.sleep(early_s)
             self._wake.clear()
             started, gathered = time.monotonic(), self._gather()
-            is_shared = sum(len(attempt.batch.replies) for attempt in gathered) > 1
             await self._commit(gathered)
             if gathered:
-                size = sum(attempt.batch.size for attempt in gathered)
-                self._next_round = started + self._spacing_s(is_shared, size)
+                self._next_round = started + self._spacing_s([each.batch for each in gathered])
 
-    def _spacing_s(self, is_shared: bool, size: int) -> float:
+    def _spacing_s(self, landed: list[Batch]) -> float:
         """The log's cost follows the number of transactions, and every node pays for each.
 
         So rounds are spaced out while several callers share them. A lone caller would gain
         nothing by that, and neither would rounds that are large already.
         """
-        if (is_shared or self._has_callers()) and size < FULL_ROUND_BYTES:
-            return BUSY_FACTOR * self.interval_s + BUSY_EXTRA_S
-        return self.interval_s
-
-    def _has_callers(self) -> bool:
-        return any(holding.shard.batch.replies for holding in self._waiting.values())
+        waiting = [holding.shard.batch for holding in self._waiting.values()]
+        callers = sum(len(batch.replies) for batch in landed + waiting)
+        if callers < 2 or sum(batch.size for batch in landed) > FULL_ROUND_BYTES:
+            return self.interval_s
+        return self.interval_s + self.busy_extra_s * min((callers - 1) / (BUSY_CALLERS - 1), 1)
 
     def _gather(self) -> list[_Attempt]:
         attempts: list[_Attempt] = []

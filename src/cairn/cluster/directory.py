@@ -1,12 +1,12 @@
 """What the cluster keeps in the log, under which keys, and how to change it for certain."""
 
-import asyncio
 import enum
 
 import msgspec
 
+from cairn.cluster.retrying import persist
 from cairn.storage.engine import Row, prefix_end
-from cairn.storage.errors import Unavailable
+from cairn.storage.errors import UnknownFormat
 from cairn.storage.log import Change, Log, Span, read_key
 
 FORMAT_VERSION = 1
@@ -138,11 +138,14 @@ class View(msgspec.Struct, frozen=True):
         )
 
 
+def check_format(stamp: bytes | None) -> None:
+    if stamp is not None and int(stamp) != FORMAT_VERSION:
+        raise UnknownFormat("The server's data", int(stamp), FORMAT_VERSION)
+
+
 def parse_view(rows: list[Row]) -> View:
     values = dict(rows)
-    found = int(values.get(FORMAT_KEY, FORMAT_VERSION))
-    if found != FORMAT_VERSION:
-        raise SystemExit(f"The data has format {found}; this release reads {FORMAT_VERSION}.")
+    check_format(values.get(FORMAT_KEY))
     workers = [decode(v, type=WorkerInfo) for k, v in rows if k.startswith(WORKER_PREFIX)]
     return View(
         workers={worker.name: worker for worker in workers},
@@ -203,8 +206,8 @@ async def commit_for_certain(log: Log, change: Change) -> bool:
     The change's first put must write a value of its own to a key that it guards.
     """
     key, value = change.put[0]
-    while True:
-        try:
-            return (await log.commit([change]))[0] or await read_key(log, key) == value
-        except Unavailable:
-            await asyncio.sleep(RETRY_S)
+
+    async def attempt() -> bool:
+        return (await log.commit([change]))[0] or await read_key(log, key) == value
+
+    return await persist(attempt, RETRY_S)

@@ -16,6 +16,7 @@ from cairn.cluster.outbox import Courier
 from cairn.cluster.overlay import Overlay
 from cairn.cluster.replica import Replica
 from cairn.cluster.shard import Host, Shard
+from cairn.cluster.timetable import Timetable
 from cairn.cluster.topics import Audience
 from cairn.storage.engine import Engine
 from cairn.storage.log import Change, Log, read_keys, single
@@ -162,5 +163,7 @@ class Keeper:
         shard.local(Courier).resume(self._cluster)
         self.archiver = Archiver(self.holding, self._log, manifest)
         self.archiver.start()
+        timetable = shard.local(Timetable)
         for job in JOBS:
-            shard.tasks.repeat(partial(shard.run, partial(job.step, shard)), job.interval_s)
+            is_wanted = timetable.has_new_writes() if job.follows_writes else None
+            timetable.add(partial(shard.run, partial(job.step, shard)), job.interval_s, is_wanted)

@@ -39,6 +39,7 @@ class Operation(Signature[R], Generic[P, R]):
 class Job:
     step: Callable[[Shard], None]
     interval_s: float
+    follows_writes: bool
 
 
 OPERATIONS: dict[str, Operation[Any, Any]] = {}
@@ -64,11 +65,16 @@ def unhurried(declared: Operation[P, R]) -> Operation[P, R]:
     return declared
 
 
-def job(interval_s: float) -> Callable[[Callable[[Shard], None]], Callable[[Shard], None]]:
-    """Run on every shard as an operation: when it opens, and then with this rest between runs."""
+def job(
+    interval_s: float, follows_writes: bool = False
+) -> Callable[[Callable[[Shard], None]], Callable[[Shard], None]]:
+    """Run on every shard as an operation: when it opens, and then with this rest between runs.
+
+    One that `follows_writes` rests for some seconds more while nothing is written.
+    """
 
     def register(step: Callable[[Shard], None]) -> Callable[[Shard], None]:
-        JOBS.append(Job(step, interval_s))
+        JOBS.append(Job(step, interval_s, follows_writes))
         return step
 
     return register

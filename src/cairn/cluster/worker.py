@@ -24,6 +24,7 @@ from cairn.cluster.rpc import Dialer, Server
 from cairn.cluster.settings import Seconds, Section, Settings
 from cairn.cluster.shard import Call, Shard
 from cairn.cluster.tasks import Tasks
+from cairn.cluster.timetable import TICK_S, Timetable
 from cairn.cluster.topics import FRONT_LEASE_S, RENEW, grant_lease
 from cairn.cluster.viewing import Viewpoint, current_view
 from cairn.storage.engine import Engine
@@ -35,6 +36,7 @@ logger = logging.getLogger(__name__)
 
 COMMIT_INTERVAL_PER_NODE_S = 0.001
 """A worker's rest between commits grows with the cluster, since every node pays for each one."""
+BUSY_EXTRA_S, BUSY_EXTRA_PER_WORKER_S, MAX_BUSY_EXTRA_S = 0.005, 0.001, 0.03
 CUT_OFF_S = 10.0
 """After this long without the log, callers are sent away rather than held."""
 RECLAIM_INTERVAL_S = 5.0
@@ -103,6 +105,7 @@ class Worker:
         server.provide(self._viewpoint, current_view)
         self._tasks.repeat(self._committer.run, 0)
         self._tasks.repeat(self.beat, BEAT_INTERVAL_S)
+        self._tasks.repeat(self._tick, TICK_S)
         self._tasks.repeat(self._engine.reclaim, RECLAIM_INTERVAL_S)
 
     async def drain(self) -> None:
@@ -142,6 +145,12 @@ class Worker:
             logger.warning("Closing shard %d: %s", shard.index, error, exc_info=trace)
             self.keepers[shard.index].close()
 
+    async def _tick(self) -> None:
+        now = time.monotonic()
+        for keeper in self.keepers:
+            if keeper.holding is not None:
+                keeper.holding.shard.local(Timetable).tick(now)
+
     def _close_shards(self) -> None:
         for keeper in self.keepers:
             keeper.close()
@@ -160,6 +169,8 @@ class Worker:
             callback()
         nodes = {worker.node for worker in view.workers.values()}
         self._committer.interval_s = COMMIT_INTERVAL_PER_NODE_S * len(nodes)
+        extra_s = BUSY_EXTRA_S + BUSY_EXTRA_PER_WORKER_S * len(view.workers)
+        self._committer.busy_extra_s = min(extra_s, MAX_BUSY_EXTRA_S)
         for keeper in self.keepers:
             running = self._tending.get(keeper.index)
             if (running is None or running.done()) and keeper.has_work():

@@ -48,7 +48,7 @@ def settle(shard: Shard) -> None:
     shard.wants_snapshot = True
 
 
-@job(0.25)
+@job(0.25, follows_writes=True)
 def seal_largest(shard: Shard) -> None:
     trees = _trees(shard)
     for tree in trees:
@@ -76,14 +76,14 @@ def seal_when_quiet(shard: Shard) -> None:
     activity.hot_bytes = [tree.hot_bytes for tree in trees]
 
 
-@job(1.0)
+@job(1.0, follows_writes=True)
 def merge_runs(shard: Shard) -> None:
     for tree in _trees(shard):
         if tree.unmerged_runs:
             merge_due_runs(tree)
 
 
-@job(1.0)
+@job(1.0, follows_writes=True)
 def reclaim_dropped(shard: Shard) -> None:
     """A job of its own, so that space does not wait for a long merge of another table."""
     for tree in _trees(shard):
