@@ -1,4 +1,5 @@
 import asyncio
+import random
 
 from tests.client.readers import SLIDING, bodies, keys
 
@@ -47,6 +48,23 @@ async def test_the_window_holds_the_most_recent_rooms_and_slides(ada, bob):
     connection.body["lists"] = window(9)
     assert set((await connection.next(30_000))["rooms"]) == {rooms[1], rooms[2]}
     assert (await connection.next())["rooms"] == {}
+
+
+async def test_ranges_that_follow_activity_agree_with_a_model(ada):
+    order = [await ada.create_room() for _ in range(8)][::-1]
+    connection = Connection(ada, lists=window(0, ranges=[[0, 1], [4, 5]]))
+    in_view = set((await connection.next())["rooms"])
+    choices = random.Random(1)
+    for _ in range(30):
+        spoken = choices.sample(order, choices.randint(1, 2))
+        for room in spoken:
+            await asyncio.sleep(0.002)
+            await ada.say(room, "up")
+            order.insert(0, order.pop(order.index(room)))
+        rooms, now = (await connection.next())["rooms"], {*order[0:2], *order[4:6]}
+        assert {room for room in rooms if "initial" in rooms[room]} == now - in_view
+        assert rooms.keys() == (now - in_view) | (now & set(spoken))
+        in_view = now
 
 
 async def test_no_amount_of_state_bumps_a_room(ada):

@@ -24,7 +24,7 @@ from cairn.services.sync.sessions import MAX_TIMEOUT_S
 from cairn.services.sync.shelf import Shelf
 from cairn.services.sync.sliding import results
 from cairn.services.sync.sliding.account import AccountExtensions
-from cairn.services.sync.sliding.lists import Selection, select
+from cairn.services.sync.sliding.lists import Selection, reorder, select
 from cairn.services.sync.sliding.request import Body, covers
 from cairn.services.sync.tokens import Token, parse_token
 from cairn.services.sync.watcher import Watcher
@@ -122,7 +122,7 @@ class _Connection:
         token, window = None, Window()
         if pos is not None:
             try:
-                token = parse_token(pos)
+                token = parse_token(pos, self._hub.front.cluster.shard_count)
             except MatrixError:
                 raise _unknown_pos() from None
             window = await self._load(token)
@@ -159,8 +159,8 @@ class _Connection:
     async def _read(self, request: SlidingRequest, is_strict: bool) -> tuple[JsonObject, bool]:
         body = request.body
         await self._hub.prepare(self._reader)
-        if await self._account.refresh_labels() or self._may_have_slid(body):
-            await self._slide(body, is_strict)
+        if await self._account.refresh_labels() or not self._follow_activity(body):
+            await self._select_afresh(body, is_strict)
         harvest = await self._rooms.harvest(is_strict=is_strict)
         lists = DeviceLists()
         ephemeral: JsonObject = {}
@@ -178,24 +178,34 @@ class _Connection:
         reply = {"lists": counts, "rooms": rooms, "extensions": extensions | ephemeral}
         return reply, has_news or bool(rooms or ephemeral)
 
-    def _may_have_slid(self, body: Body) -> bool:
+    def _follow_activity(self, body: Body) -> bool:
+        """Returns False if more has changed than the order of the rooms."""
         if self._shape != (body.lists, body.room_subscriptions) or self._watcher.moved:
-            return True
-        cards = self._selection.cards
-        return any(cards.get(tail.room_id) is not tail.card for tail in self._watcher.changed)
+            return False
+        selection, old = self._selection, self._selection.views
+        changed = self._watcher.changed
+        fresh = {t.room_id: t.card for t in changed if selection.cards.get(t.room_id) is not t.card}
+        if fresh and not reorder(selection, self._reader.user_id, body, fresh):
+            return False
+        if selection.views is not old:
+            self._send_newcomers(old)
+        return True
 
-    async def _slide(self, body: Body, is_strict: bool) -> None:
+    async def _select_afresh(self, body: Body, is_strict: bool) -> None:
         self._shape = None
         if body.lists:
             await self._read_cards(is_strict)
             await self._read_spaces(body)
         old = self._selection.views
         self._selection = select(self._reader, body, self._account.labels, old)
+        self._send_newcomers(old)
+        self._shape = (body.lists, body.room_subscriptions)
+
+    def _send_newcomers(self, old: dict[str, View]) -> None:
         self._rooms.unsent &= self._selection.views.keys()
         for room_id, view in self._selection.views.items():
             if room_id not in old or not covers(old[room_id], view):
                 self._rooms.send_whole(room_id)
-        self._shape = (body.lists, body.room_subscriptions)
 
     async def _read_cards(self, is_strict: bool) -> None:
         """Rooms on a shard that does not answer go last for now, unless all must be known."""

@@ -1,5 +1,6 @@
 """Sorting and filtering a user's rooms, to find those that a request has in view."""
 
+from bisect import bisect_left
 from collections.abc import Container, Mapping
 from dataclasses import dataclass, field
 
@@ -11,6 +12,9 @@ from cairn.rooms.client.news import View
 from cairn.rooms.head import Card
 from cairn.services.sync.hub import Reader
 from cairn.services.sync.sliding.request import Body, Config, ListFilters, view_for
+
+MAX_REORDERED = 32
+"""Past this many rooms, sorting afresh is as quick."""
 
 
 @dataclass(slots=True)
@@ -26,7 +30,10 @@ class Labels:
 @dataclass(slots=True)
 class Selection:
     counts: dict[str, int] = field(default_factory=dict)
+    orders: dict[str, list[str]] = field(default_factory=dict)
+    """Each list's rooms, the most recently active first."""
     views: dict[str, View] = field(default_factory=dict)
+    """Replaced, never changed."""
     cards: dict[str, Card] = field(default_factory=dict)
     memberships: int = 0
     """The reader's position when it was made."""
@@ -44,19 +51,63 @@ def select(reader: Reader, body: Body, labels: Labels, known: Container[str]) ->
     cards = {r: tails[r].card if r in tails else _card_outside(m) for r, m in held.items()}
     order = sorted(cards, key=lambda room_id: cards[room_id].active_ms, reverse=True)
     selection = Selection(cards=cards, memberships=reader.position)
-    configs: dict[str, list[Config]] = {}
     for name, wanted in body.lists.items():
         rooms = _filtered(order, wanted.filters, held, cards, labels) if wanted.filters else order
-        selection.counts[name] = len(rooms)
-        config = Config(wanted.timeline_limit, wanted.required_state)
+        selection.orders[name], selection.counts[name] = list(rooms), len(rooms)
+    selection.views = _views(reader.user_id, body, selection)
+    return selection
+
+
+def reorder(selection: Selection, user_id: str, body: Body, fresh: Mapping[str, Card]) -> bool:
+    """Move the rooms that have new cards, without looking at the others.
+
+    Returns False, and changes nothing, if a filter could now judge some room differently.
+    """
+    cards = selection.cards
+    if (
+        len(fresh) > MAX_REORDERED
+        or any(wanted.filters and wanted.filters.spaces for wanted in body.lists.values())
+        or any(r not in cards or _traits(cards[r]) != _traits(card) for r, card in fresh.items())
+    ):
+        return False
+    has_slid = False
+    for room_id, card in fresh.items():
+        cards[room_id] = card
+        for name, rooms in selection.orders.items():
+            if room_id in rooms:
+                low, high = sorted(_move(rooms, room_id, cards))
+                edges = [
+                    e for first, last in body.lists[name].ranges or () for e in (first, last + 1)
+                ]
+                has_slid |= any(low < edge <= high for edge in edges)
+    if has_slid:
+        selection.views = _views(user_id, body, selection)
+    return True
+
+
+def _traits(card: Card) -> tuple[bool, str | None]:
+    return card.is_encrypted, card.room_type
+
+
+def _move(rooms: list[str], room_id: str, cards: Mapping[str, Card]) -> tuple[int, int]:
+    """Returns its old and new places."""
+    del rooms[old := rooms.index(room_id)]
+    new = bisect_left(rooms, -cards[room_id].active_ms, key=lambda r: -cards[r].active_ms)
+    rooms.insert(new, room_id)
+    return old, new
+
+
+def _views(user_id: str, body: Body, selection: Selection) -> dict[str, View]:
+    configs: dict[str, list[Config]] = {}
+    for name, wanted in body.lists.items():
+        rooms, config = selection.orders[name], Config(wanted.timeline_limit, wanted.required_state)
         for first, last in ((0, len(rooms)),) if wanted.ranges is None else wanted.ranges:
             for room_id in rooms[first : last + 1]:
                 configs.setdefault(room_id, []).append(config)
     for room_id, config in body.room_subscriptions.items():
-        if room_id in held:
+        if room_id in selection.cards:
             configs.setdefault(room_id, []).append(config)
-    selection.views = {r: view_for(reader.user_id, tuple(c)) for r, c in configs.items()}
-    return selection
+    return {room_id: view_for(user_id, tuple(each)) for room_id, each in configs.items()}
 
 
 def _is_listed(reader: Reader, held: Membership) -> bool:
