@@ -5,8 +5,13 @@ a member event that another cites, authorisation reads only the key and the memb
 plain join or leave that it judges, little more. An outline is never stored or shown.
 """
 
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
 from cairn.protocol.events import Event
-from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
+from cairn.protocol.names import JOIN_AUTHORISER, MEMBER, StateKey
+from cairn.rooms.auth_graph import Node
 
 _AUTHORISER = JOIN_AUTHORISER.encode()
 _NO_CONTENT = b'{"content":{}}'
@@ -16,6 +21,21 @@ def outline(room_id: str, user_id: str, membership: str | None, event_id: str = 
     return Event(
         event_id, room_id, MEMBER, user_id, user_id, 0, 0, (), (), None, membership, _NO_CONTENT
     )
+
+
+def outline_of(room_id: str, node: Node, cited: Iterable[StateKey]) -> Event | None:
+    """An event that any state judges as it does the node's, if that can be told without the body.
+
+    A ban, kick or unban was accepted only if it cites its sender, and it can cite nobody else.
+    """
+    user_id = node.key[1]
+    if node.is_plain:
+        return outline(room_id, user_id, node.membership)
+    if node.key[0] == MEMBER and node.membership in ("ban", "leave"):
+        others = [name for kind, name in cited if kind == MEMBER and name != user_id]
+        if len(others) == 1:
+            return replace(outline(room_id, user_id, node.membership), sender=others[0])
+    return None
 
 
 def is_plain(event: Event, create_id: str | None) -> bool:

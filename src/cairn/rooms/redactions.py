@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 import msgspec
 from msgspec import Struct
 
+from cairn.cluster.shard import now_ms
 from cairn.protocol.events import Event, redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE, MEMBER
@@ -12,7 +13,7 @@ from cairn.protocol.power import MalformedLevelsError, PowerLevels
 from cairn.rooms.model import Entry
 from cairn.rooms.observers import on_redaction
 from cairn.rooms.record import AUTH, KIND, REDACTED, Record
-from cairn.rooms.schema import NUMBER_BYTES, REDACTED_BY, WAITING_REDACTIONS
+from cairn.rooms.schema import NUMBER_BYTES, ORIGINALS, REDACTED_BY, WAITING_REDACTIONS
 
 if TYPE_CHECKING:
     from cairn.rooms.room import Room
@@ -58,12 +59,14 @@ def take_waiting(room: "Room", event: Event, fingerprint: bytes) -> int:
 
 
 def redact(room: "Room", record: Record, event: Event, by: int) -> None:
-    """The caller saves the record."""
+    """The caller saves the record and the head."""
     room.events.replace_body(record, redact_event(event, room.version))
     record.flags |= REDACTED
     REDACTED_BY.put(room.shard, room.events.key(record.number), by.to_bytes(NUMBER_BYTES))
     if record.flags & KIND == AUTH and not _is_plain_member_event(event):
-        room.resolvers.forget()
+        # As in Synapse. Otherwise resolution would depend on when the redaction arrived.
+        ORIGINALS.put(room.shard, room.events.key(record.number), now_ms().to_bytes(8) + event.json)
+        room.head.originals += 1
 
 
 def _is_plain_member_event(event: Event) -> bool:

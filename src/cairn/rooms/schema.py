@@ -59,6 +59,10 @@ REDACTED_BY = Table(46, "redactions", _HORIZON)
 WAITING_REDACTIONS = Table(47, "redactions of unseen events", _HORIZON)
 CHECKPOINTS = Table(48, "checkpoints", Retention(Keep.FLOOR, "A row for each cut."))
 PINS = Table(49, "pins", Retention(Keep.EXPIRES, "Until the first cut after its time is up."))
+ORIGINALS = Table(52, "redacted auth events", Retention(Keep.EXPIRES, "For five days."))
+"""When each was redacted, and its JSON until then."""
+MOVES = Table(53, "moves in the timeline", _HORIZON)
+"""By event number: for each move, how many the room had had before it, and the cursor it left."""
 
 
 def pack_numbers(numbers: list[int]) -> bytes:

@@ -1,31 +1,44 @@
 """A room's resolvers. Each question goes to the one that has least to do to answer it.
 
-Everything here needs the room's lock, since it is all held relative to the current state.
+Everything here needs the room's lock, since it is all held relative to the current state. But a
+long update may *step aside*: it lets go of the lock, follows the current state as that changes, and
+then has its event judged again from the start, which finds the work done.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from typing import TypeVar
 
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard import Call, Shard
 from cairn.protocol.names import StateKey
 from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.cache import Cache, new_owner
 from cairn.rooms.event_store import EventStore
 from cairn.rooms.history import Difference, StateHistory
 from cairn.rooms.model import StateVersion
-from cairn.rooms.resolution.resolver import Resolver
+from cairn.rooms.resolution.resolver import LARGE, Resolver
+
+T = TypeVar("T")
 
 MAX_RESOLVERS = 3
 IDLE_ALLOWANCE = 16
 """A resolver is dropped once following the current state has cost more than a new one would."""
 TICKS_PER_PAUSE = 16
+LONG_TICKS = 4000
+"""About 20 ms. An update that has taken this many steps aside, if it may."""
+FAR_VERSIONS = 1000
+MAX_RESTARTS = 4
 
 _by_states: Cache[tuple[int, frozenset[StateVersion]], StateVersion] = Cache(4096)
 _by_events: Cache[tuple[int, frozenset[int]], StateVersion] = Cache(8192)
 
 
+class _Overtaken(Exception):
+    """Other writers have had the room since the event's judging began."""
+
+
 class Resolvers:
     def __init__(
-        self, shard: Shard, events: EventStore, graph: AuthGraph, history: StateHistory
+        self, shard: Shard, lock: bytes, events: EventStore, graph: AuthGraph, history: StateHistory
     ) -> None:
         self._was_used = False
         self._shard = shard
@@ -35,6 +48,26 @@ class Resolvers:
         self._resolvers: list[Resolver] = []
         self._ticks = 0
         self._owner = new_owner()
+        self._lock = lock
+        self._patient: Call | None = None
+        """The holder of the lock, if it may step aside."""
+        self._updating: tuple[Call, Resolver, int] | None = None
+        """Its update, with the tick at which that counts as long."""
+        self._aside: dict[Resolver, bool] = {}
+        """Each with whether its result is still wanted."""
+
+    def letting_others_write(self, attempt: Callable[[], T]) -> T:
+        """`attempt` must be harmless to abandon at any resolution, and to begin again."""
+        for _ in range(MAX_RESTARTS):
+            call = self._patient = self._shard.call
+            try:
+                return attempt()
+            except _Overtaken:
+                pass
+            finally:
+                if self._patient is call:
+                    self._patient = None
+        return attempt()
 
     def resolve(self, states: set[StateVersion]) -> StateVersion:
         key = (self._owner, frozenset(states))
@@ -62,8 +95,8 @@ class Resolvers:
         return dict(resolver.result), equal
 
     def follow_current(self, difference: Difference, counts: Mapping[int, tuple[int, int]]) -> None:
-        if self._resolvers:
-            for resolver in self._resolvers:
+        if self._resolvers or self._aside:
+            for resolver in (*self._resolvers, *self._aside):
                 resolver.follow_current(difference, counts)
             self._resolvers = [
                 each for each in self._resolvers if each.idle_changes <= each.size + IDLE_ALLOWANCE
@@ -71,7 +104,7 @@ class Resolvers:
 
     def note_cited(self, keys: list[StateKey]) -> None:
         for key in keys:
-            for resolver in self._resolvers:
+            for resolver in (*self._resolvers, *self._aside):
                 resolver.subgraph.note_cited(key)
 
     def forget_if_idle(self) -> None:
@@ -81,6 +114,7 @@ class Resolvers:
 
     def forget(self) -> None:
         self._resolvers, self._owner = [], new_owner()
+        self._aside = dict.fromkeys(self._aside, False)
 
     def _name_result(self, resolver: Resolver) -> StateVersion:
         """As changes from whatever is closest."""
@@ -94,6 +128,8 @@ class Resolvers:
     def _updated(self, states: set[StateVersion], is_for_tips: bool) -> Resolver:
         self._was_used = True
         resolver = self._nearest_large(states)
+        if resolver is None and self._aside and self._patient is self._shard.call:
+            self._wait_if_far(states)
         if resolver is None and is_for_tips:
             resolver = next((each for each in self._resolvers if not each.is_large), None)
         # It is out of the pool while it changes, so that a failed read cannot leave half of one.
@@ -101,25 +137,67 @@ class Resolvers:
             resolver = Resolver(self._events, self._graph, self._history, self._tick)
         else:
             self._resolvers = [each for each in self._resolvers if each is not resolver]
-        resolver.update(states)
+        self._update(resolver, states)
         if is_for_tips or resolver.is_large:
-            if len(self._resolvers) == MAX_RESOLVERS:
-                self._resolvers.remove(min(self._resolvers, key=lambda each: each.size))
-            self._resolvers.append(resolver)
+            self._keep(resolver)
         return resolver
+
+    def _update(self, resolver: Resolver, states: set[StateVersion]) -> None:
+        shard = self._shard
+        if self._patient is shard.call:
+            self._updating = shard.call, resolver, self._ticks + LONG_TICKS
+        try:
+            resolver.update(states)
+            if resolver in self._aside:
+                shard.acquire(self._lock)
+                if self._aside[resolver]:
+                    resolver.size, resolver.idle_changes = max(resolver.size, LARGE + 1), 0
+                    self._keep(resolver)
+                raise _Overtaken
+        finally:
+            if self._aside.pop(resolver, None) is None:
+                self._updating = None
+            else:
+                shard.release(resolver)
+
+    def _step_aside(self, resolver: Resolver) -> None:
+        self._aside[resolver], self._updating, self._patient = True, None, None
+        self._shard.acquire(resolver)
+        self._shard.release(self._lock)
+
+    def _wait_if_far(self, states: set[StateVersion]) -> None:
+        """It is probably the same conflict, and one resolver for that is enough."""
+        if self._cost_afresh(states) > FAR_VERSIONS:
+            self._patient, busy = None, next(iter(self._aside))
+            self._shard.release(self._lock)
+            with self._shard.lock(busy):
+                pass
+            self._shard.acquire(self._lock)
+            raise _Overtaken
+
+    def _keep(self, resolver: Resolver) -> None:
+        if len(self._resolvers) == MAX_RESOLVERS:
+            self._resolvers.remove(min(self._resolvers, key=lambda each: each.size))
+        self._resolvers.append(resolver)
 
     def _nearest_large(self, states: set[StateVersion]) -> Resolver | None:
         """None if starting afresh is less work. Small ones are not worth comparing."""
         large = [each for each in self._resolvers if each.is_large]
         if not large:
             return None
+        cost, place = min((each.cost(states), place) for place, each in enumerate(large))
+        return large[place] if cost <= self._cost_afresh(states) else None
+
+    def _cost_afresh(self, states: set[StateVersion]) -> int:
         distance, current = self._history.distance, self._history.current
         first = min(states, key=lambda state: distance(current, state))
-        afresh = distance(current, first) + sum(distance(first, state) for state in states)
-        cost, place = min((each.cost(states), place) for place, each in enumerate(large))
-        return large[place] if cost <= afresh else None
+        return distance(current, first) + sum(distance(first, state) for state in states)
 
     def _tick(self) -> None:
         self._ticks += 1
         if not self._ticks % TICKS_PER_PAUSE:
+            if self._updating is not None:
+                call, resolver, long_at = self._updating
+                if self._ticks > long_at and call is self._shard.call:
+                    self._step_aside(resolver)
             self._shard.pause()

@@ -18,7 +18,6 @@ from cairn.protocol.names import MEMBER
 from cairn.protocol.resolution import EventSource, power_rank
 from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.event_store import EventStore
-from cairn.rooms.outline import outline
 from cairn.rooms.resolution.edges import Citers
 from cairn.rooms.resolution.replay import Rank, Replay
 
@@ -98,10 +97,7 @@ class PowerOrder:
 
     def _priority(self, number: int) -> Rank:
         events, node = self._events, self._graph.node(number)
-        if node.is_plain:
-            event = outline(events.room_id, node.key[1], node.membership)
-        else:
-            event = events.event(number)
+        event = self._replay.subject(number)
         keys = {cited: self._graph.node(cited).key for cited in node.auth}
         settings = tuple(events.event(n).event_id for n, key in keys.items() if key[0] != MEMBER)
         level = power_rank(self._source, replace(event, auth_events=settings))[0]

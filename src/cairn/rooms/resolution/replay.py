@@ -17,7 +17,7 @@ from cairn.protocol.events import Event
 from cairn.protocol.names import CREATE_KEY, MEMBER, POWER_LEVELS_KEY, StateKey
 from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.event_store import EventStore
-from cairn.rooms.outline import outline
+from cairn.rooms.outline import outline, outline_of
 
 Rank = tuple[Any, ...]
 
@@ -97,6 +97,12 @@ class Replay:
                 step.is_doubtful = False
                 self._judge(step)
 
+    def subject(self, number: int) -> Event:
+        """The event, or as much of it as judging it takes."""
+        node = self._graph.node(number)
+        cited = (self._graph.node(each).key for each in node.auth)
+        return outline_of(self._events.room_id, node, cited) or self._events.original(number)
+
     def _doubt(self, step: Step) -> None:
         if not step.is_doubtful:
             step.is_doubtful = True
@@ -104,7 +110,7 @@ class Replay:
 
     def _judge(self, step: Step) -> None:
         node, version = self._graph.node(step.number), self._events.version
-        event = self._authority(step.number) if node.is_plain else self._events.event(step.number)
+        event = self.subject(step.number)
         # A room has one create event. Levels that must be integers cannot be malformed, and that
         # is the only way in which they bear on a plain join or leave.
         ignores_levels = version.integer_levels and node.is_plain
@@ -128,7 +134,7 @@ class Replay:
         node = self._graph.node(number)
         if node.key[0] == MEMBER:
             return outline(self._events.room_id, node.key[1], node.membership)
-        return self._events.event(number)
+        return self._events.original(number)
 
     def _cited(self, number: int, key: StateKey) -> int:
         node = self._graph.node

@@ -41,7 +41,7 @@ class Resolver:
         self._tick = tick
         self._kind = events.version.resolution
         # States hold no rejected events, and neither do the auth chains of accepted ones.
-        self._source = EventSource(events.version, events.by_id, lambda _: False, tick)
+        self._source = EventSource(events.version, events.original_by_id, lambda _: False, tick)
         self._conflicted_events: set[int] = set()
         self._auth_difference: set[int] = set()
         self._full_set: set[int] = set()
@@ -118,7 +118,8 @@ class Resolver:
             if fork in spare:
                 spare.remove(fork)
             else:
-                fork = fork.copy()
+                # Listed at once, since the current state may change while it moves.
+                self.forks.append(fork := fork.copy())
             move(fork, state)
             taken[state] = fork
         # A fork leaves by becoming equal to one that stays.
