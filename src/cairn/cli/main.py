@@ -8,7 +8,7 @@ import click
 
 from cairn.cli import commands
 from cairn.cluster.home import SetupError
-from cairn.storage.errors import Unavailable
+from cairn.storage.errors import Unavailable, UnknownFormat
 
 
 class _Commands(click.Group):
@@ -26,7 +26,7 @@ class _Commands(click.Group):
     def invoke(self, ctx: click.Context) -> Any:
         try:
             return super().invoke(ctx)
-        except (SetupError, PermissionError) as error:
+        except (SetupError, UnknownFormat, PermissionError) as error:
             raise click.ClickException(str(error)) from error
         except Unavailable as error:
             raise click.ClickException(

@@ -49,6 +49,13 @@ def pack(value: object) -> Raw:
     return Raw(_encode(value))
 
 
+def _refusal(body: Raw) -> Exception:
+    try:
+        return MatrixError(*_decode_refusal(body))
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return Unavailable("The reply was malformed")
+
+
 class Connection(asyncio.Protocol):
     def __init__(self, handlers: Mapping[str, Handler]) -> None:
         self.is_open = False
@@ -157,7 +164,7 @@ class Connection(asyncio.Protocol):
             if kind == _REPLY:
                 reply.set_result(body)
             elif kind == _REFUSAL:
-                reply.set_exception(MatrixError(*_decode_refusal(body)))
+                reply.set_exception(_refusal(body))
             else:
                 reply.set_exception(Unavailable(name))
 

@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 
 from cairn.cluster.roster import Roster
+from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
 
 FORMAT_VERSION = 1
@@ -73,10 +74,7 @@ class Home:
         try:
             found = msgspec.json.decode(text, type=_Stamp).format
             if found != FORMAT_VERSION:
-                raise SetupError(
-                    f"{self.path} has format {found}, and this release reads {FORMAT_VERSION}. "
-                    "Run the release that wrote it, or a newer one."
-                )
+                raise SetupError(UnknownFormat(self.path, found, FORMAT_VERSION))
             return msgspec.json.decode(text, type=Charter)
         except msgspec.DecodeError as error:
             raise SetupError(

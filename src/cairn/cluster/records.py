@@ -10,8 +10,11 @@ import zstandard
 
 from cairn.cluster.directory import FORMAT_VERSION
 from cairn.cluster.overlay import Writes
+from cairn.storage.errors import UnknownFormat
 
 _VERSION = bytes([FORMAT_VERSION])
+_MAX_RATIO = (128 << 10) // 4
+"""Zstandard takes at least 4 bytes for a block, which holds at most 128 KiB."""
 _compress = zstandard.ZstdCompressor(level=1, write_checksum=True).compress
 _decompress = zstandard.ZstdDecompressor().decompress
 _decode_writes = msgspec.msgpack.Decoder(Writes).decode
@@ -23,7 +26,14 @@ def encode_record(writes: Writes) -> bytes:
 
 
 def decode_record(record: bytes) -> Writes:
-    return _decode_writes(_decompress(_payload(record)))
+    frame = _payload(record)
+    try:
+        # The library allocates whatever size the frame's header claims.
+        if zstandard.frame_content_size(frame) > len(frame) * _MAX_RATIO:
+            raise ValueError("A record is damaged: its size cannot be right")
+        return _decode_writes(_decompress(frame))
+    except (zstandard.ZstdError, msgspec.DecodeError) as error:
+        raise ValueError(f"A record is damaged: {error}") from error
 
 
 def encode_segment(records: list[bytes]) -> bytes:
@@ -36,5 +46,5 @@ def decode_segment(segment: bytes) -> list[bytes]:
 
 def _payload(data: bytes) -> memoryview:
     if data[:1] != _VERSION:
-        raise ValueError(f"Stored data has format {data[:1].hex()}, which this release cannot read")
+        raise UnknownFormat("A record", int.from_bytes(data[:1]), FORMAT_VERSION)
     return memoryview(data)[1:]

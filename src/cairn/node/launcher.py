@@ -79,6 +79,7 @@ class Launcher:
         self._due: dict[str, float] = {}
         self._tasks = Tasks()
         self._is_stopping = asyncio.Event()
+        self._has_refused_data = False
 
     async def run(self, alongside: Coroutine[Any, Any, None]) -> None:
         loop = asyncio.get_running_loop()
@@ -95,6 +96,8 @@ class Launcher:
             await self._is_stopping.wait()
             self._tasks.cancel()
         await asyncio.gather(*[n.stop(STOP_PATIENCE_S, STOP_AT_ONCE) for n in self._nodes.values()])
+        if self._has_refused_data:
+            raise SetupError("This release cannot read the data, and has left it as it was.")
 
     async def _lend(self, door: socket.socket) -> None:
         line, _ = await asyncio.get_running_loop().sock_accept(door)
@@ -124,7 +127,11 @@ class Launcher:
     async def _run_node(self, name: str) -> None:
         command = [*python_module("cairn.node.start"), str(self._home.path), name]
         child = self._nodes[name] = Child(Program(name, command, leads_group=True), _echo)
-        logger.warning("%s ended with code %d", name, await child.launch())
+        code = await child.launch()
+        logger.warning("%s ended with code %d", name, code)
+        if code == os.EX_DATAERR:
+            self._has_refused_data = True
+            self._is_stopping.set()
 
 
 def _echo(_node: str, line: bytes) -> None:

@@ -1,6 +1,7 @@
 """What processes have to say: JSON lines, gathered into one bounded file for each node."""
 
 import contextlib
+import faulthandler
 import logging
 import sys
 import time
@@ -53,6 +54,7 @@ def start_logging(process: str, level: str, write: Callable[[Entry], None] | Non
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logging.getLogger("cairn").setLevel(level.upper())
     logging.captureWarnings(True)
+    faulthandler.enable()
 
 
 class NodeLog:

@@ -13,6 +13,7 @@ from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory
 from cairn.node.launcher import Loan, borrow
 from cairn.node.supervisor import Supervisor
+from cairn.storage.errors import UnknownFormat
 
 
 def run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> None:
@@ -40,3 +41,6 @@ if __name__ == "__main__":
         _run_for_launcher(Home(Path(sys.argv[1])), sys.argv[2])
     except SetupError as error:
         sys.exit(f"{sys.argv[2]}: {error}")
+    except UnknownFormat as error:
+        print(f"{sys.argv[2]}: {error}", file=sys.stderr)
+        sys.exit(os.EX_DATAERR)

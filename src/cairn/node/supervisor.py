@@ -12,7 +12,7 @@ from cairn.cluster import direct
 from cairn.cluster.access import Access
 from cairn.cluster.allowances import allowances
 from cairn.cluster.direct.ledger import Ledger
-from cairn.cluster.directory import BUDGET_KEY, decode, encode
+from cairn.cluster.directory import BUDGET_KEY, FORMAT_KEY, check_format, decode, encode
 from cairn.cluster.fragments import serve_fragments
 from cairn.cluster.home import Home, SetupError
 from cairn.cluster.reports import NodeReport, node_report
@@ -30,6 +30,7 @@ from cairn.node.process_logs import NodeLog, start_logging
 from cairn.node.settings import HttpSettings, ProcessSettings
 from cairn.node.sizing import worker_counts
 from cairn.node.workers import Workers
+from cairn.storage.errors import UnknownFormat
 from cairn.storage.log import Change, single
 from cairn.storage.vault.fragment_files import FragmentFiles
 
@@ -60,6 +61,7 @@ class Supervisor:
         self._tasks = Tasks()
         self._stop: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         """Its result says whether to drain first."""
+        self._refusal: UnknownFormat | None = None
 
     async def run(self) -> None:
         self._watch_for_stop()
@@ -87,6 +89,8 @@ class Supervisor:
         if files:
             files.close()
         await self._access.close()
+        if self._refusal:
+            raise self._refusal
         if self._has_lost_directory():
             raise SetupError(f"{self._directory.path} was erased while the node was running.")
 
@@ -156,7 +160,14 @@ class Supervisor:
         """Give a new log its roster and budget, and keep this machine's copy of them fresh."""
         access = self._access
         await access.refresh()
-        rosters, budgets = await access.log.read([single(ROSTER_KEY), single(BUDGET_KEY)])
+        keys = (ROSTER_KEY, BUDGET_KEY, FORMAT_KEY)
+        rosters, budgets, stamps = await access.log.read([single(key) for key in keys])
+        try:
+            check_format(stamps[0][1] if stamps else None)
+        except UnknownFormat as error:
+            self._refusal = error
+            self._request_stop(False)
+            return
         if not (rosters and budgets):
             first = {
                 ROSTER_KEY: encode(access.charter.roster),

@@ -31,8 +31,8 @@ async def sync(request: Request) -> Reply:
 @route("GET", "/_matrix/client/v3/keys/changes")
 async def key_changes(request: Request) -> Reply:
     who = await authenticate(request)
-    since = parse_token(request.required("from"))
-    parse_token(request.required("to"))
+    since = parse_token(request.required("from"), request.front.cluster.shard_count)
+    parse_token(request.required("to"), request.front.cluster.shard_count)
     return await changes_between(request.front, who.user_id, who.device_id, since)
 
 

@@ -7,6 +7,7 @@ import msgspec
 
 from cairn.api.http import MAX_JSON_BYTES, Request
 from cairn.cluster.shard import now_ms
+from cairn.federation.large_transactions import canonical_in_pieces
 from cairn.federation.request_signing import parse_authorisation, request_bytes, unauthorised
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError, bad_json
@@ -47,11 +48,15 @@ async def authenticate(request: Request, limit: int = MAX_JSON_BYTES) -> Signed:
         if key is None:
             raise unauthorised(f"{claim.origin} publishes no such key")
     body = b"" if request.method == "GET" else await request.body(limit)
-    content = decode_object(body) if body else {}
+    content: JsonObject | None = None
+    if len(body) > MAX_JSON_BYTES:
+        canonical = await canonical_in_pieces(body)
+    else:
+        content = decode_object(body) if body else {}
+        canonical = encode_canonical(content) if body else b""
     uri = f"{request.path}?{request.query_string}" if request.query_string else request.path
-    canonical = encode_canonical(content) if body else b""
     signed = request_bytes(request.method, uri, claim.origin, front.server_name, canonical)
     if not verify_signature(key, signed, claim.signature):
         raise unauthorised("The request's signature is wrong")
     front.service(Sightings).note(claim.origin)
-    return Signed(claim.origin, content)
+    return Signed(claim.origin, decode_object(body) if content is None else content)

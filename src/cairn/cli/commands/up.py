@@ -27,7 +27,7 @@ from cairn.node.ports import check_ports, local_node, open_lanes
 from cairn.node.settings import HttpSettings, ProcessSettings
 from cairn.node.settings_file import load_settings
 from cairn.node.sizing import worker_counts
-from cairn.storage.errors import Unavailable
+from cairn.storage.errors import Unavailable, UnknownFormat
 from cairn.storage.log import Change
 
 POLL_S = 0.3
@@ -143,6 +143,8 @@ async def _announce(home: Home, budget_bytes: int | None, welcome: str) -> None:
                 await access.log.commit([Change(put=[(BUDGET_KEY, b"%d" % budget_bytes)])])
                 break
         click.echo(welcome)
+    except UnknownFormat:
+        pass  # The nodes say so, and stop.
     finally:
         await access.close()
 

@@ -32,7 +32,8 @@ def room_token(front: Front, room_id: str, token: str | None) -> str | None:
     """A pagination token as it is, or the part of a sync token that concerns one room."""
     if not token or not token.startswith(PREFIX):
         return token or None
-    return position_token(parse_token(token).shards.get(front.cluster.shard_of(room_id), 0))
+    positions = parse_token(token, front.cluster.shard_count).shards
+    return position_token(positions.get(front.cluster.shard_of(room_id), 0))
 
 
 async def messages(front: Front, room_id: str, viewer: Viewer, walk: Walk) -> JsonObject:

@@ -124,7 +124,8 @@ class _Session:
 
     async def _start(self, request: SyncRequest, *, is_known: bool, is_strict: bool) -> None:
         hub, reader = self._hub, self._watcher.reader
-        token = None if is_known or request.since is None else parse_token(request.since)
+        since = None if is_known else request.since
+        token = None if since is None else parse_token(since, self._hub.front.cluster.shard_count)
         # A token from another front can be ahead of what has been pushed to this one.
         if is_strict or (token is not None and token.memberships > reader.position):
             await hub.flush([reader.home, *reader.memberships])

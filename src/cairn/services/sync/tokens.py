@@ -43,8 +43,10 @@ class Token(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 _decoder = msgspec.msgpack.Decoder(Token)
 
 
-def parse_token(text: str) -> Token:
+def parse_token(text: str, shard_count: int) -> Token:
     token: Token = from_text(text, PREFIX, _decoder)
+    if not all(0 <= shard < shard_count for shard in (*token.shards, *token.behind)):
+        raise invalid_param("This server did not issue that token")
     return token
 
 

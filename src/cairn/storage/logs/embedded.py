@@ -1,6 +1,7 @@
 """The log of a server with one node: a SQLite file, synced before any commit is answered."""
 
 import asyncio
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -11,7 +12,7 @@ from typing import Any, TypeVar
 import apsw
 
 from cairn.storage.engine import Row
-from cairn.storage.errors import Unavailable
+from cairn.storage.errors import Unavailable, UnknownFormat
 from cairn.storage.files import sync_directory
 from cairn.storage.log import Change, Span
 from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
@@ -23,6 +24,7 @@ PAGE_BYTES = 4096
 MAX_WAL_BYTES = 4 << 20
 MAX_WAITING_BYTES = 64 << 20
 _CALL_OVERHEAD_BYTES = 1024
+WIPE_WHEN_QUIET_S, WIPE_ANYWAY_S = 5.0, 3600.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +45,8 @@ class EmbeddedLog:
         self._drain_task: asyncio.Task[None] | None = None
         self._is_open = True
         self._size_bytes = self._measure()
+        self._unwiped: tuple[float, float] | None = None
+        """When the first and the last deletion were made whose bytes may still be on disk."""
 
     async def commit(self, changes: Sequence[Change]) -> list[bool]:
         return await self._submit(partial(self._commit, changes), measure_commit(changes))
@@ -94,7 +98,16 @@ class EmbeddedLog:
         with self._db:
             results = [call.work() for call in calls]
         self._size_bytes = self._measure()
+        self._wipe_if_due()
         return results
+
+    def _wipe_if_due(self) -> None:
+        """Trimmed records may hold redacted content, and a quiet log would never write over it."""
+        if self._unwiped is not None:
+            (first, last), now = self._unwiped, time.monotonic()
+            if now > min(first + WIPE_ANYWAY_S, last + WIPE_WHEN_QUIET_S):
+                self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+                self._unwiped = None
 
     def _commit(self, changes: Sequence[Change]) -> list[bool]:
         return [self._try(change) for change in changes]
@@ -104,6 +117,9 @@ class EmbeddedLog:
         for key, expected in change.expect:
             if db.execute("SELECT value FROM log WHERE key = ?", (key,)).get != expected:
                 return False
+        if change.delete:
+            now = time.monotonic()
+            self._unwiped = (self._unwiped[0] if self._unwiped else now), now
         db.executemany("DELETE FROM log WHERE key >= ? AND key < ?", change.delete)
         db.executemany(
             "INSERT INTO log VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value",
@@ -125,10 +141,11 @@ def _open(directory: Path, wal_bytes: int) -> apsw.Connection:
     db.execute("PRAGMA locking_mode = EXCLUSIVE").fetchall()
     if (version := db.execute("PRAGMA user_version").get) not in (0, FORMAT_VERSION):
         db.close()
-        raise ValueError(f"The log in {directory} has format {version}, which is too new")
+        raise UnknownFormat(f"The log in {directory}", version, FORMAT_VERSION)
     db.execute(
         f"""PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL;
         PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA temp_store = MEMORY;
+        PRAGMA secure_delete = FAST;
         PRAGMA wal_autocheckpoint = {max(wal_bytes // PAGE_BYTES, 16)};
         PRAGMA journal_size_limit = {wal_bytes * 5 // 4};
         CREATE TABLE IF NOT EXISTS log (key BLOB PRIMARY KEY, value BLOB NOT NULL);

@@ -1,0 +1,65 @@
+"""The canonical form of a large transaction, made one PDU or EDU at a time.
+
+Parsed JSON can take 25 times the memory of its text. The signature covers the canonical form, so
+this is what a sender can make us do before we know who it is.
+"""
+
+import asyncio
+
+import msgspec
+from msgspec import Raw
+
+from cairn.federation.transactions import MAX_EDUS
+from cairn.protocol.canonical import decode_json, encode_canonical
+from cairn.protocol.errors import bad_json, too_large
+
+MAX_PIECE_BYTES = 1 << 20
+_LISTS = ("pdus", "edus")
+
+# Unlike a list with a maximum length, this stops reading at the first item too many.
+_Items = msgspec.defstruct(
+    "Items",
+    [(f"item{number}", Raw, Raw()) for number in range(MAX_EDUS)],
+    array_like=True,
+    forbid_unknown_fields=True,
+)
+_Lists = msgspec.defstruct("Lists", [(name, _Items | None, None) for name in _LISTS])
+
+
+async def canonical_in_pieces(body: bytes) -> bytes:
+    lists = _split(body)
+    fields = []
+    for name, value in sorted(msgspec.json.decode(body, type=dict[str, Raw]).items()):
+        text = await _canonical_list(lists[name]) if name in lists else await _canonical(value)
+        fields.append(encode_canonical(name) + b":" + text)
+    return b"{%b}" % b",".join(fields)
+
+
+def _split(body: bytes) -> dict[str, list[Raw]]:
+    try:
+        body.decode()
+        found = msgspec.structs.asdict(msgspec.json.decode(body, type=_Lists))
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise bad_json(f"That is not a transaction: {error}") from None
+    lists = {
+        name: [item for item in msgspec.structs.astuple(items) if len(item)]
+        for name, items in found.items()
+        if items is not None
+    }
+    sizes = [len(item) for items in lists.values() for item in items]
+    if max([len(body) - sum(sizes), *sizes]) > MAX_PIECE_BYTES:
+        raise too_large(f"No one part of a transaction may pass {MAX_PIECE_BYTES} bytes")
+    return lists
+
+
+async def _canonical_list(items: list[Raw]) -> bytes:
+    # Each is copied at once, since orjson's result holds on to a buffer many times its length.
+    text = bytearray()
+    for item in items:
+        text += b"," + await _canonical(item)
+    return b"[%b]" % bytes(text[1:])
+
+
+async def _canonical(piece: Raw) -> bytes:
+    await asyncio.sleep(0)
+    return encode_canonical(decode_json(piece))

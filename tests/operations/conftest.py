@@ -1,0 +1,3 @@
+from tests.federation.conftest import new_user
+
+__all__ = ["new_user"]

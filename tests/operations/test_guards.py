@@ -1,0 +1,153 @@
+"""Every route and every port of a running server, asked by someone who may not."""
+
+import asyncio
+import re
+import socket
+import ssl
+
+import psutil
+import pytest
+
+from cairn.api.http import ROUTES
+from cairn.cluster.certificates import create_authority, issue
+from cairn.cluster.home import Home
+from cairn.node.modules import import_everything
+from tests.move.moving_rig import move
+from tests.operations.watching import ask, operator_token, watcher_token
+
+import_everything()
+
+PUBLIC = re.compile(
+    r"/health|/ready|/_cairn/dashboard(/\{name\})?|/\.well-known/matrix/\w+"
+    r"|/_matrix/key/v2/.*|/_matrix/federation/v1/version|/_matrix/client/versions"
+    r"|/_matrix/client/v3/(login|refresh|register|register/available)"
+    r"|/_matrix/client/v1/register/m.login.registration_token/validity"
+)
+"""What the specification, or a load balancer, needs to reach with no credentials."""
+PUBLIC_READS = re.compile(
+    r"GET /_matrix/(client/v3/(profile|directory)/.*|client/.*summary/\{room\}"
+    r"|media/v3/(download|thumbnail)/.*)"
+)
+"""These show only what is published, and the media routes nothing unless a setting says so."""
+WATCHABLE = re.compile(r"/_cairn/admin/v1/(metrics|overview|outlook)")
+SHARED_SECRET = "/_synapse/admin/v1/register"
+"""It gives a nonce to anyone, and an account for a MAC of that nonce."""
+
+
+def is_admin_route(template):
+    return template.startswith(("/_synapse/", "/_cairn/")) and not PUBLIC.fullmatch(template)
+
+
+@pytest.fixture
+async def everything(cairn, new_user):
+    """Each route as a request about things that exist, all of them on this server."""
+    owner = await new_user(cairn)
+    room_id = await owner.create_room(preset="private_chat")
+    values = {
+        "room_id": room_id,
+        "user_id": owner.user_id,
+        "event_id": await owner.send(room_id, {"msgtype": "m.text", "body": "private"}),
+        "server_name": cairn.server_name,
+        "server": cairn.server_name,
+    }
+
+    def path_of(template):
+        return re.sub(r"\{(\w+)\}", lambda match: values.get(match[1], "1"), template)
+
+    return [(method, template, path_of(template)) for method, template, _ in ROUTES]
+
+
+def statuses(cairn, requests, token=None, **options):
+    return {
+        f"{method} {template}": ask(
+            cairn.client_url, path, token, method, None if method == "GET" else {}, **options
+        ).status
+        for method, template, path in requests
+    }
+
+
+def all_but(found, *expected):
+    assert found
+    return {request: status for request, status in found.items() if status not in expected}
+
+
+def test_only_public_routes_answer_a_stranger(cairn, everything):
+    guarded = [r for r in everything if not PUBLIC.fullmatch(r[1]) and r[1] != SHARED_SECRET]
+    guarded = [r for r in guarded if not PUBLIC_READS.fullmatch(f"{r[0]} {r[1]}")]
+    assert len(guarded) > 150
+    forged = {"Authorization": f'X-Matrix origin="{cairn.server_name}",key="ed25519:a",sig="AA"'}
+    for credentials in ({}, {"token": "guessed"}, {"headers": forged}):
+        assert all_but(statuses(cairn, guarded, **credentials), 401) == {}
+
+
+async def test_admin_routes_refuse_members_and_the_watcher(cairn, everything, new_user):
+    admin = [r for r in everything if is_admin_route(r[1]) and r[1] != SHARED_SECRET]
+    member = await new_user(cairn)
+    assert all_but(statuses(cairn, admin, member.access_token), 403) == {}
+    seen = all_but(statuses(cairn, admin, watcher_token(cairn)), 401)
+    assert seen == {f"GET {t}": 200 for _, t, _ in admin if WATCHABLE.fullmatch(t)}
+    reads = [request for request in admin if request[0] == "GET"]
+    assert all_but(statuses(cairn, reads, operator_token(cairn)), 200, 400, 404) == {}
+
+    nonce = ask(cairn.client_url, SHARED_SECRET).json()["nonce"]
+    wish = {"nonce": nonce, "username": "eve", "password": "p" * 12, "admin": True, "mac": "0" * 40}
+    assert ask(cairn.client_url, SHARED_SECRET, None, "POST", wish).status == 403
+
+
+PING = b"\1\0\0\0\6\x91\x94\4\0\xa0\xc0"
+GREETINGS = (PING, b"GET /version HTTP/1.1\r\nHost: x\r\n\r\n")
+
+
+def reply_to(address, greeting, context):
+    """What the port says, leaving out TLS's own complaints."""
+    try:
+        with socket.create_connection(address, timeout=10) as plain:
+            stream = context.wrap_socket(plain) if context else plain
+            with stream:
+                stream.sendall(greeting)
+                reply = stream.recv(1000)
+    except (ssl.SSLError, ConnectionError):
+        return b""
+    return b"" if reply.startswith(b"\x15\3") or b"HTTP request to an HTTPS" in reply else reply
+
+
+def listening(cairn):
+    """Asked of the processes themselves, so that a port which nobody documented is found too."""
+    ports, sockets = set(), set()
+    for process in cairn.programs.living():
+        for each in process.net_connections("all"):
+            if each.family == socket.AF_UNIX and each.type == socket.SOCK_STREAM and each.laddr:
+                sockets.add(each.laddr)
+            elif each.status == psutil.CONN_LISTEN:
+                ports.add(tuple(each.laddr))
+    public = {cairn.port, cairn.federation_port}
+    public |= {node[key] for node in cairn.status()["nodes"] for key in ("port", "federation_port")}
+    return {address for address in ports if address[1] not in public}, sockets
+
+
+def client_context(credentials):
+    context = credentials.context(is_server=False) if credentials else ssl.create_default_context()
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    return context
+
+
+async def test_no_internal_port_answers_a_stranger_during_a_move(start_cairn, tmp_path):
+    old, new = await asyncio.gather(
+        asyncio.to_thread(start_cairn, nodes=3, shards=4),
+        asyncio.to_thread(start_cairn, standby=True),
+    )
+    await move(old, "start", "--to", new.data)
+    (stranger := Home(tmp_path)).secrets.mkdir()
+    create_authority(stranger, Home(old.data).read_charter().cluster_id)
+    for cairn, other, gateway in ((old, new, 5), (new, old, 6)):
+        ports, sockets = listening(cairn)
+        assert gateway in {port % 100 for _, port in ports}
+        contexts = [None, *map(client_context, (None, issue(stranger), issue(Home(other.data))))]
+        for address in ports:
+            assert address[0].startswith("127.")
+            replies = {reply_to(address, hello, tls) for hello in GREETINGS for tls in contexts}
+            assert replies == {b""}, address
+        member = client_context(issue(Home(cairn.data)))
+        assert any(reply_to(address, PING, member) for address in ports if address[1] % 100 == 0)
+        assert [path for path in sockets if not path.startswith((str(cairn.data), "/proc/"))] == []
+        assert cairn.data.stat().st_mode & 0o077 == 0
