@@ -24,7 +24,6 @@ from sim.workloads.fleet import allow_many_files
 
 _PATH = click.Path(path_type=Path)
 _EXISTING = click.Path(exists=True, path_type=Path)
-_PEERS = 3
 
 
 def _load_options(command: Any) -> Any:
@@ -92,7 +91,7 @@ def local(
 @click.option("--ca", type=_EXISTING, required=True, help="Made by `sim certificate`.")
 @click.option("--host", default="127.0.0.1", help="This machine, as the cluster reaches it.")
 @click.option("--bind", default="127.0.0.1")
-@click.option("--base-port", default=12000, help="The first scripted server's port.")
+@click.option("--ports", default="12000,12001,12002", help="One for each scripted server.")
 @click.option("--seconds", default=60.0)
 @click.option("--until", type=_PATH, help="End the load early once this file exists.")
 def external(
@@ -103,7 +102,7 @@ def external(
     ca: Path,
     host: str,
     bind: str,
-    base_port: int,
+    ports: str,
     seconds: float,
     until: Path | None,
     **given: Any,
@@ -111,7 +110,7 @@ def external(
     """Load and audit a running cluster. Faults come from outside, and end before the load does."""
     authority = Authority(ca)
     urls = tuple(f"https://{address}" for address in addresses.split(","))
-    names = [f"{host}:{base_port + number}" for number in range(_PEERS)]
+    names = [f"{host}:{port}" for port in ports.split(",")]
     site = Site(
         Target(server_name, urls, authority.certificate), authority.issue(host), names, bind
     )

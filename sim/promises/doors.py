@@ -4,7 +4,7 @@ import asyncio
 import random
 import ssl
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -18,6 +18,7 @@ from sim.wire.client import HttpClient
 PATIENCE_SECONDS = 240.0
 _HASTY_SECONDS = 2.0
 _LONGEST_WAIT_SECONDS = 70.0
+_LATER_WAIT_SECONDS = 30.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -99,8 +100,9 @@ class Doors:
         node says when it wakes. `url` takes the first attempt."""
         began, attempts, status, body = now(), 0, 0, b""
         wait = _HASTY_SECONDS if hasty else _LONGEST_WAIT_SECONDS
+        urls = self._in_turn(url)
         while now() < began + self.patience_seconds:
-            pool, url = self._pool(url or random.choice(self.urls)), None
+            pool = self._pool(next(urls))
             try:
                 async with asyncio.timeout(min(wait, self.patience_seconds)):
                     response = await pool.request(method, path, content, header, wait + 1)
@@ -111,7 +113,7 @@ class Doors:
             except OSError as error:
                 self.retries[type(error).__name__] += 1
                 if isinstance(error, TimeoutError):
-                    wait = min(1.5 * wait, _LONGEST_WAIT_SECONDS)
+                    wait = min(1.5 * wait, _LATER_WAIT_SECONDS)
                 elif isinstance(error, ConnectionRefusedError):
                     # Nothing was sent, so this attempt leaves no doubt.
                     await asyncio.sleep(min(0.02 + (now() - began) / 10, 1.0))
@@ -128,6 +130,13 @@ class Doors:
             self._recorder.note("wrong", request=request, status=status, body=shown, began=began)
             raise WrongAnswerError(f"{request} gave {status} {shown}")
         return answer
+
+    def _in_turn(self, first: str | None) -> Iterator[str]:
+        """No node comes again until all have been tried, so bad luck cannot use up the patience."""
+        if first:
+            yield first
+        while True:
+            yield from random.sample(self.urls, len(self.urls))
 
     def _pool(self, url: str) -> HttpClient:
         # A pool keeps few idle connections, and long polls would use them all up.

@@ -150,7 +150,6 @@ class World:
         options = {
             "preset": "public_chat",
             "room_version": str(version),
-            # If a contested topic loses, this one returns. `/sync` cannot say that a key is gone.
             "topic": "The first topic",
             "initial_state": [_ENCRYPTION] if encrypted else [],
         }

@@ -47,6 +47,11 @@ def change_the_state(record):
     first(record, "closed")["state"]["m.room.topic|"] = "$other"
 
 
+def sync_a_key_that_is_not_there(record):
+    state = first(record, "caught_up", lambda entry: entry["state"])["state"]
+    next(iter(state.values()))["m.room.name|"] = "$other"
+
+
 def change_old_state(record):
     first(record, "state_at")["state"].pop()
 
@@ -124,7 +129,7 @@ def overspend(record):
 
 DOCTORINGS = {
     "saved": [acknowledge_a_ghost, damage_an_upload],
-    "state": [change_the_state, change_old_state],
+    "state": [change_the_state, sync_a_key_that_is_not_there, change_old_state],
     "compacted": [say_plain_not_found, forge_the_answer, end_history_silently],
     "timelines": [show_twice, show_the_child_first, skip_an_event],
     "one_signer": [number_two_checkpoints_alike, answer_a_repeat_anew],

@@ -1,5 +1,10 @@
 """A short selection of fault schedules. `python -m sim.promises local` runs the rest."""
 
+import os
+import shutil
+import subprocess
+import sys
+
 import pytest
 
 from tests.faults.trials import verdict_of
@@ -18,3 +23,19 @@ def test_every_promise_holds(tmp_path, seed, nodes, engine, faults):
     verdict = verdict_of(tmp_path, faults, seed=seed, nodes=nodes, engine=engine)
     assert verdict["passed"], verdict["examples"]
     assert verdict["compactions"] > 0
+
+
+def can_make_hosts():
+    tools = all(map(shutil.which, ("unshare", "nsenter", "ip", "mkfs.ext4")))
+    if not (tools and os.geteuid() == 0 and os.access("/dev/loop-control", os.W_OK)):
+        return False
+    return subprocess.run(["unshare", "--net", "--mount", "true"]).returncode == 0
+
+
+@pytest.mark.skipif(not can_make_hosts(), reason="needs root, namespaces and loop devices")
+def test_every_promise_holds_through_a_partition_and_a_power_cut(tmp_path):
+    command = [sys.executable, "-m", "sim.promises", "local", "--hosts", "--nodes=3", "--seed=4"]
+    command += ["--rate=30", "--rooms=6", "--keep-newest=40", f"--out={tmp_path / 'trial'}"]
+    command += ["--fault=partition-leader", "--fault=power-all"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr

@@ -74,7 +74,13 @@ class RoomJudge:
                 self._same_state("/state", closed["room"], closed["state"], final)
         for entry in self._record["caught_up"]:
             for room, state in entry["state"].items():
-                self._same_state(f"the synced state of {entry['reader']}", room, state, final)
+                # Resolution removes a key if every contender fails, and `/sync` cannot say that.
+                told = {
+                    key: event_id
+                    for key, event_id in state.items()
+                    if key in final.get(room, ()) or not self._was_contested(room, event_id)
+                }
+                self._same_state(f"the synced state of {entry['reader']}", room, told, final)
         for entry in self._record["state_at"]:
             before = self._graphs[entry["room"]].oracle.state_before.get(entry["id"])
             if before is not None:
@@ -85,6 +91,11 @@ class RoomJudge:
             for event_id in filter(lambda each: self._is_ours(graph, each), graph.entries):
                 allowed = event_id not in graph.oracle.rejected
                 self._require("state", allowed, "the oracle rejects our event", event_id)
+
+    def _was_contested(self, room: str, event_id: str) -> bool:
+        graph = self._graphs[room]
+        is_contested = graph.entries.get(event_id, {}).get("contested")
+        return bool(is_contested) and event_id not in graph.oracle.rejected
 
     def _same_state(self, what: str, room: str, state: Json, final: dict[str, Json]) -> None:
         if room in final:
