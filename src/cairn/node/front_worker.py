@@ -26,6 +26,7 @@ from cairn.node.assignment import (
     run_worker,
 )
 from cairn.node.ports import bind_address
+from cairn.services.budget.scratch import Scratch
 from cairn.services.federation.sender import Sender
 from cairn.services.front import Front
 from cairn.services.site import Site
@@ -46,6 +47,7 @@ async def serve(assignment: Assignment) -> None:
     settings = Settings(assignment.settings)
     front = Front(name, charter.server_name, access.home.key_file, settings, cluster)
     front.service(Site).access = access
+    front.service(Scratch)  # Clears what an earlier run left.
     router = Router(ROUTES)
     server = HttpServer(front, router)
     server.dispatch = Gate(front, router, usher).answer

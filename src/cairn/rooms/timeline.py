@@ -12,11 +12,12 @@ import msgspec
 from cairn.cluster.shard import Shard
 from cairn.protocol.events import Event
 from cairn.rooms.event_store import LIVE, EventStore
-from cairn.rooms.head import Head
+from cairn.rooms.head import Head, save_head
 from cairn.rooms.model import END, START, Cursor, Gap, Page, Verdict
 from cairn.rooms.record import DISPLACED, Record
 from cairn.rooms.schema import (
     GAPS,
+    MOVES,
     NUMBER_BYTES,
     PLACES,
     TIMELINE,
@@ -29,6 +30,7 @@ MAX_PAGE = 1000
 _VACATED = bytes(NUMBER_BYTES)
 _DIGIT = 4
 _LONG_AGO = bytes(NUMBER_BYTES) + LIVE
+_decode_moves = msgspec.msgpack.Decoder(list[tuple[int, bytes]]).decode
 _decode_ids = msgspec.msgpack.Decoder(list[str]).decode
 
 
@@ -112,6 +114,11 @@ class Timeline:
         record = self._events.record(number)
         return (record and self._events.cursor(record)) or _LONG_AGO
 
+    def moves_of(self, number: int) -> list[tuple[int, Cursor]]:
+        """Each place that an event has left, with how many moves the room had had before."""
+        data = MOVES.get(self._shard, self._events.key(number))
+        return _decode_moves(data) if data else []
+
     # Writing.
 
     def place(self, record: Record, cursor: Cursor) -> None:
@@ -154,6 +161,10 @@ class Timeline:
             GAPS.put(self._shard, self._prefix + cursor, missing)
         self.place(record, cursor)
         self._events.save(record)
+        moves = [*self.moves_of(number), (self._head.moves, old[len(self._prefix) :])]
+        MOVES.put(self._shard, self._events.key(number), msgspec.msgpack.encode(moves))
+        self._head.moves += 1
+        save_head(self._shard, self._prefix, self._head)
 
 
 class GapFiller:

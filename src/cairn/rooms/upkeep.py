@@ -4,19 +4,22 @@ from contextlib import suppress
 from itertools import islice
 
 from cairn.cluster.operations import job
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard import Shard, now_ms
 from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.errors import MatrixError
+from cairn.rooms.head import save_head
 from cairn.rooms.importing import clear_some_staged
 from cairn.rooms.registry import OpenRooms
 from cairn.rooms.room import Room
-from cairn.rooms.schema import PREFIX_BYTES, STAGED
+from cairn.rooms.schema import ORIGINALS, PREFIX_BYTES, STAGED
 from cairn.storage.engine import prefix_end
 
 MERGE_EVENT = "org.matrix.dummy_event"
 """What Synapse sends for the same purpose, so clients already ignore it."""
 MAX_FORKED_S = 60
 MAX_SENDERS_TRIED = 20
+ORIGINALS_KEPT_MS = 5 * 86_400_000
+"""It leaves two of the seven days for the bytes to go from disk."""
 
 
 @job(1.0)
@@ -47,6 +50,19 @@ def release_resolvers(shard: Shard) -> None:
     for room in list(shard.local(OpenRooms).recent.values()):
         room.resolvers.forget_if_idle()
         room.chains.forget_if_idle()
+
+
+@job(3600.0)
+def erase_originals(shard: Shard) -> None:
+    for key, row in ORIGINALS.under(shard):
+        if int.from_bytes(row[:8]) < now_ms() - ORIGINALS_KEPT_MS:
+            room = shard.local(OpenRooms).by_prefix(key[:PREFIX_BYTES])
+            with room.writing():
+                ORIGINALS.delete(shard, key)
+                room.head.originals -= 1
+                save_head(shard, room.prefix, room.head)
+                room.resolvers.forget()
+        shard.pause()
 
 
 @job(10.0)

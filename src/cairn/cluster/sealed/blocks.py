@@ -99,3 +99,10 @@ class Block:
     def memory_bytes(self) -> int:
         contents = sum(map(len, self.keys)) + sum(map(len, filter(None, self.values)))
         return contents + _ROW_OVERHEAD_BYTES * len(self.keys) + 2 * len(self.data)
+
+
+def decode_block(data: bytes, codec: Codec) -> Block:
+    """Values and all."""
+    block = Block(data, codec)
+    _ = block.values
+    return block

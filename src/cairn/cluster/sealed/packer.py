@@ -67,3 +67,5 @@ def serve() -> None:
 
 
 PACKER = Packer()
+UNPACKER = Packer()
+"""For background reads, which should not queue behind a merge. It starts when first needed."""

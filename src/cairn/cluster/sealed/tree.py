@@ -1,15 +1,17 @@
 """One sealed table on one shard: hot rows in the engine, above runs in the vault."""
 
 import asyncio
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from itertools import count
 from typing import Any
 
-from cairn.cluster.sealed.blocks import Block, Codec, Entry
+from cairn.cluster.sealed.blocks import Block, Codec, ColumnCodec, Entry, decode_block
 from cairn.cluster.sealed.cache import BLOCKS, INDEXES, NEW_BLOBS, Blob, Cache, T
 from cairn.cluster.sealed.index import Index, decode_index
 from cairn.cluster.sealed.manifest import Manifest, Part
+from cairn.cluster.sealed.packer import UNPACKER
 from cairn.cluster.sealed.packing import RowTest
 from cairn.cluster.shard import Shard
 from cairn.cluster.tables import PAGE_ROWS
@@ -107,11 +109,22 @@ class Tree:
         return BLOCKS.get((self._number, part.blob, index.offsets[number]))
 
     def index(self, part: Part) -> Index:
-        return self._load(INDEXES, part, part.index_offset, part.size, decode_index)
+        async def decode(data: bytes) -> Index:
+            return decode_index(data)
+
+        return self._load(INDEXES, part, part.index_offset, part.size, decode)
 
     def block(self, part: Part, index: Index, number: int) -> Block:
+        codec = self.shape.codec
+        # Unpacking events takes milliseconds, which a background read must not spend on the loop.
+        is_elsewhere = self.shard.call.is_background and not isinstance(codec, ColumnCodec)
+
+        async def decode(data: bytes) -> Block:
+            work = partial(decode_block, bytes(data), codec)
+            return await UNPACKER.run(work) if is_elsewhere else work()
+
         start, end = index.offsets[number : number + 2]
-        return self._load(BLOCKS, part, start, end, lambda data: Block(data, self.shape.codec))
+        return self._load(BLOCKS, part, start, end, decode)
 
     def change_parts(self, added: list[Part], removed: list[Part]) -> None:
         self.manifest.change(added, removed)
@@ -131,7 +144,12 @@ class Tree:
         return await self.shard.host.vault.read(part.blob, start, end - start)
 
     def _load(
-        self, cache: Cache[T], part: Part, start: int, end: int, decode: Callable[[bytes], T]
+        self,
+        cache: Cache[T],
+        part: Part,
+        start: int,
+        end: int,
+        decode: Callable[[bytes], Awaitable[T]],
     ) -> T:
         """Suspends on a miss. Readers of the same bytes share one fetch."""
         key = (self._number, part.blob, start)
@@ -140,7 +158,7 @@ class Tree:
 
         async def fetch() -> T | None:
             try:
-                item = decode(await self.read(part, start, end))
+                item = await decode(await self.read(part, start, end))
             except (BlobMissing, Unavailable):
                 if self.manifest.has_blob(part.blob):
                     raise

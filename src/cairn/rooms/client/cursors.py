@@ -1,7 +1,8 @@
 """Pagination tokens: a place in one room's timeline.
 
 `c` and hex digits is a cursor. `p` and a number is a position in the room's shard, which is all
-that a front knows; it means the boundary just after everything up to that position.
+that a front knows; it means the boundary just after everything up to that position. A cursor
+may be followed by a trail (see `trails`).
 """
 
 import re
@@ -10,7 +11,8 @@ from cairn.protocol.errors import invalid_param
 from cairn.rooms.model import Cursor
 from cairn.rooms.room import Room
 
-_TOKEN = re.compile(r"c(?:[0-9a-f]{2}){0,1024}|p[0-9]{1,19}")
+_CURSOR = "(?:[0-9a-f]{2}){0,1024}"
+_TOKEN = re.compile(f"c{_CURSOR}(?:_[0-9]{{1,19}}-{_CURSOR}){{0,8}}|p[0-9]{{1,19}}")
 
 
 def cursor_token(cursor: Cursor) -> str:
@@ -25,5 +27,5 @@ def cursor_from(room: Room, token: str) -> Cursor:
     if not _TOKEN.fullmatch(token):
         raise invalid_param("This server did not issue that token")
     if token[0] == "c":
-        return bytes.fromhex(token[1:])
+        return bytes.fromhex(token[1:].partition("_")[0])
     return room.cursor_at(min(int(token[1:]), room.position))

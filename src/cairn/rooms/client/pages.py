@@ -1,5 +1,7 @@
 """Reading a room's past for one user: pages of the timeline, single events and their context."""
 
+from operator import itemgetter
+
 import msgspec
 
 from cairn.cluster.operations import operation
@@ -10,6 +12,7 @@ from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.rendering import render_state, with_room_id
 from cairn.rooms.client.sight import Sight, look_into, visibility_at
+from cairn.rooms.client.trails import Trail
 from cairn.rooms.model import (
     START,
     Checkpoint,
@@ -75,7 +78,7 @@ def read_messages(shard: Shard, room_id: str, viewer: Viewer, walk: Walk) -> Chu
     stop = None if walk.stop is None else cursor_from(room, walk.stop)
     if not walk.backwards:
         stop = end if stop is None else min(stop, end)
-    chunk, entries = _walk(sight, start, stop, walk)
+    chunk, entries = (_walk_back if walk.backwards else _walk)(sight, start, stop, walk)
     if walk.wanted.lazy_load_members:
         chunk.members = _members_of(sight, entries)
     return chunk
@@ -102,12 +105,16 @@ def read_context(
     if entry.cursor is None:
         nothing = Chunk(cursor_token(START), reached=cursor_token(START))
         return Context(sight.render(entry), nothing, nothing, []), None
-    back = Walk(None, None, True, limit // 2, wanted)
+    back, moves = Walk(None, None, True, limit // 2, wanted), sight.room.head.moves
     before, earlier = _walk(sight, entry.cursor, None, back)
     forth = Walk(None, None, False, limit - back.limit, wanted)
     after, later = _walk(sight, entry.after, _end_for(sight), forth)
+    if before.end is not None and moves == sight.room.head.moves:
+        before.end += Trail(cursor_from(sight.room, after.reached)).suffix(moves, has_gone_on=True)
     last = later[-1] if later else entry
-    state = last.state_after if last.state_after is not None else readable
+    # A former member sees their own later invites, but not the room as it was by then.
+    is_too_late = readable != sight.room.current and last.position > sight.standing.left_position
+    state = readable if last.state_after is None or is_too_late else last.state_after
     senders = {e.event.sender for e in (*earlier, entry, *later)}
     return Context(sight.render(entry), before, after, _state(sight, state, wanted, senders)), None
 
@@ -127,8 +134,22 @@ def _end_for(sight: Sight) -> Cursor:
     return sight.room.cursor_at(sight.standing.position)
 
 
-def _walk(
+def _walk_back(
     sight: Sight, start: Cursor, stop: Cursor | None, walk: Walk
+) -> tuple[Chunk, list[Entry]]:
+    head, trail = sight.room.head, Trail.of(walk.start, start)
+    while True:
+        moves = head.moves
+        chunk, entries = _walk(sight, start, stop, walk, trail)
+        if moves == head.moves:
+            break
+    if chunk.end is not None:
+        chunk.end += trail.suffix(moves, has_gone_on=chunk.end != chunk.start)
+    return chunk, entries
+
+
+def _walk(
+    sight: Sight, start: Cursor, stop: Cursor | None, walk: Walk, trail: Trail | None = None
 ) -> tuple[Chunk, list[Entry]]:
     """Never go from one side of a gap to the other within a chunk."""
     room, chunk = sight.room, Chunk(cursor_token(start))
@@ -154,6 +175,8 @@ def _walk(
             if len(shown) == walk.limit:
                 return _finish(sight, chunk, shown, at), shown
             at = (entry.cursor or START) if walk.backwards else entry.after
+            if trail and trail.has_shown(room, entry):
+                continue
             if walk.wanted.allows_room(room.room_id) and sight.wants(entry, walk.wanted):
                 shown.append(entry)
                 size += len(entry.event.json)
@@ -211,7 +234,7 @@ def _state(
             items[key] = number
             room.shard.pause()
     events = []
-    for (kind, _), number in items.items():
+    for (kind, _), number in sorted(items.items(), key=itemgetter(1)):  # As they are stored.
         event = render_state(room, number)
         if wanted.allows(kind, event.sender):
             events.append(with_room_id(event.json, room.room_id))

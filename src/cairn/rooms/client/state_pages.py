@@ -1,5 +1,10 @@
-"""A room's state for one user, a page at a time, since a room can have millions of members."""
+"""A room's state for one user, a page at a time, since a room can have millions of members.
 
+A state is listed by key, but its events are read by number, so that each packed block is unpacked
+once rather than once for each member in it.
+"""
+
+from collections.abc import Iterator
 from itertools import islice
 
 import msgspec
@@ -9,6 +14,7 @@ from cairn.cluster.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.client_format import client_json
 from cairn.protocol.errors import forbidden
+from cairn.protocol.events import Event
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.cursors import cursor_from
 from cairn.rooms.client.news import Viewer
@@ -16,9 +22,11 @@ from cairn.rooms.client.rendering import raw_content
 from cairn.rooms.client.sight import Sight, look_into, not_in_room
 from cairn.rooms.model import Checkpoint, StateVersion
 from cairn.rooms.registry import require_room
+from cairn.rooms.room import Room
 
 PAGE_EVENTS = 2000
 PAGE_BYTES = 2 << 20
+LISTED_EVENTS = 20_000
 
 
 class Selection(msgspec.Struct, array_like=True):
@@ -27,6 +35,8 @@ class Selection(msgspec.Struct, array_like=True):
     not_membership: str | None = None
     at: str | None = None
     """A pagination token."""
+    as_profiles: bool = False
+    """Members of a JSON object from user ID to profile, in place of events."""
 
     def allows(self, membership: str | None) -> bool:
         """With both conditions given, the specification asks for either to hold."""
@@ -42,6 +52,8 @@ Resume = tuple[StateVersion, StateKey]
 
 class StatePage(msgspec.Struct, array_like=True):
     events: list[bytes] = []
+    numbers: list[int] = []
+    """Listed, in rising order, but left for `read_listed`."""
     resume: Resume | None = None
     """Every page is of the same state, however the room changes meanwhile."""
     cut: Checkpoint | None = None
@@ -53,20 +65,33 @@ def read_state(
     shard: Shard, room_id: str, user_id: str, selection: Selection, resume: Resume | None
 ) -> StatePage:
     sight, readable = look_into(shard, room_id, Viewer(user_id))
-    room, page, size = sight.room, StatePage(), 0
+    room = sight.room
+    if selection.as_profiles and not sight.is_joined:
+        raise not_in_room()
     state, after = resume or (_state_at(sight, readable, selection.at), None)
     if state is None:
         return StatePage(cut=room.checkpoint)
-    kind = names.MEMBER if selection.only_members else None
-    for count, (key, number) in enumerate(room.state_items(state, type=kind, after=after), 1):
-        if not selection.only_members or selection.allows(room.graph.node(number).membership):
-            page.events.append(client_json(room.event(number)))
-            size += len(page.events[-1])
-        if count == PAGE_EVENTS or size > PAGE_BYTES:
+    page = StatePage()
+    for key, number in _listing(room, state, selection, after):
+        page.numbers.append(number)
+        if len(page.numbers) == LISTED_EVENTS:
             page.resume = (state, key)
             break
         shard.pause()
+    page.numbers.sort()
+    if resume is None and len(page.numbers) <= PAGE_EVENTS:
+        page.events, count = _render(room, selection, page.numbers)
+        del page.numbers[:count]
     return page
+
+
+@operation
+def read_listed(
+    shard: Shard, room_id: str, selection: Selection, numbers: list[int]
+) -> tuple[list[bytes], int]:
+    """For numbers from `read_state`, which checked the reader. Also gives how many it took."""
+    with shard.in_background():
+        return _render(require_room(shard, room_id), selection, numbers)
 
 
 @operation
@@ -80,32 +105,41 @@ def read_state_event(
 
 
 @operation
-def read_joined(
-    shard: Shard, room_id: str, user_id: str, after: str | None
-) -> tuple[list[bytes], str | None]:
-    """Members of a JSON object from user ID to profile, and the user to go on from."""
-    sight, _ = look_into(shard, room_id, Viewer(user_id))
-    if not sight.is_joined:
-        raise not_in_room()
-    members = list(islice(sight.room.members("join", after=after), PAGE_EVENTS))
-    profiles = []
-    for member, number in members:
-        content = sight.room.event(number).content
-        profile = {
-            name: value if isinstance(value := content.get(field), str) else None
-            for name, field in (("display_name", "displayname"), ("avatar_url", "avatar_url"))
-        }
-        profiles.append(msgspec.json.encode({member: profile})[1:-1])
-        shard.pause()
-    return profiles, members[-1][0] if len(members) == PAGE_EVENTS else None
-
-
-@operation
 def space_children(shard: Shard, room_id: str) -> list[str]:
     """The caller must know that its user is in the space."""
     room = require_room(shard, room_id)
     links = islice(room.state_items(type="m.space.child"), PAGE_EVENTS)
     return [child for (_, child), number in links if room.event(number).content.get("via")]
+
+
+def _listing(
+    room: Room, state: StateVersion, selection: Selection, after: StateKey | None
+) -> Iterator[tuple[StateKey, int]]:
+    if selection.as_profiles:
+        members = room.members("join", after=None if after is None else after[1])
+        return (((names.MEMBER, user_id), number) for user_id, number in members)
+    kind = names.MEMBER if selection.only_members else None
+    return room.state_items(state, type=kind, after=after)
+
+
+def _render(room: Room, selection: Selection, numbers: list[int]) -> tuple[list[bytes], int]:
+    parts, size = [], 0
+    for count, number in enumerate(numbers, 1):
+        if not selection.only_members or selection.allows(room.graph.node(number).membership):
+            parts.append((_profile if selection.as_profiles else client_json)(room.event(number)))
+            if (size := size + len(parts[-1])) > PAGE_BYTES:
+                return parts, count
+        room.shard.pause()
+    return parts, len(numbers)
+
+
+def _profile(member: Event) -> bytes:
+    content = member.content
+    profile = {
+        name: value if isinstance(value := content.get(field), str) else None
+        for name, field in (("display_name", "displayname"), ("avatar_url", "avatar_url"))
+    }
+    return msgspec.json.encode({member.state_key: profile})[1:-1]
 
 
 def _state_at(sight: Sight, readable: StateVersion, token: str | None) -> StateVersion | None:

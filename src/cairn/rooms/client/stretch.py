@@ -6,6 +6,7 @@ show, and a timeline that would end a key on the loser of a conflict starts afte
 """
 
 from collections.abc import Iterable
+from operator import itemgetter
 
 from msgspec.structs import replace
 
@@ -37,7 +38,6 @@ class Stretch:
             self._view = replace(view, state=replace(view.state, lazy_load_members=True))
         self._news = news
         self._since = since
-        self._through = through
         is_now = room.position <= through
         self._state = room.current if is_now else room.state_at(through) or EMPTY_STATE
         self._end = room.end if is_now else room.cursor_at(through)
@@ -76,7 +76,7 @@ class Stretch:
         changes_summary = old is None or any(kind in SUMMARY_TYPES for kind, _ in changes)
         if not self._view.state_after:
             self._rewind(changes, old, in_timeline)
-        for key, number in changes.items():
+        for key, number in sorted(changes.items(), key=itemgetter(1)):  # As they are stored.
             self._add(key, number)
             self._room.shard.pause()
         self._sent.update(changes, in_timeline)

@@ -41,10 +41,11 @@ class StateDigest:
 def digest_of(room: Room, state: StateVersion) -> tuple[str, int]:
     """A state's digest and size. Each ID is hashed again from the stored body, past all caches."""
     digest = StateDigest()
-    for number in _in_storage_order(room, state):
-        digest.add(compute_event_id(room.events.read(number)[1], room.version))
-        room.shard.pause()
-    return digest.finish(room.shard.pause), digest.count
+    with room.shard.in_background():
+        for number in _in_storage_order(room, state):
+            digest.add(compute_event_id(room.events.read(number)[1], room.version))
+            room.shard.pause()
+        return digest.finish(room.shard.pause), digest.count
 
 
 def _in_storage_order(room: Room, state: StateVersion) -> Iterator[int]:

@@ -24,7 +24,7 @@ def expire(room: Room, horizon: int) -> None:
         HORIZONS.put(shard, prefix, horizon.to_bytes(schema.NUMBER_BYTES))
         room.head.horizon = horizon
         save_head(shard, prefix, room.head)
-    for table in (schema.COVERED, schema.REDACTED_BY, schema.PLACES):
+    for table in (schema.COVERED, schema.REDACTED_BY, schema.PLACES, schema.MOVES):
         for key, _ in table.under(shard, prefix):
             if (number := int.from_bytes(key[-8:])) > horizon:
                 break

@@ -15,7 +15,7 @@ from cairn.protocol.names import StateKey
 from cairn.rooms import checkpoints, schema
 from cairn.rooms.compaction import cutting, expiry, verifying
 from cairn.rooms.model import Checkpoint
-from cairn.rooms.registry import OpenRooms, open_room, require_room, room_ids
+from cairn.rooms.registry import OpenRooms, require_room
 from cairn.rooms.room import Room
 
 MAX_ROWS = 1000
@@ -30,23 +30,6 @@ class Compaction(Struct):
     """An estimate of the JSON dropped, before packing."""
     checkpoint: Checkpoint | None
     """The new one. None for a dry run, and if there was nothing to cut."""
-
-
-class RoomUsage(Struct):
-    room_id: str
-    events: int
-    cut: int
-    horizon: int
-    """Like `cut`, a count of events from the start."""
-    message_bytes: int
-    state_bytes: int
-    """Both are JSON before packing. `cairn.cluster.sealed.usage` has real bytes, by table."""
-    oldest_ms: int | None
-    """When the first event past the cut arrived. None if there is none."""
-    newest_ms: int
-    oldest_anchor_ms: int | None
-    """Of those behind the cut."""
-    checkpoint_ms: int | None
 
 
 class Verification(Struct):
@@ -99,17 +82,10 @@ def reclaim_anchors(shard: Shard, index: int) -> None:
 
 
 @operation
-def room_usage(shard: Shard, index: int, after: str = "", limit: int = MAX_ROWS) -> list[RoomUsage]:
-    """A page of the shard's rooms, by ID. Empty only at the end."""
-    rooms = filter(None, (open_room(shard, room_id) for room_id in room_ids(shard, after)))
-    return [_usage(room) for room in islice(rooms, min(limit, MAX_ROWS))]
-
-
-@operation
 def verify_room(shard: Shard, room_id: str, every_digest: bool = False) -> Verification:
     """Unless `every_digest`, only the latest checkpoint's is recomputed."""
     room = require_room(shard, room_id)
-    with _compacting(room):
+    with _compacting(room), shard.in_background():
         problems = list(islice(verifying.problems(room, every_digest), MAX_PROBLEMS))
         return Verification(room_id, room.head.checkpoints, room.last_number, problems)
 
@@ -129,10 +105,13 @@ def checkpoint_state(
     if not 1 <= number <= room.head.checkpoints:
         raise not_found("The room has no such checkpoint")
     checkpoint = next(islice(checkpoints.chain(room), number - 1, None))
-    page = []
-    for key, event in islice(room.state_items(checkpoint.state, after=after), min(limit, MAX_ROWS)):
-        page.append((key, room.event_id(event)))
-        shard.pause()
+    page, items = [], room.state_items(checkpoint.state, after=after)
+    with shard.in_background():
+        for key, event in islice(items, min(limit, MAX_ROWS)):
+            # The current state has its IDs at hand. Any other takes unpacking a block.
+            newest = room.history.newest(key)
+            page.append((key, newest.event_id if newest.number == event else room.event_id(event)))
+            shard.pause()
     return page
 
 
@@ -146,24 +125,3 @@ def finish_cuts(shard: Shard) -> None:
 
 def _compacting(room: Room) -> AbstractContextManager[None]:
     return room.shard.lock(("compacting", room.prefix))
-
-
-def _usage(room: Room) -> RoomUsage:
-    def arrival_ms(number: int, last: int) -> int | None:
-        record = room.events.record(number) if number <= last else None
-        return None if record is None else record.received_s * 1000
-
-    room.shard.pause()
-    head, checkpoint = room.head, room.checkpoint
-    return RoomUsage(
-        room_id=room.room_id,
-        events=head.last,
-        cut=head.cut,
-        horizon=head.horizon,
-        message_bytes=head.message_bytes,
-        state_bytes=head.state_bytes,
-        oldest_ms=arrival_ms(head.cut + 1, head.last),
-        newest_ms=head.received_s * 1000,
-        oldest_anchor_ms=arrival_ms(head.horizon + 1, head.cut),
-        checkpoint_ms=None if checkpoint is None else checkpoint.created_ts,
-    )

@@ -27,6 +27,7 @@ from cairn.rooms.room import Room
 MAX_LIST_BYTES = 4 << 20
 MAX_MEMBERS_SEARCHED = 2000
 PAGE_EVENTS = 1000
+NEIGHBOURS = 3
 
 Body = tuple[str, bytes]
 """An event's ID and its JSON."""
@@ -104,9 +105,10 @@ class _Walk:
         self._lookups: dict[str, Lookup] = {}
         self._next: list[tuple[bool, int, int, Entry]] = []
 
-    def lookup(self, event_id: str) -> Lookup:
+    def lookup(self, event_id: str, child: int = 0) -> Lookup:
         if event_id not in self._lookups:
-            found = self._lookups[event_id] = self._room.lookup(event_id)
+            found = self._just_before(event_id, child) or self._room.lookup(event_id)
+            self._lookups[event_id] = found
             if not isinstance(found, Found) and self.reading.notice is None:
                 self.reading.notice = self._viewer.notice(event_id, found)
         return self._lookups[event_id]
@@ -117,13 +119,21 @@ class _Walk:
         while self._next and not has_more:
             entry = heapq.heappop(self._next)[-1]
             parents = [parent for parent in entry.event.prev_events if parent not in self._known]
-            if not any(isinstance(self.lookup(parent), Compacted) for parent in parents):
+            found = (self.lookup(parent, entry.number) for parent in parents)
+            if not any(isinstance(parent, Compacted) for parent in found):
                 events.append(self._viewer.show(entry))
                 size += len(entry.event.json)
                 self._visit(parents, is_direct=False)
             has_more = len(events) >= limit or size > MAX_LIST_BYTES
             self._room.shard.pause()
         return self.reading
+
+    def _just_before(self, event_id: str, child: int) -> Found | None:
+        """A parent is usually in its child's block, while its anchor could be in any."""
+        for number in range(child - 1, max(0, child - 1 - NEIGHBOURS), -1):
+            if (entry := self._room.entry(number)) and entry.event.event_id == event_id:
+                return Found(entry)
+        return None
 
     def _visit(self, event_ids: Iterable[str], is_direct: bool) -> None:
         for event_id in event_ids:
@@ -140,7 +150,8 @@ class _Walk:
 @operation
 def read_event(shard: Shard, index: int, origin: str, event_id: str) -> tuple[Reading, bool]:
     """The event if this shard has it for that server, and whether the shard has dropped anchors."""
-    room, found = find_event(shard, event_id)
+    with shard.in_background():
+        room, found = find_event(shard, event_id)
     if room and origin in room.joined_servers and is_allowed(room, origin):
         viewer = Viewer(room, origin)
         events = [viewer.show(found.entry)] if isinstance(found, Found) else []
@@ -153,7 +164,8 @@ def read_event(shard: Shard, index: int, origin: str, event_id: str) -> tuple[Re
 @operation
 def read_backfill(shard: Shard, room_id: str, origin: str, start: list[str], limit: int) -> Reading:
     room = shared_room(shard, room_id, origin)
-    return _Walk(room, origin, (), 0).run(start, limit)
+    with shard.in_background():
+        return _Walk(room, origin, (), 0).run(start, limit)
 
 
 @operation
@@ -168,8 +180,9 @@ def read_missing(
 ) -> Reading:
     room = shared_room(shard, room_id, origin)
     walk = _Walk(room, origin, {*earliest, *latest}, min_depth)
-    tips = [found.entry.event for found in map(walk.lookup, latest) if isinstance(found, Found)]
-    reading = walk.run([parent for tip in tips for parent in tip.prev_events], limit)
+    with shard.in_background():
+        tips = [found.entry.event for found in map(walk.lookup, latest) if isinstance(found, Found)]
+        reading = walk.run([parent for tip in tips for parent in tip.prev_events], limit)
     reading.events.sort(key=lambda event: event.depth)
     return reading
 
@@ -194,7 +207,8 @@ def read_auth_chain(shard: Shard, room_id: str, origin: str, event_id: str) -> R
     found = room.lookup(event_id)
     reading = Reading(room.version.identifier, notice=Viewer(room, origin).notice(event_id, found))
     if isinstance(found, Found):
-        reading.numbers = room.auth_chain([found.entry.event])
+        with shard.in_background():
+            reading.numbers = room.auth_chain([found.entry.event])
     return reading
 
 
@@ -217,7 +231,8 @@ def read_state_page(
 ) -> StatePage:
     """Part of a state or of its auth chain. The caller has checked who is asking."""
     room = require_room(shard, room_id)
-    links = room.state_and_chain(state, after, PAGE_EVENTS)
+    with shard.in_background():
+        links = room.state_and_chain(state, after, PAGE_EVENTS)
     numbers = [link.number for link in links if (link.in_chain if of_chain else link.in_state)]
     bodies = _bodies(room, numbers, with_json)
     is_short = len(bodies) < len(numbers)
@@ -234,9 +249,10 @@ def read_bodies(shard: Shard, room_id: str, numbers: list[int]) -> list[Body]:
 
 def _bodies(room: Room, numbers: list[int], with_json: bool) -> list[Body]:
     bodies, size = [], 0
-    for number in numbers:
-        bodies.append((room.event_id(number), room.event_json(number) if with_json else b""))
-        room.shard.pause()
-        if (size := size + len(bodies[-1][1])) > MAX_LIST_BYTES:
-            break
+    with room.shard.in_background():
+        for number in numbers:
+            bodies.append((room.event_id(number), room.event_json(number) if with_json else b""))
+            room.shard.pause()
+            if (size := size + len(bodies[-1][1])) > MAX_LIST_BYTES:
+                break
     return bodies

@@ -27,7 +27,7 @@ from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.identifiers import localpart_of, server_of
-from cairn.rooms.registry import open_room, require_room
+from cairn.rooms.registry import open_room, peek_head, require_room
 from cairn.rooms.room import Room
 from cairn.services.accounts.scatter import scatter
 from cairn.services.front import Front
@@ -100,8 +100,8 @@ def match_members(
     """The best matches among these rooms' remote members, and whether some were left out."""
     rooms = []
     for room_id in room_ids:
-        if room := open_room(shard, room_id):
-            rooms.append((room.member_count("join"), room_id))
+        if (head := peek_head(shard, room_id)) and head.tips:
+            rooms.append((head.member_counts.get("join", 0), room_id))
         shard.pause()
     matches: dict[str, Match] = {}
     for size, room_id in sorted(rooms):
@@ -114,7 +114,7 @@ def match_members(
 
 
 def _remote_members(room: Room) -> Iterator[tuple[str, JsonObject]]:
-    for user_id, number in list(room.members("join")):
+    for user_id, number in sorted(room.members("join"), key=lambda member: member[1]):
         if server_of(user_id) != room.shard.server_name:
             content = room.event(number).content
             yield user_id, {k: content[k] for k in MEMBER_FIELDS if isinstance(content.get(k), str)}
@@ -136,13 +136,19 @@ def match_users(
     """The best matches on this shard, and whether some were left out."""
     share = max(MAX_SCANNED // shard.host.shard_count, limit)
     scanned = list(islice(users_with_word(shard, max(words, key=len)), share))
-    shared, matches = set(own_rooms), []
+    named = []
     for user_id in set(scanned):
-        profile = decode_object(PROFILES.get(shard, user_id) or b"{}")
-        if (match := _match(user_id, profile, words)) and (rooms := rooms_of(shard, user_id)):
-            if user_id == searcher or shared.isdisjoint(rooms):
+        if match := _match(user_id, decode_object(PROFILES.get(shard, user_id) or b"{}"), words):
+            named.append(match)
+        shard.pause()
+    shared, matches, sharing = set(own_rooms), [], 0
+    for match in sorted(named, key=Match.rank):
+        if rooms := rooms_of(shard, match.user_id):
+            if match.user_id == searcher or shared.isdisjoint(rooms):
                 match.shares_room, match.rooms = False, rooms[:MAX_ROOMS_CHECKED]
             matches.append(match)
+            if (sharing := sharing + match.shares_room) > limit:
+                break  # No later match can outrank these.
         shard.pause()
     is_cut = len(scanned) == share or len(matches) > limit
     return sorted(matches, key=Match.rank)[:limit], is_cut

@@ -1,14 +1,14 @@
 """Reading an answer that holds a room's whole state, without holding it in memory.
 
-The answer goes to an unnamed scratch file and is indexed in place. Only a page of its events is
-ever parsed at once; the index costs a few hundred bytes an event.
+A large answer goes to a scratch file and is indexed in place. Only a page of its events is ever
+parsed at once; the index costs a few hundred bytes an event.
 """
 
 import asyncio
+import logging
 import mmap
-import tempfile
-from collections.abc import Awaitable, Callable, Iterator
-from typing import IO
+import weakref
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 
 import msgspec
 from msgspec import Raw
@@ -19,9 +19,12 @@ from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.protocol.names import CREATE, CREATE_KEY
 from cairn.protocol.versions import RoomVersion
+from cairn.services.budget.scratch import Scratch
 from cairn.services.federation.outside import remote
 from cairn.services.federation.verifier import Verifier
 from cairn.services.front import Front
+
+logger = logging.getLogger(__name__)
 
 MAX_ANSWER_BYTES = 2 << 30
 IN_MEMORY_BYTES = 8 << 20
@@ -53,16 +56,12 @@ _decode_outline = msgspec.json.Decoder(_Outline).decode
 
 
 async def fetch_state(front: Front, server: str, method: str, uri: str, body: Body) -> StateAnswer:
-    with tempfile.SpooledTemporaryFile(IN_MEMORY_BYTES, dir=str(front.key_file.parent)) as file:
-        async with remote(front).stream(server, method, uri, body, silence_s=SILENCE_S) as response:
-            while chunk := await response.content.readany():
-                file.write(chunk)
-                if file.tell() > MAX_ANSWER_BYTES:
-                    raise Unreachable(server, "The room's state is too large")
-        try:
-            return msgspec.json.decode(_contents(file), type=StateAnswer)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            raise Unreachable(server, f"The answer is malformed: {error}") from None
+    async with remote(front).stream(server, method, uri, body, silence_s=SILENCE_S) as response:
+        contents = await _contents(front, server, response.content.iter_any())
+    try:
+        return msgspec.json.decode(contents, type=StateAnswer)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise Unreachable(server, f"The answer is malformed: {error}") from None
 
 
 async def proves_version(
@@ -99,14 +98,36 @@ async def store_state(
             deferred += [index for event, index in reversed(sound) if event.event_id in waiting]
         # Depth is only a hint, so what came too early gets another turn while that helps.
         order = deferred if len(deferred) < len(order) else []
+    if verifier.is_missing_keys:
+        logger.warning(
+            "The state of %s lacks the events of servers whose keys could not be fetched. "
+            "A server in federation.notaries could vouch for those.",
+            room_id,
+        )
 
 
-def _contents(file: IO[bytes]) -> bytes | mmap.mmap:
-    if file.tell() <= IN_MEMORY_BYTES:
-        file.seek(0)
-        return file.read()
-    file.flush()
-    return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+async def _contents(front: Front, server: str, chunks: AsyncIterator[bytes]) -> bytes | mmap.mmap:
+    start = bytearray()
+    while len(start) <= IN_MEMORY_BYTES:
+        if not (chunk := await anext(chunks, b"")):
+            return bytes(start)
+        start += chunk
+    scratch = front.service(Scratch)
+    with scratch.create() as file:
+        try:
+            scratch.write(file, bytes(start))
+            async for chunk in chunks:
+                scratch.write(file, chunk)
+                if file.tell() > MAX_ANSWER_BYTES:
+                    raise Unreachable(server, "The room's state is too large")
+            file.flush()
+            mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        except BaseException:
+            scratch.remove(file.name)
+            raise
+    # Its blocks stay allocated for as long as any event refers to the mapping.
+    weakref.finalize(mapped, scratch.remove, file.name)
+    return mapped
 
 
 async def _by_depth(sources: list[Raw], verifier: Verifier) -> list[int]:

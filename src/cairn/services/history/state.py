@@ -1,9 +1,12 @@
-"""A room's state as one JSON body. A large one is streamed, so it needs a page of memory."""
+"""A room's state as one JSON body. A large one is streamed, holding a page and 8 B an event."""
 
+import heapq
+from array import array
 from collections.abc import AsyncIterator
+from itertools import islice
 
 from cairn.protocol.errors import not_found
-from cairn.rooms.client.state_pages import Selection, read_joined, read_state
+from cairn.rooms.client.state_pages import PAGE_EVENTS, Selection, read_listed, read_state
 from cairn.services.front import Front
 from cairn.services.history.markers import compacted_key
 
@@ -19,30 +22,25 @@ async def state_events(
         raise not_found("The state at that point has been compacted", signed)
 
     async def pages() -> AsyncIterator[list[bytes]]:
-        page = first
+        page, call, listed = first, front.cluster.call, [array("Q", first.numbers)]
         yield page.events
         while page.resume is not None:
-            page = await front.cluster.call(read_state, room_id, user_id, selection, page.resume)
-            yield page.events
+            page = await call(read_state, room_id, user_id, selection, page.resume)
+            listed.append(array("Q", page.numbers))
+        in_order, numbers = heapq.merge(*listed), list[int]()
+        while numbers := [*numbers, *islice(in_order, PAGE_EVENTS - len(numbers))]:
+            events, count = await call(read_listed, room_id, selection, numbers)
+            del numbers[:count]
+            yield events
 
-    if first.resume is None:
+    if not first.numbers:
         return opening + b",".join(first.events) + closing
     return _join(opening, pages(), closing)
 
 
 async def joined_members(front: Front, room_id: str, user_id: str) -> Body:
-    first, resume = await front.cluster.call(read_joined, room_id, user_id, None)
-
-    async def pages() -> AsyncIterator[list[bytes]]:
-        profiles, after = first, resume
-        yield profiles
-        while after is not None:
-            profiles, after = await front.cluster.call(read_joined, room_id, user_id, after)
-            yield profiles
-
-    if resume is None:
-        return b'{"joined":{%b}}' % b",".join(first)
-    return _join(b'{"joined":{', pages(), b"}}")
+    selection = Selection(as_profiles=True)
+    return await state_events(front, room_id, user_id, selection, b'{"joined":{', b"}}")
 
 
 async def _join(

@@ -1,0 +1,46 @@
+"""What a walk back through the timeline has already shown.
+
+An event moves back when a late link proves it to be an ancestor, which can put it in the path of a
+reader who has passed it once. So a token carries the stretches that its walk has read, each with
+how many moves the room had had by then.
+"""
+
+from typing import Self
+
+from msgspec import Struct
+
+from cairn.rooms.model import Cursor, Entry
+from cairn.rooms.room import Room
+
+MAX_STRETCHES = 8
+"""A new one starts only after a move."""
+
+
+class Trail(Struct, frozen=True):
+    low: Cursor
+    stretches: tuple[tuple[int, Cursor], ...] = ()
+    """A count of moves and an upper end. Each reaches down to the next, and the last to `low`."""
+
+    @classmethod
+    def of(cls, token: str | None, cursor: Cursor) -> Self:
+        """For a token that `cursor_from` has accepted."""
+        parts = (part.partition("-") for part in (token or "").split("_")[1:])
+        return cls(cursor, tuple((int(moves), bytes.fromhex(high)) for moves, _, high in parts))
+
+    def has_shown(self, room: Room, entry: Entry) -> bool:
+        if not self.stretches or self.stretches[0][0] == room.head.moves:
+            return False
+        moves, low = room.order.moves_of(entry.number), self.low
+        for count, high in reversed(self.stretches):
+            was_at = next((cursor for before, cursor in moves if before >= count), None)
+            if was_at is not None and low <= was_at < high:
+                return True
+            low = high
+        return False
+
+    def suffix(self, moves: int, has_gone_on: bool) -> str:
+        """For the token at the end of a page that was read after so many moves."""
+        stretches = self.stretches
+        if has_gone_on and not (stretches and stretches[-1][0] == moves):
+            stretches = (*stretches, (moves, self.low))[-MAX_STRETCHES:]
+        return "".join(f"_{count}-{high.hex()}" for count, high in stretches)
