@@ -12,6 +12,7 @@ import click
 
 from sim.matrix.signing import Json
 from sim.options import Options, workload_options
+from sim.scenarios.command import scenario
 from sim.servers.authority import Authority
 from sim.servers.processes import LaunchError
 from sim.workloads import bench, parts
@@ -36,7 +37,7 @@ def run(rates: tuple[float, ...], **given: Any) -> None:
     """Offer load at each rate in turn. Fails if anything is wrong or undelivered."""
     options = Options(**given)
     with options.prepare() as (fleet, server):
-        runner = bench.Bench(fleet, server, options.drain)
+        runner = bench.Bench(fleet, server, options.drain, options.meddling(server))
         warmup = [_stage(runner, rates[0], options.warmup)] if options.warmup else []
         stages = [_stage(runner, rate, options.seconds) for rate in rates]
     _conclude(options.spec, options.target, warmup, stages, must_complete=True)
@@ -51,7 +52,7 @@ def search(rate: float, precision: float, **given: Any) -> None:
     options = Options(**given)
     stages: list[Json] = []
     with options.prepare() as (fleet, server):
-        runner = bench.Bench(fleet, server, options.drain)
+        runner = bench.Bench(fleet, server, options.drain, options.meddling(server))
         warmup = [_stage(runner, rate, options.warmup)] if options.warmup else []
 
         def holds(trial: float) -> bool:
@@ -101,6 +102,9 @@ def certificate(directory: Path, hosts: tuple[str, ...]) -> None:
     authority = Authority(directory)
     files = dataclasses.asdict(authority.issue(*hosts)) | {"ca": authority.certificate}
     click.echo(json.dumps(files, default=str, indent=2))
+
+
+cli.add_command(scenario)
 
 
 def main() -> None:

@@ -40,14 +40,17 @@ class Federation:
         for target in targets:
             self.commons.keyring.add_target(target)
 
-    async def add_server(self, name: str | None = None) -> RemoteServer:
-        """Start a server called `host:port`, by default on a free loopback port."""
+    async def add_server(self, name: str | None = None, port: int | None = None) -> RemoteServer:
+        """Start a server called `host:port`, by default on a free loopback port.
+
+        With `port` it listens there instead, and the target needs that in `federation.hosts`.
+        """
         if name is None:
             self._ports.append(free_port())
             name = f"127.0.0.1:{self._ports[-1]}"
         server = RemoteServer(Signer(name, self._seed), self.commons)
         self.commons.keyring.add_signer(server.signer)
-        port = int(name.rpartition(":")[2])
+        port = port or int(name.rpartition(":")[2])
         self._listeners[name] = HttpServer(server.answer, self._bind, port, self._tls)
         await self.revive(server)
         return server
