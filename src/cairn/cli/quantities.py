@@ -1,24 +1,14 @@
-"""Sizes and durations on the command line."""
+"""Sizes, durations and times on the command line."""
 
 from datetime import UTC, datetime
 
-import click
-import humanfriendly
+from cairn.cluster.quantities import parse_seconds
 
 
-def size_bytes(text: str) -> int:
-    try:
-        return int(humanfriendly.parse_size(text))
-    except humanfriendly.InvalidSize:
-        raise click.BadParameter(f"{text!r} is not a size such as 600GB.") from None
+def duration_ms(text: str) -> int:
+    """These say what to delete, so a bare 30 is not taken for seconds."""
+    return int(parse_seconds(text, needs_unit=True) * 1000)
 
 
 def format_time(time_ms: int) -> str:
     return f"{datetime.fromtimestamp(time_ms / 1000, UTC):%Y-%m-%d %H:%M} UTC"
-
-
-def duration_ms(text: str) -> int:
-    try:
-        return int(humanfriendly.parse_timespan(text) * 1000)
-    except humanfriendly.InvalidTimespan:
-        raise click.BadParameter(f"{text!r} is not a duration such as 30d.") from None

@@ -3,8 +3,9 @@
 from collections.abc import Mapping
 from typing import Any, ClassVar, TypeVar, cast
 
-import humanfriendly
 import msgspec
+
+from cairn.cluster.quantities import parse_seconds, parse_size
 
 
 class Size(int):
@@ -40,12 +41,8 @@ class Settings:
 
 
 def _parse_quantity(kind: type, value: object) -> Size | Seconds:
-    try:
-        if kind is Size:
-            return Size(humanfriendly.parse_size(str(value)))
-        if kind is Seconds:
-            return Seconds(humanfriendly.parse_timespan(str(value)))
-    except (humanfriendly.InvalidSize, humanfriendly.InvalidTimespan) as error:
-        example = "a size such as 600GB" if kind is Size else "a duration such as 24h"
-        raise ValueError(f"Expected {example}, got {value!r}") from error
+    if kind is Size:
+        return Size(parse_size(str(value)))
+    if kind is Seconds:
+        return Seconds(parse_seconds(str(value)))
     raise NotImplementedError(kind)

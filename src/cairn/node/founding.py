@@ -5,12 +5,12 @@ import shutil
 from dataclasses import dataclass
 from typing import Any
 
-import humanfriendly
 import tomli_w
 
 from cairn.cluster.allowances import check_budget
 from cairn.cluster.certificates import create_authority
 from cairn.cluster.home import Charter, Home, SetupError, write_whole
+from cairn.cluster.quantities import parse_size
 from cairn.cluster.roster import NodeEntry, Roster
 from cairn.protocol.identifiers import is_server_name
 from cairn.protocol.signing import SigningKey
@@ -59,8 +59,8 @@ def found(home: Home, founding: Founding, settings: dict[str, Any]) -> Charter:
 
 def parse_budget(text: str) -> int:
     try:
-        return int(humanfriendly.parse_size(text))
-    except humanfriendly.InvalidSize as error:
+        return parse_size(text)
+    except ValueError as error:
         raise SetupError(f"A budget is a size such as 600GB, which {text!r} is not.") from error
 
 

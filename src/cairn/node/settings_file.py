@@ -5,6 +5,7 @@ import json
 import re
 import ssl
 import tomllib
+import unicodedata
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
@@ -52,15 +53,27 @@ def known_sections() -> dict[str, type[Section]]:
 
 def _read(file: Path) -> Tables:
     try:
-        tables = tomllib.loads(file.read_text(encoding="utf-8"))
+        text = file.read_text(encoding="utf-8-sig")
+        tables = tomllib.loads(text)
     except FileNotFoundError:
         return {}
-    except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
-        raise SetupError(f"{file} is not valid TOML: {error}") from error
+    except UnicodeDecodeError as error:
+        raise SetupError(f"{file} is not UTF-8 ({error}). Save it as that.") from error
+    except tomllib.TOMLDecodeError as error:
+        raise SetupError(f"{file} is not valid TOML: {error}.{_culprit(text, error)}") from error
     for name, values in tables.items():
         if not isinstance(values, dict):
             raise SetupError(f"{file}: put `{name}` under the [table] that it belongs to.")
     return tables
+
+
+def _culprit(text: str, error: tomllib.TOMLDecodeError) -> str:
+    """Pasted spaces and quotes look right. The line is not shown, as it may hold a secret."""
+    if place := re.search(r"line (\d+), column (\d+)", str(error)):
+        found = text.split("\n")[int(place[1]) - 1][int(place[2]) - 1 :][:1]
+        if found and not found.isalnum():
+            return f" The character there is {unicodedata.name(found, repr(found))}."
+    return ""
 
 
 def _override(tables: Tables, override: str, sections: Mapping[str, type[Section]]) -> None:

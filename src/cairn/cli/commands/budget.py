@@ -11,7 +11,8 @@ from rich.table import Table
 from cairn.cli import options
 from cairn.cli.batches import ADMIN, room_path
 from cairn.cli.connect import AdminClient
-from cairn.cli.quantities import duration_ms, format_time, size_bytes
+from cairn.cli.quantities import duration_ms, format_time
+from cairn.cluster.quantities import parse_size
 
 
 @click.group("budget")
@@ -32,7 +33,7 @@ def show(directory: Path, as_json: bool) -> None:
 
 
 @command.command("set")
-@click.argument("size", type=size_bytes)
+@click.argument("size", type=parse_size)
 @options.directory_option
 def set_budget(size: int, directory: Path) -> None:
     """Set the budget. If use is above SIZE, the oldest messages are dropped for good."""
