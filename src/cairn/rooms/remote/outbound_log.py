@@ -169,7 +169,9 @@ class OutboundLog:
         for server, reached in behind.items():
             if cursors[lane := lane_of(server)] is level:
                 cursors[lane] = Cursor(number)
-            cursors[lane].behind[server] = reached
+            # Another front may have got further. Numbering resumes from the cursors, so they
+            # must never point at rows that are gone.
+            cursors[lane].behind[server] = max(reached, self._first - 1)
         for lane, cursor in cursors.items():
             if number >= self._cursors[lane].number:
                 self._cursors[lane] = cursor
@@ -273,15 +275,17 @@ class OutboundLog:
     def _wake(self, mask: int, is_urgent: bool) -> None:
         if not (is_urgent or mask & self._idle_mask):
             return
+        # Built anew, as polls from before a change of lanes overlap the present ones.
+        self._idle_mask = 0
         for poll in self._polls:
-            if poll.mask & mask:
-                self._idle_mask &= ~poll.mask
-                if is_urgent:
-                    poll.wake()
-                elif poll.not_before:
-                    poll.timer.cancel()
-                    wait_s, poll.not_before = poll.not_before - time.monotonic(), 0.0
-                    poll.timer = asyncio.get_running_loop().call_later(max(wait_s, 0), poll.wake)
+            if not poll.mask & mask:
+                self._idle_mask |= poll.mask if poll.not_before else 0
+            elif is_urgent:
+                poll.wake()
+            elif poll.not_before:
+                poll.timer.cancel()
+                wait_s, poll.not_before = poll.not_before - time.monotonic(), 0.0
+                poll.timer = asyncio.get_running_loop().call_later(max(wait_s, 0), poll.wake)
 
 
 def _addressed(row: Pdu | DurableEdu, in_room: Recipients) -> Recipients:
