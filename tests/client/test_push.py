@@ -164,6 +164,17 @@ async def test_notifications_are_listed_in_pages(ada, bob, room):
     assert await page(only="highlight") == ([(ids[2], False)], None)
 
 
+async def test_a_returning_device_gets_right_counts_for_a_room_that_was_quiet(ada, bob, room):
+    await ada.say(room, "one", "two")
+    await bob.now()
+    other_filter = room_filter(timeline={"limit": 7})
+    assert section(await bob.now(other_filter), room) is None
+    for count in (3, 4):
+        await ada.say(room, "more")
+        unread = section(await bob.now(other_filter), room)["unread_notifications"]
+        assert unread["notification_count"] == count
+
+
 async def test_pages_of_notifications_run_across_many_rooms(ada, bob):
     rooms = [await bob.join(await ada.create_room()) for _ in range(60)]
     sent = []

@@ -125,7 +125,10 @@ def room_keys_page(
 @operation
 def delete_room_keys(shard: Shard, user_id: str, version: int, scope: list[str]) -> Backup:
     version = read_backup(shard, user_id, version).version
-    while page := room_keys_page(shard, user_id, version, scope, None):
+    after = None
+    # Starting each page from the top would pass over every key deleted so far.
+    while page := room_keys_page(shard, user_id, version, scope, after):
+        after = page[-1].room_id, page[-1].session_id
         backup = read_backup(shard, user_id, version)
         backup.count -= len(page)
         _note_change(shard, user_id, backup, -sum(key.size for key in page))

@@ -28,8 +28,8 @@ class Want(msgspec.Struct, array_like=True, gc=False):
     is_unsent: bool = False
     """The reader has nothing of this room, though they may have been in it for long."""
     view: int = 0
-    is_counted: bool = False
-    """The reader has this room's unread counts, and needs them only if there is news."""
+    needs_count: bool = False
+    """Give the room's unread counts even if it has no news."""
 
 
 class Question(msgspec.Struct, array_like=True):
@@ -64,7 +64,7 @@ def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
         else:
             if news := _joined(sight, question, want, answer.position, typists):
                 answer.joined.append(news)
-            if (news or not want.is_counted) and question.views[want.view] != QUIET:
+            if (news or want.needs_count) and question.views[want.view] != QUIET:
                 answer.unread[room.room_id] = unread_in(sight, answer.position)
         shard.pause()
     return answer

@@ -4,15 +4,25 @@ from collections.abc import Iterator
 from typing import Generic, TypeVar
 
 import msgspec
+from lru import LRU
 
+from cairn.cluster.shard import Shard
 from cairn.cluster.tables import Retention, Table
 from cairn.rooms.client.updates import ROOM, DeviceChange, Receipt
 from cairn.rooms.room import Room
 
 T = TypeVar("T", Receipt, DeviceChange)
 
+MAX_MARKS = 8192
+
 _ROW, _INDEX = b"\0", b"\1"
 _encode = msgspec.msgpack.Encoder().encode
+
+
+class _Marks:
+    def __init__(self, shard: Shard) -> None:
+        self.newest: LRU[bytes, int] = LRU(MAX_MARKS)
+        """By table and room, a position past which there is no row. A quiet room needs no scan."""
 
 
 class Latest(Generic[T]):
@@ -32,6 +42,7 @@ class Latest(Generic[T]):
             self.table.delete(shard, room.prefix + _ROW + old)
         self.table.put(shard, room.prefix + _INDEX + subject, position)
         self.table.put(shard, room.prefix + _ROW + position, _encode(update))
+        shard.local(_Marks).newest[self.table.prefix + room.prefix] = shard.position
         ROOM.publish(shard, room.room_id, update)
 
     def delete(self, room: Room, subject: bytes) -> None:
@@ -41,19 +52,33 @@ class Latest(Generic[T]):
 
     def newest(self, room: Room, since: int, through: int, limit: int) -> list[T]:
         """The last `limit` updates in a stretch of positions, oldest first."""
+        if self._is_quiet(room, since):
+            return []
         start, end = (room.prefix + _ROW + (at + 1).to_bytes(8) for at in (since, through))
         rows = self.table.scan(room.shard, start, end, limit, reverse=True)
         return [self._decode.decode(value) for _, value in reversed(rows)]
 
     def after(self, room: Room, since: int) -> Iterator[T]:
         """Read lazily, oldest first."""
+        if self._is_quiet(room, since):
+            return
         stem = room.prefix + _ROW
         for _, value in self.table.under(room.shard, stem, stem + (since + 1).to_bytes(8)):
             yield self._decode.decode(value)
 
     def about(self, room: Room, subject_prefix: bytes) -> list[T]:
+        if self._is_quiet(room, 0):
+            return []
         rows = self.table.under(room.shard, room.prefix + _INDEX + subject_prefix)
         return [update for _, position in rows if (update := self._at(room, position))]
+
+    def _is_quiet(self, room: Room, since: int) -> bool:
+        marks, key = room.shard.local(_Marks).newest, self.table.prefix + room.prefix
+        if (newest := marks.get(key)) is None:
+            start, end = room.prefix + _ROW, room.prefix + _INDEX
+            last = self.table.scan(room.shard, start, end, 1, reverse=True)
+            newest = marks[key] = int.from_bytes(last[0][0][len(start) :]) if last else 0
+        return newest <= since
 
     def _at(self, room: Room, position: bytes) -> T | None:
         value = self.table.get(room.shard, room.prefix + _ROW + position)

@@ -230,6 +230,8 @@ class RoomReader:
     ) -> None:
         """Put each room that has anything to tell in the question, or else in `outside`."""
         views: dict[View, int] = {}
+        # Counting is the dear part, so a quiet room waits until something happens in it.
+        stirred = {tail.room_id for tail in self._watcher.changed}
         question.wants, is_first = [], question.since is None
         for room_id, held in rooms.items():
             view = self._scope.view_of(room_id)
@@ -240,7 +242,7 @@ class RoomReader:
             if is_joined or ((is_news or is_unsent) and not held.shown):
                 index = views.setdefault(view, len(views))
                 want = Want(room_id, held.room_position, not is_joined, is_news, is_unsent, index)
-                want.is_counted = room_id in self.unread
+                want.needs_count = room_id in stirred and room_id not in self.unread
                 question.wants.append(want)
             elif (is_news or is_unsent) and view is not QUIET:
                 fetched.outside[room_id] = held

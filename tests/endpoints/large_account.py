@@ -1,0 +1,136 @@
+"""Times the syncs of a member of 1,000 rooms, ten of them huge, and prints a Markdown table.
+
+    python -m tests.endpoints.large_account [MEMBERS_OF_A_HUGE_ROOM]
+
+It exits with 1 if a first sliding window takes 100 ms, or a first `/sync` 1 s, in the median.
+"""
+
+import asyncio
+import statistics
+import sys
+import tempfile
+from pathlib import Path
+
+from sim.remote.federation import Federation
+from sim.servers.authority import Authority
+from sim.target import Target
+from tests.client.readers import LAZY, SLIDING, Member, room_filter
+from tests.endpoints.meter import Meter
+from tests.endpoints.room_cases import WINDOW
+from tests.endpoints.world import crowd, each
+from tests.rigs.cairn import running_cairn
+
+ROOMS, HUGE_ROOMS, READERS = 1000, 10, 5
+SETTINGS = {"processes.fronts": "1", "processes.shard_workers": "4"}
+FILTER = room_filter(state=LAZY)
+SYNC = "/_matrix/client/v3/sync"
+WINDOW_LIMIT_MS, SYNC_LIMIT_MS = 100, 1000
+
+
+class Scene:
+    """Each reader is in every room, and has read none of its ten messages."""
+
+    def __init__(self, server):
+        self.server = server
+        self.target = Target.of(server)
+
+    async def build(self, huge_members):
+        self.owner = await Member(self.target).register("owner")
+        self.readers = [await Member(self.target).register(f"r{n}") for n in range(READERS)]
+        self.rooms = await each(self._furnish, range(ROOMS))
+        with Federation(self.server.authority.issue(), self.target) as peers:
+            await each(lambda room: _fill(peers, room, huge_members), self.rooms[:HUGE_ROOMS])
+
+    async def _furnish(self, number):
+        room_id = await self.owner.create_room(name=f"Room {number}")
+        for reader in self.readers:
+            await reader.join(room_id)
+        await self.owner.say(room_id, *"0123456789")
+        return room_id
+
+    async def restart(self):
+        """Empties every cache."""
+        await asyncio.to_thread(self.server.stop)
+        await asyncio.to_thread(self.server.start)
+        self.meter = Meter(self.server)
+        await self.meter.calibrate()
+        for member in (self.owner, *self.readers):
+            member.close()
+            await member.call("GET", "account", "whoami")
+
+    async def first_window(self, reader):
+        cost, response = await self.meter.cost(reader.ask("POST", SLIDING, WINDOW))
+        reply = response.ok()
+        assert (len(reply["rooms"]), reply["lists"]["all"]["count"]) == (20, ROOMS)
+        assert set(self.rooms[:HUGE_ROOMS]) <= reply["rooms"].keys()
+        return cost
+
+    async def sync(self, reader, room_count):
+        query = {"filter": FILTER, "since": reader.since, "set_presence": "offline"}
+        cost, response = await self.meter.cost(reader.ask("GET", SYNC, **query))
+        reply = response.ok()
+        assert len(reply.get("rooms", {}).get("join", ())) == room_count
+        reader.since = reply["next_batch"]
+        return cost
+
+    async def syncs_after_news(self, room_count):
+        await each(lambda room_id: self.owner.say(room_id, "news"), self.rooms[:room_count])
+        await asyncio.sleep(1)
+        return [await self.sync(reader, room_count) for reader in self.readers]
+
+
+async def _fill(peers, room_id, members):
+    peer = await peers.add_server()
+    room = await peers.link(peer).join(room_id, peer.user("first"))
+    for first in range(0, members, 1000):
+        users = [peer.user(number) for number in range(first, min(first + 1000, members))]
+        await crowd(peers.link(peer), room, users)
+
+
+def report(name, costs):
+    walls = [cost.wall_ms for cost in costs]
+    median, cpu = statistics.median(walls), statistics.median(cost.cpu_ms for cost in costs)
+    print(f"| {name} | {median:.1f} | {max(walls):.1f} | {cpu:.1f} |", flush=True)
+    return median
+
+
+async def measure(scene):
+    print("| Request | Median | Worst | Server CPU |\n|---|--:|--:|--:|")
+    cold_windows, cold_syncs = [], []
+    for reader in scene.readers[:3]:
+        await scene.restart()
+        cold_windows.append(await scene.first_window(reader))
+    for reader in scene.readers[:3]:
+        await scene.restart()
+        cold_syncs.append(await scene.sync(reader, ROOMS))
+    # The rooms are open by now, but this front has never seen these two devices.
+    await scene.owner.say(scene.rooms[0], "news")
+    returning = [await scene.sync(reader, 1) for reader in scene.readers[:2]]
+    for reader in scene.readers:
+        reader.since = None
+    window_ms = report("First window", [await scene.first_window(r) for r in scene.readers])
+    report("First window, as the first request after a restart", cold_windows)
+    sync_ms = report("First `/sync`", [await scene.sync(r, ROOMS) for r in scene.readers])
+    report("First `/sync`, as the first request after a restart", cold_syncs)
+    for count in (0, 1, 10, 100, 1000):
+        report(f"`/sync` with news in {count:,} rooms", await scene.syncs_after_news(count))
+    report("`/sync` with news in 1 room, from a device that the front has forgotten", returning)
+    return window_ms < WINDOW_LIMIT_MS and sync_ms < SYNC_LIMIT_MS
+
+
+async def run(server, huge_members):
+    scene = Scene(server)
+    await scene.build(huge_members)
+    return await measure(scene)
+
+
+def main(huge_members=20_000):
+    with tempfile.TemporaryDirectory() as directory:
+        authority = Authority(Path(directory, "authority"))
+        place = Path(directory, "cairn")
+        with running_cairn(place, authority, shards=4, settings=SETTINGS) as server:
+            sys.exit(not asyncio.run(run(server, huge_members)))
+
+
+if __name__ == "__main__":
+    main(*map(int, sys.argv[1:]))

@@ -1,0 +1,33 @@
+"""Keeps the endpoint benchmark whole. Its timings are not judged here."""
+
+import asyncio
+
+from cairn.api.http import ROUTES
+from cairn.api.router import Router
+from cairn.node.modules import import_everything
+from tests.endpoints.measure import CASES, SETTINGS
+from tests.endpoints.world import World
+
+# Scripted servers cannot write the events of room versions 1 and 2, which it is for.
+UNTIMED = ["PUT /_matrix/federation/v1/invite/{room_id}/{event_id}"]
+
+
+def test_every_client_and_federation_handler_has_a_case():
+    import_everything()
+    router = Router(ROUTES)
+    timed = {router.find(c.method, c.path.partition("?")[0])[0].endpoint for c in CASES}
+    public = [route for route in ROUTES if route[1].startswith(("/_matrix/", "/.well-known/"))]
+    assert sorted(f"{m} {path}" for m, path, h in public if h not in timed) == sorted(UNTIMED)
+
+
+async def test_every_case_succeeds(start_cairn):
+    world = await World(
+        await asyncio.to_thread(start_cairn, shards=4, settings=SETTINGS), 0.02
+    ).build()
+    refused = {}
+    for case in CASES:
+        response = await (await case.ready(world))
+        if response.status != 200 or b'"errcode"' in response.body or b'"error"' in response.body:
+            refused[case.label] = response.body[:200]
+    world.close()
+    assert not refused, "\n".join(f"{label}: {body}" for label, body in refused.items())
