@@ -1,0 +1,57 @@
+# Checking the promises from outside
+
+## The problem
+
+Each part had fault tests, written with knowledge of its code and so with its assumptions. None ran
+rooms, federation, accounts, compaction and a move through the same faults at once. The checker in
+`sim/promises/` was written from the promises and the manual, and committed (59c6674) before any of
+the server was read. The shape of the compacted answer came from asking a running server.
+
+## Decisions
+
+**Record first, judge later.** The load only writes down what it sent and got. A judge that is wrong
+can be mended and run again on the same record, which happened once (below), and Synapse's resolution
+code does not slow the load. Judging inline, as `everyday` does, was only reasoned about.
+
+**A load of its own, not `everyday`'s fleet.** The fleet keeps tallies rather than a history, forgets
+old events, and has no conflicting state. The oracle needs every event. The price is scale: the checker
+is one process. At 250 events/s on a busy machine it passed, but with a p99 of 11 s before any fault.
+
+**Peers hold back during the whole run, not only in the audit.** Otherwise a lost remote event returns
+as the missing parent of the next one, seconds later. A peer withholds what the server wrote, showed to
+a client, or acknowledged when it had all the parents. An event that may be in the inbox is still served.
+
+**Survival has two tests.** A compacted event has only its signed answer, which the server could give
+wrongly. So every acknowledged event must also be an ancestor of the room's last event.
+
+**Reads wait, and writes are hasty.** A stale read needs a request that reaches a paused owner and is
+still open when it wakes. So reads wait 70 s. Sends move on after 2 s, which leaves abandoned attempts to
+land late and tests transaction IDs. With fencing planted out, reads that were answered 4 to 5 s after they
+began gave value 12 where 13 and 14 had been acknowledged.
+
+**One machine, with real kernels' faults.** No separate machines could be had. Namespaces give real
+partitions, and ext4's shutdown call on a loop device drops unsynced writes as a power cut does. A wrong
+static neighbour entry drops packets silently, in one direction, with no firewall. This does not test a
+disk's own cache, and the clock jumps reach only Python.
+
+## What it found
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| Synced state kept a topic that `/state` and the oracle lacked (seeds 5 and 9) | Two topics conflicted, and their sender had lost power, so resolution removed the key. `/sync` cannot express that | The manual overclaimed, and now says so. The judge allows exactly this: a contested, accepted event whose key the oracle lacks |
+| One cut link between two healthy nodes stalls the requests that need it, until it heals | Both still reach the log, so neither loses its shards, and no call is relayed | Open. It costs time only, but without bound |
+| A node on a saturated link stalls its rooms | Its small heartbeats still pass | Open, likewise |
+| `KeyError` in a callback when a front stops | Two errands of one user are cancelled, the later first | Harmless; reported |
+
+## Where the checker was wrong
+
+- The first guess for the topic was that the room needed a first topic to fall back on. Seed 9 lost the
+  key anyway: resolution starts only from what the forks hold, not from what came before.
+- Two runs on separate hosts passed with **no compaction at all**, as `cairn compact` needs a node on its
+  own machine and failed every time. A run without compacted history now fails.
+- With one node of three paused for five minutes, a request drew that node four times running and used
+  up its 240 s. Each request now tries every node before any again.
+- A fault's outage was charged to the quiet window before it as well, since a gap was counted in the window
+  where it began.
+- Flipped fragments must be scrubbed before the next fault. `healthy` cannot know of damage that nothing
+  has read, and erasing other nodes meanwhile would exceed the minority that is promised.
