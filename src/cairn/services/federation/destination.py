@@ -176,6 +176,8 @@ class Destination:
         # A shard's push arrives before its reply, so this shows what was just written.
         await self._dispatch.sightings.follow(self.server)
         self._retry_at_ms = self._dispatch.sightings.retry_at_ms.get(self.server)
+        if self._retry_at_ms is None:
+            self._marked_rooms.clear()  # Another front has caught the server up.
         self._is_checked = True
 
     async def _send_queued(self) -> None:

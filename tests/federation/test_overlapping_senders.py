@@ -1,0 +1,48 @@
+"""While their views differ, two fronts may both send to one server. That may cost only repeats."""
+
+from types import SimpleNamespace
+
+from cairn.rooms.remote.lanes import LANES
+from cairn.rooms.remote.outbound_log import DurableEdu, OutboundLog, Pdu, Place
+from cairn.services.federation.destination import Destination, Parcel
+from tests.rigs.local import LocalCluster
+
+EVERY_LANE = (1 << LANES) - 1
+
+
+async def test_a_late_acknowledgement_does_not_make_the_log_reuse_numbers(tmp_path):
+    def append(shard):
+        shard.local(OutboundLog).append(DurableEdu(["b.test"], b"{}", ""))
+
+    def acknowledge_twice(shard):
+        for behind in ({}, {"b.test": 0}):
+            shard.local(OutboundLog).acknowledge(EVERY_LANE, 1, behind)
+            shard.local(OutboundLog).trim()
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, append)
+        await local.on_shard(0, acknowledge_twice)
+        await local.reopen(0)
+        await local.on_shard(0, append)
+        pulled = await local.on_shard(
+            0, lambda shard: shard.local(OutboundLog).pull("f0", EVERY_LANE, Place(1))
+        )
+    assert [number for number, _, _ in pulled.rows] == [2]
+
+
+async def test_a_room_is_sent_again_once_another_front_has_ended_the_absence():
+    async def answer(*_):
+        return None
+
+    dispatch = SimpleNamespace(
+        front=SimpleNamespace(cluster=SimpleNamespace(call=answer)),
+        sightings=SimpleNamespace(follow=answer, retry_at_ms={}),
+    )
+    destination = Destination(dispatch, "b.test")
+    destination.is_running = True
+    parcel = Parcel(0, 1, 0, Pdu(SimpleNamespace(room_id="!r"), "12"), b"{}", 0.0)
+    destination.add(parcel)
+    await destination._write_off()
+    await destination._check_absence()
+    destination.add(parcel)
+    assert list(destination.pdus) == [parcel]
