@@ -4,15 +4,14 @@ An errand is committed with its cause, and stays until a front has finished it. 
 least once, whichever process dies.
 """
 
-from functools import cache
-from itertools import count, islice
+from itertools import islice
 
 import msgspec
 
-from cairn.cluster.operations import operation, shard_of
+from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.cluster.tables import Keep, Records, Retention
-from cairn.cluster.topics import Topic
+from cairn.cluster.topics import Topic, key_on_shard
 
 PAGE = 256
 
@@ -30,16 +29,10 @@ DOORBELL = Topic("errands", bool, lambda shard, _: True)
 """Rings whenever a shard may have errands."""
 
 
-@cache
-def doorbell_of(index: int, shard_count: int) -> str:
-    """A topic key that lives on the given shard."""
-    return next(key for key in map(str, count()) if shard_of(key, shard_count) == index)
-
-
 def add_errand(shard: Shard, errand: Errand) -> None:
     number = shard.next_position()
     ERRANDS.put(shard, number, value=msgspec.structs.replace(errand, number=number))
-    DOORBELL.publish(shard, doorbell_of(shard.index, shard.host.shard_count), True)
+    DOORBELL.publish(shard, key_on_shard(shard.index, shard.host.shard_count), True)
 
 
 @operation

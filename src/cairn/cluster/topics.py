@@ -8,6 +8,8 @@ lease run out. A renewal travels behind earlier pushes, so it cannot revive a st
 import asyncio
 import time
 from collections.abc import Callable
+from functools import cache
+from itertools import count
 from typing import Any, Generic, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -15,7 +17,7 @@ import msgspec
 from msgspec import Raw
 
 from cairn.cluster.connection import Connection, pack
-from cairn.cluster.operations import job, operation
+from cairn.cluster.operations import job, operation, shard_of
 from cairn.cluster.shard import Batch, Shard
 
 T = TypeVar("T")
@@ -105,6 +107,12 @@ class Audience:
                 _make_known(front, PUSH, body, sent.urgent[front])
             else:
                 front.notify(PUSH, body)
+
+
+@cache
+def key_on_shard(index: int, shard_count: int) -> str:
+    """The key for a topic that is about a whole shard."""
+    return next(key for key in map(str, count()) if shard_of(key, shard_count) == index)
 
 
 def grant_lease(front: Connection, seconds: float) -> None:

@@ -4,15 +4,14 @@ Each lives on the shard of its name. It is owed one mark for each room, however 
 misses, and each EDU that must not be lost.
 """
 
-from functools import lru_cache
-from itertools import count, islice
+from itertools import islice
 
 import msgspec
 
-from cairn.cluster.operations import command, job, operation, shard_of
+from cairn.cluster.operations import command, job, operation
 from cairn.cluster.shard import Shard, now_ms
 from cairn.cluster.tables import Keep, Records, Retention, parts_of
-from cairn.cluster.topics import Topic
+from cairn.cluster.topics import Topic, key_on_shard
 from cairn.rooms.remote.outbound_log import DurableEdu, Pdu
 
 FIRST_REST_MS, LONGEST_REST_MS = 15_000, 6 * 3600 * 1000
@@ -50,12 +49,6 @@ def _retry_times(shard: Shard, key: str) -> dict[str, int | None]:
 
 RETRY_TIMES: Topic[dict[str, int | None]] = Topic("absences", dict[str, int | None], _retry_times)
 """When to try each of a shard's absent servers again. None means that it is absent no longer."""
-
-
-@lru_cache(maxsize=1024)
-def topic_key(index: int, shard_count: int) -> str:
-    """The one key of `RETRY_TIMES` on a shard."""
-    return next(key for key in map(str, count()) if shard_of(key, shard_count) == index)
 
 
 @command
@@ -164,5 +157,5 @@ def _save(shard: Shard, server: str, absence: Absence, is_news: bool) -> None:
 
 def _publish(shard: Shard, server: str, retry_at_ms: int | None) -> None:
     RETRY_TIMES.publish(
-        shard, topic_key(shard.index, shard.host.shard_count), {server: retry_at_ms}
+        shard, key_on_shard(shard.index, shard.host.shard_count), {server: retry_at_ms}
     )

@@ -1,7 +1,5 @@
 """Storing a file a chunk at a time. It appears whole, or not at all."""
 
-from collections.abc import Callable
-
 import msgspec
 
 from cairn.accounts.media.files import (
@@ -25,9 +23,6 @@ DRAFT_LIFETIME_MS = 600_000
 RESERVATION_LIFETIME_MS = 86_400_000
 MAX_RESERVATIONS = 10
 
-GATES: list[Callable[[Shard], None]] = []
-"""Each may refuse a chunk, as when the disk budget has no room for it."""
-
 
 class Draft(msgspec.Struct, array_like=True):
     draft_id: str
@@ -49,8 +44,6 @@ def write_chunk(
     shard: Shard, index: int, draft: Draft, number: int, data: bytes, is_last: bool
 ) -> File | None:
     """Add the next chunk. After the last, return the file that is stored under the name."""
-    for gate in GATES:
-        gate(shard)
     blob = store_blob(shard, data) if data else None
     file = DRAFTS.get(shard, draft.draft_id) or draft.file
     if len(file.chunks) != number:

@@ -7,10 +7,10 @@ from collections.abc import Awaitable, Callable
 from cairn.accounts.errands import (
     DOORBELL,
     Errand,
-    doorbell_of,
     finish_errand,
     pending_errands,
 )
+from cairn.cluster.topics import key_on_shard
 from cairn.protocol.errors import MatrixError
 from cairn.services.front import Front, standing
 from cairn.storage.errors import Unavailable
@@ -41,7 +41,7 @@ class Errands:
     def __init__(self, front: Front) -> None:
         self._front = front
         count = front.cluster.shard_count
-        self._shards = {doorbell_of(index, count): index for index in range(count)}
+        self._shards = {key_on_shard(index, count): index for index in range(count)}
         self._bells = {key: asyncio.Event() for key in self._shards}
         self._watchers: dict[str, asyncio.Task[None]] = {}
         self._slots = asyncio.Semaphore(MAX_RUNNING)

@@ -5,7 +5,8 @@ from collections.abc import Callable
 
 from lru import LRU
 
-from cairn.federation.absences import RETRY_TIMES, seen, topic_key
+from cairn.cluster.topics import key_on_shard
+from cairn.federation.absences import RETRY_TIMES, seen
 from cairn.services.front import Front, standing
 
 REPORT_INTERVAL_S = 5.0
@@ -35,7 +36,7 @@ class Sightings:
     async def follow(self, server: str | int) -> None:
         """Return once `retry_at_ms` is up to date for a server, or for a shard's servers."""
         cluster = self._front.cluster
-        await self._feed.follow([topic_key(cluster.shard_of(server), cluster.shard_count)])
+        await self._feed.follow([key_on_shard(cluster.shard_of(server), cluster.shard_count)])
 
     def _keep_following(self, index: int) -> None:
         self._front.tasks.repeat(lambda: self.follow(index), FOLLOW_INTERVAL_S)

@@ -8,8 +8,8 @@ import asyncio
 import logging
 import time
 
-from cairn.accounts.errands import doorbell_of
 from cairn.accounts.memberships import Membership, all_memberships
+from cairn.cluster.topics import key_on_shard
 from cairn.protocol.canonical import decode_json
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.catch_up import current_position
@@ -52,7 +52,7 @@ class Notifier:
     def __init__(self, front: Front) -> None:
         self._front = front
         count = front.cluster.shard_count
-        self._keys = [doorbell_of(index, count) for index in range(count)]
+        self._keys = [key_on_shard(index, count) for index in range(count)]
         self._running: dict[str, dict[str, asyncio.Task[None]]] = {}
         self._starting = asyncio.Semaphore(MAX_STARTING)
         self._feed = front.feeds.open(PUSHED_USERS, self._on_users, lambda _: None)

@@ -3,12 +3,11 @@
 import msgspec
 
 from cairn.accounts.devices import ON_REMOVAL
-from cairn.accounts.errands import doorbell_of
 from cairn.cluster.operations import command, operation
 from cairn.cluster.outbox import post
 from cairn.cluster.shard import Shard
 from cairn.cluster.tables import Keep, Records, Retention, parts_of
-from cairn.cluster.topics import Topic
+from cairn.cluster.topics import Topic, key_on_shard
 from cairn.protocol.errors import too_large
 
 MAX_PUSHERS = 20
@@ -100,7 +99,7 @@ def _store(shard: Shard, user_id: str, pushers: list[Pusher]) -> None:
     else:
         PUSHERS.delete(shard, user_id)
         PROGRESS.delete(shard, user_id)
-    key = doorbell_of(shard.index, shard.host.shard_count)
+    key = key_on_shard(shard.index, shard.host.shard_count)
     PUSHED_USERS.publish(shard, key, {user_id: bool(pushers)})
 
 
