@@ -5,6 +5,7 @@ import random
 import pytest
 
 from tests.client.readers import Mirror, bodies, ephemeral, keys, section, timeline
+from tests.rigs.waiting import eventually
 
 GAPS = "coop.kettleworth.gaps"
 
@@ -57,6 +58,41 @@ async def test_clients_end_with_the_resolved_state_whatever_the_forks(ada, peers
         assert len(order) == len(set(order))
         for index, event_id in enumerate(order):
             assert set(order[index:]).isdisjoint(parents.get(event_id, ()))
+
+
+async def after_a_gap(peers, ada):
+    """A peer sends its last message and its state, but will not give the messages before."""
+    server, user, room = await joined_peer(peers, ada)
+    await ada.say(room.id, "early")
+    await eventually(lambda: any(e.pdu["type"] == "m.room.message" for e in room.tips.values()))
+    await ada.now()
+    events = [
+        room.add(server.signer, user, "m.room.message", {"msgtype": "m.text", "body": body})
+        for body in "abcde"
+    ]
+    server.refused = {"backfill", "get_missing_events", "event"}
+    await peers.link(server).send(events[-1:])
+    await ada.wait_for_event(room.id, events[-1].id)
+    return server, room
+
+
+async def test_a_gap_is_marked_and_then_filled_in_place(ada, peers):
+    server, room = await after_a_gap(peers, ada)
+    found = section(await ada.now(), room.id)["timeline"]
+    assert (found["limited"], bodies(found["events"])) == (True, ["e"])
+    server.refused = set()
+    pages = [page async for page in ada.pages(room.id)]
+    assert bodies(event for page in pages for event in page["chunk"]) == [*"edcba", "early"]
+    assert timeline(await ada.now(), room.id) == []
+
+
+async def test_a_gap_that_nobody_fills_is_shown_to_people(ada, peers):
+    _, room = await after_a_gap(peers, ada)
+    pages = [page async for page in ada.pages(room.id)]
+    assert {gap["reason"] for page in pages for gap in page.get(GAPS, ())} == {"missing"}
+    last, notice, first = bodies(event for page in pages for event in page["chunk"])
+    assert (last, first) == ("e", "early")
+    assert notice.startswith("Some messages are missing")
 
 
 async def test_history_before_a_remote_join_is_fetched_or_else_marked(ada, start_synapse, enrol):

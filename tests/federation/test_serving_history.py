@@ -107,7 +107,7 @@ async def test_a_short_list_says_so_and_can_be_accepted(cairn, scene):
     await verified_notice(scene, reply)
     listed = ids(scene, reply.ok()["pdus"])
     assert listed == [event.id for event in events[::-1][: len(listed)]]
-    assert 10 <= len(listed) <= 12  # A cut keeps its extremity and that event's parent listable.
+    assert len(listed) == 12  # A cut keeps its extremity and that event's parent listable.
     (boundary,) = events[-len(listed)].parents
     assert (await scene.link.read("event", scene.room.get(boundary).parents[0])).status == 404
     assert ids(scene, (await scene.link.read("event", boundary)).ok()["pdus"]) == [boundary]

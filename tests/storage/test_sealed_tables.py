@@ -99,7 +99,7 @@ async def keep_doing(local, work):
 
 
 @pytest.mark.parametrize("table", [PLAIN, TIMELINE], ids=lambda table: table.name)
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", range(3))
 async def test_agrees_with_a_dict_while_it_is_sealed_and_merged(local, small_parts, table, seed):
     rng, model = random.Random(seed), {}
 

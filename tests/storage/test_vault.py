@@ -249,7 +249,7 @@ async def test_one_full_disk_does_not_leave_blobs_stored_twice(make_nodes):
     assert "store" not in {method for _, method in nodes.calls}
 
 
-@pytest.mark.parametrize("sizes", [(1, 3, 12, 13), (12, 11, 7, 3, 1)])
+@pytest.mark.parametrize("sizes", [(1, 3, 12, 13), (12, 11, 7, 3, 2, 1)])
 async def test_is_encoded_again_for_a_new_size_of_cluster(make_nodes, sizes):
     nodes = make_nodes(sizes[0])
     vault = nodes.vault()
@@ -258,7 +258,11 @@ async def test_is_encoded_again_for_a_new_size_of_cluster(make_nodes, sizes):
         nodes.leaving, nodes.names = nodes.names[count:], [f"n{n}" for n in range(count)]
         assert await vault.mend("s0", [NAME]) == 0
         nodes.erase(nodes.leaving)
-        assert nodes.shape() == [count - spares(count)] * count
+        # Two nodes have no spare, so the cheapest stripe may be a whole copy on one of them.
+        assert nodes.shape() == [count - spares(count)] * count or (count, nodes.shape()) == (
+            2,
+            [1],
+        )
         assert await vault.read(NAME) == DATA
 
 
