@@ -4,10 +4,8 @@ import asyncio
 import contextlib
 from functools import cached_property
 
-from cairn.cluster import direct
 from cairn.cluster.allowances import allowances
 from cairn.cluster.certificates import MEMBER_NAME, issue
-from cairn.cluster.direct.quorum import QuorumLog
 from cairn.cluster.fragments import connect_vault
 from cairn.cluster.home import Home, SetupError
 from cairn.cluster.log_service import RemoteLog
@@ -59,12 +57,7 @@ class Access:
 
         own = self.credentials
         tls = EtcdTls(own.authority, own.certificate, own.key, MEMBER_NAME)
-        etcd = EtcdLog(self._log_addresses, tls, allowances(self.charter).log)
-        return QuorumLog(etcd, self.dialer, self._ledgers) if direct.IS_ENABLED else etcd
-
-    def _ledgers(self) -> list[str]:
-        nodes = sorted(self.charter.roster.storage(), key=lambda node: node.name != self.node)
-        return list(map(self.address_of, nodes))
+        return EtcdLog(self._log_addresses, tls, allowances(self.charter).log)
 
     @cached_property
     def vault(self) -> StripedVault:

@@ -8,10 +8,8 @@ import secrets
 import shutil
 import signal
 
-from cairn.cluster import direct
 from cairn.cluster.access import Access
 from cairn.cluster.allowances import allowances
-from cairn.cluster.direct.ledger import Ledger
 from cairn.cluster.directory import BUDGET_KEY, FORMAT_KEY, check_format, decode, encode
 from cairn.cluster.fragments import serve_fragments
 from cairn.cluster.home import Home, SetupError
@@ -71,8 +69,6 @@ class Supervisor:
         if files:
             serve_fragments(self._server, files)
             self._tasks.repeat(files.scrub, SCRUB_INTERVAL_S)
-        if files and direct.IS_ENABLED:
-            Ledger(self._directory.log / "direct").serve(self._server)
         self._log_part.start(self._server)
         await self._open_ports()
         self._tasks.repeat(self._follow_log, FOLLOW_INTERVAL_S)
