@@ -86,6 +86,8 @@ def finish_event(template: JsonObject, version: RoomVersion) -> Event:
     allowance = signers * _SIGNATURE_ALLOWANCE_BYTES + len(sender) + (signers - 1) * 255
     if len(event.json) + allowance > MAX_EVENT_BYTES:
         raise too_large(f"An event may be at most {MAX_EVENT_BYTES} bytes once it is signed")
+    # It will be cached, and orjson's result holds on to a buffer many times its length.
+    event.json = bytes(memoryview(event.json))
     return event
 
 
