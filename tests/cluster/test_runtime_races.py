@@ -1,7 +1,11 @@
 """Narrow windows in the shard runtime, each held open on purpose."""
 
 import asyncio
+from types import SimpleNamespace
 
+import pytest
+
+from cairn.cluster import client, receipts
 from cairn.storage.errors import Unavailable
 from tests.cluster import ledger
 from tests.rigs.local import LocalCluster
@@ -78,3 +82,21 @@ async def test_a_key_dropped_while_its_follow_is_retried_is_not_left_stale(tmp_p
         await feed.follow(["a"])
         await local.call(ledger.add, "a", 1)
         assert not feed.is_current("a") or seen["a"] == 1
+
+
+async def test_a_caller_paused_between_tries_does_not_outlive_its_receipt(monkeypatch):
+    """Stored replies expire, so a command that was sent again too late would happen twice."""
+    clock, tries = [0.0], []
+
+    async def call(name, body):
+        tries.append(clock[0])
+        asyncio.get_running_loop().call_soon(clock.__setitem__, 0, 2 * receipts.GENERATION_S)
+        raise Unavailable("The reply was lost")
+
+    monkeypatch.setattr(client, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+    dialer = SimpleNamespace(connections={"w0": SimpleNamespace(is_open=True, call=call)})
+    cluster = client.Cluster("f0", 1, dialer)
+    cluster._addresses = ["w0"]
+    with pytest.raises(Unavailable):
+        await cluster.call(ledger.add, "a", 1)
+    assert tries == [0.0]

@@ -64,6 +64,12 @@ class Cluster:
     def shard_of(self, key: str | int) -> int:
         return shard_of(key, self.shard_count)
 
+    def by_shard(self, keys: Iterable[str]) -> dict[int, list[str]]:
+        groups: dict[int, list[str]] = {}
+        for key in keys:
+            groups.setdefault(shard_of(key, self.shard_count), []).append(key)
+        return groups
+
     async def call(self, operation: Operation[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
         """Run an operation, waiting out any failover. The result is committed and up to date."""
         index = shard_of(args[0], self.shard_count)  # type: ignore[arg-type]
@@ -85,9 +91,10 @@ class Cluster:
             except Unavailable:
                 if self._successor is not None:
                     return await self._successor(index, name, body)
+                await asyncio.sleep(rest_s)
+                # After the rest: a process that was paused in it may have outlived its receipt.
                 if time.monotonic() > deadline:
                     raise
-            await asyncio.sleep(rest_s)
             rest_s = min(rest_s * 2, LAST_RETRY_S)
 
     async def call_all(

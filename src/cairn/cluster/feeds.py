@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
@@ -173,9 +172,7 @@ class Feed(Generic[T]):
                 self._on_lost(key)
 
     def _start(self, keys: list[str]) -> set[asyncio.Task[None]]:
-        by_shard: dict[int, list[str]] = defaultdict(list)
-        for key in set(keys) - self._starting.keys():
-            by_shard[self._feeds.cluster.shard_of(key)].append(key)
+        by_shard = self._feeds.cluster.by_shard(set(keys) - self._starting.keys())
         for shard, batch in by_shard.items():
             task = self._feeds.tasks.spawn(self._ask(shard, batch))
             self._starting |= dict.fromkeys(batch, task)

@@ -1,7 +1,6 @@
 """Asking about many users or rooms with one call to each shard."""
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Iterable
 from typing import TypeVar
 
@@ -14,7 +13,5 @@ R = TypeVar("R")
 async def scatter(
     front: Front, operation: Operation[[int, list[str]], R], keys: Iterable[str]
 ) -> list[R]:
-    by_shard: dict[int, list[str]] = defaultdict(list)
-    for key in keys:
-        by_shard[front.cluster.shard_of(key)].append(key)
+    by_shard = front.cluster.by_shard(keys)
     return await asyncio.gather(*[front.cluster.call(operation, *b) for b in by_shard.items()])

@@ -8,7 +8,6 @@ are found by reading the members of the searcher's own rooms, smallest first.
 """
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Iterator
 from itertools import islice
 
@@ -27,6 +26,9 @@ from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.identifiers import localpart_of, server_of
+from cairn.protocol.names import JOIN_RULES
+from cairn.rooms.actions.summaries import is_world_readable
+from cairn.rooms.client.summary import setting
 from cairn.rooms.registry import open_room, peek_head, require_room
 from cairn.rooms.room import Room
 from cairn.services.accounts.scatter import scatter
@@ -81,9 +83,7 @@ async def search_users(front: Front, searcher: str, term: str, limit: int) -> Js
 async def _search_rooms(
     front: Front, words: list[str], room_ids: list[str], limit: int
 ) -> list[tuple[list[Match], bool]]:
-    by_shard: dict[int, list[str]] = defaultdict(list)
-    for room_id in room_ids:
-        by_shard[front.cluster.shard_of(room_id)].append(room_id)
+    by_shard = front.cluster.by_shard(room_ids)
     share = max(MAX_MEMBERS_READ // max(len(by_shard), 1), MIN_MEMBERS_SHARE)
     return await asyncio.gather(
         *[
@@ -165,8 +165,4 @@ def public_among(shard: Shard, index: int, room_ids: list[str]) -> set[str]:
 
 
 def _is_public(room: Room) -> bool:
-    rules = room.state_event(("m.room.join_rules", ""))
-    history = room.state_event(("m.room.history_visibility", ""))
-    return (rules is not None and rules.content.get("join_rule") == "public") or (
-        history is not None and history.content.get("history_visibility") == "world_readable"
-    )
+    return setting(room, JOIN_RULES, "join_rule") == "public" or is_world_readable(room)

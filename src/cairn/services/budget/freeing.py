@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections import defaultdict
 from collections.abc import Awaitable, Callable
 
 from humanfriendly import format_size
@@ -56,9 +55,7 @@ async def _in_rooms(
     front: Front, room_ids: list[str], action: Callable[[str], Awaitable[int]]
 ) -> int:
     """One room at a time on each shard, so that live traffic keeps most of every worker."""
-    queues: dict[int, list[str]] = defaultdict(list)
-    for room_id in room_ids:
-        queues[front.cluster.shard_of(room_id)].append(room_id)
+    queues = front.cluster.by_shard(room_ids)
 
     async def work_through(queue: list[str]) -> int:
         return sum([await action(room_id) for room_id in queue])

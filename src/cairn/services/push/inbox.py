@@ -1,7 +1,6 @@
 """`/notifications`: the recent events of a user's rooms that their rules notify of."""
 
 import asyncio
-from collections import defaultdict
 
 import msgspec
 from msgspec import Raw
@@ -27,9 +26,7 @@ async def notifications(
     before = from_text(start, PREFIX, _decoder) if start else None
     limit, least = max(1, min(limit, MAX_LIMIT)), HIGHLIGHT if only_highlights else NOTIFY
     viewer = Viewer(user_id, "", *await read_preferences(front, user_id))
-    rooms: dict[int, list[str]] = defaultdict(list)
-    for room_id in await front.cluster.call(rooms_of, user_id):
-        rooms[front.cluster.shard_of(room_id)].append(room_id)
+    rooms = front.cluster.by_shard(await front.cluster.call(rooms_of, user_id))
     pages = await asyncio.gather(
         *[
             front.cluster.call(

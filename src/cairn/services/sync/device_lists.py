@@ -10,6 +10,7 @@ from cairn.accounts.memberships import all_memberships
 from cairn.rooms.client.catch_up import Want, tracked_changes
 from cairn.rooms.client.companions import shared_rooms_of
 from cairn.rooms.client.news import News
+from cairn.services.accounts.scatter import scatter
 from cairn.services.front import Front
 from cairn.services.sync.tokens import ACCOUNT_STREAM, Token
 
@@ -68,8 +69,5 @@ async def changes_between(
 
 
 async def _shared_rooms(front: Front, user_ids: Iterable[str]) -> dict[str, list[str]]:
-    by_shard: dict[int, list[str]] = defaultdict(list)
-    for user_id in user_ids:
-        by_shard[front.cluster.shard_of(user_id)].append(user_id)
-    calls = [front.cluster.call(shared_rooms_of, shard, users) for shard, users in by_shard.items()]
-    return {user: rooms for found in await asyncio.gather(*calls) for user, rooms in found.items()}
+    shares = await scatter(front, shared_rooms_of, user_ids)
+    return {user: rooms for share in shares for user, rooms in share.items()}
