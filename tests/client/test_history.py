@@ -88,6 +88,18 @@ async def test_a_former_member_reads_the_state_that_they_left(ada, bob, eve):
     assert await bob.call("GET", "joined_rooms") == {"joined_rooms": []}
 
 
+async def test_a_declined_invite_shows_a_former_member_no_later_state(ada, bob):
+    room = await ada.create_room(topic="old")
+    await bob.join(room)
+    await bob.act(room, "leave")
+    await ada.set_state(room, "m.room.topic", {"topic": "new"})
+    await ada.act(room, "invite", user_id=bob.user_id)
+    await bob.act(room, "leave")
+    declined = (await ada.read(room, "state", "m.room.member", bob.user_id, format="event")).ok()
+    state = (await bob.read(room, "context", declined["event_id"])).ok()["state"]
+    assert [e["content"]["topic"] for e in state if e["type"] == "m.room.topic"] == ["old"]
+
+
 async def test_jumping_to_a_date(ada):
     room = await ada.create_room()
     times = {}

@@ -134,7 +134,7 @@ def test_a_long_fork_resolves_as_it_would_in_full_but_with_little_work(
             if turn % 3 == 2:
                 say(room)
         in_full = 250 * 1000  # each change on either side would judge the whole conflict again
-        assert 1000 < judged[0] < in_full / 20
+        assert 1000 < judged[0] < in_full / 25
 
     on_shard(work)
 
