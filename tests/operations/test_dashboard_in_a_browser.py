@@ -35,6 +35,21 @@ def sign_in(browser, user, password):
     browser.find_element(By.CSS_SELECTOR, "#sign-in button").click()
 
 
+def forecast(browser):
+    """The panel's text for a server that is two days old, which no test can wait for."""
+    day = 86_400_000
+    budget = {"floor_bytes": 12e6, "usable_bytes": 52e6, "floor_growth_per_day": 1e6}
+    budget |= {"days_until_full": 40, "floor_history": [[0, 10e6], [day, 11e6]]}
+    script = """
+        const [survey, done] = arguments;
+        import("/_cairn/dashboard/panels.js").then(({ forecast }) => {
+            const [plot, , words] = forecast({ outlook: { survey } });
+            const isDrawn = plot.querySelector(".dashed") && !plot.outerHTML.includes("NaN");
+            done(isDrawn && words.textContent);
+        });"""
+    return browser.execute_async_script(script, {"budget": budget, "time_ms": 2 * day})
+
+
 async def test_only_an_admin_gets_in_and_leaves_no_session(start_cairn, browser):
     cairn = start_cairn(shards=4)
     cairn.run("user", "add", "ada", "--admin", "--password", PASSWORD)
@@ -52,6 +67,7 @@ async def test_only_an_admin_gets_in_and_leaves_no_session(start_cairn, browser)
         path = f"/_synapse/admin/v2/users/@{name}:{cairn.server_name}/devices"
         return ask(cairn.client_url, path, operator_token(cairn)).json()["devices"]
 
+    assert "grows by 1 MB a day, and leaves no room for messages in 40 days" in forecast(browser)
     assert len(devices("ada")) == 1
     browser.find_element(By.ID, "sign-out").click()
     await eventually(lambda: devices("ada") == devices("bob") == [])

@@ -99,6 +99,7 @@ async def test_old_and_new_signatures_hold_through_rotations_and_a_move(
     exported = old.run("key", "export").stdout
     await move(old, "cutover")
     assert new.run("key", "export").stdout == exported
+    assert "has moved" in old.run("status", check=False).stdout
     assert "has moved" in old.run("key", "export", check=False).stderr
     assert files_holding(old.data, exported.split()[-1].encode()) == []
     document = published(new.client_url)

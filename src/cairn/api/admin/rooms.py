@@ -1,6 +1,6 @@
 """Listing and blocking rooms, at Synapse's paths."""
 
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from cairn.api.admin.auth import require_admin
 from cairn.api.http import Reply, Request, route
@@ -33,6 +33,10 @@ async def list_rooms(request: Request) -> Reply:
             term in (t or "").casefold() for t in (room.room_id, room.name, room.canonical_alias)
         )
     ]
+    if request.param("empty_rooms") is not None:
+        rooms = [room for room in rooms if (not room.joined_members) == request.flag("empty_rooms")]
+    if request.param("public_rooms") is not None:
+        rooms = [room for room in rooms if room.public == request.flag("public_rooms")]
     rooms.sort(
         key=lambda room: (getattr(room, field) is None, getattr(room, field), room.room_id),
         reverse=(field in _LARGEST_FIRST) != (request.param("dir") == "b"),
@@ -65,6 +69,13 @@ async def get_members(request: Request, room_id: str) -> Reply:
     ):
         members += page
     return {"members": members, "total": len(members)}
+
+
+@route("GET", _ROOMS + "/{room_id}/state")
+async def get_state(request: Request, room_id: str) -> Reply:
+    await require_admin(request)
+    events = await request.front.cluster.call(inventory.whole_state, room_id)
+    return {"state": list(map(Raw, events))}
 
 
 @route("GET", _ROOMS + "/{room_id}/block")

@@ -25,7 +25,7 @@ def command() -> None:
 @options.directory_option
 @options.json_option
 def list_keys(directory: Path, as_json: bool) -> None:
-    """Show the public keys, oldest first."""
+    """Show the keys, oldest first. --json adds their public halves."""
     _report(with_access(directory, read_own_keys), as_json)
 
 
@@ -50,10 +50,9 @@ def _report(keys: list[OwnKey], as_json: bool) -> None:
         options.print_json({"keys": rows})
         return
     table = Table("Key", "State", box=None, pad_edge=False)
-    table.add_column("Public key", overflow="fold")
     for row in rows:
         until = f", valid to {format_time(row['expires_ms'])}" if row["expires_ms"] else ""
-        table.add_row(row["key_id"], row["state"] + until, row["public_key"])
+        table.add_row(row["key_id"], row["state"] + until)
     Console(markup=False, highlight=False).print(table)
 
 

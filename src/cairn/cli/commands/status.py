@@ -16,9 +16,12 @@ from cairn.cli.batches import ADMIN
 from cairn.cli.connect import AdminClient, with_access
 from cairn.cli.quantities import format_time
 from cairn.cluster.access import Access
+from cairn.cluster.directory import View
 from cairn.cluster.health import Health, examine
 from cairn.cluster.home import Home, SetupError
 from cairn.cluster.roster import NodeEntry
+from cairn.move.cutover import Phase
+from cairn.move.state import Standing
 from cairn.node.directories import NodeDirectory
 from cairn.node.disk import measure_parts
 from cairn.node.ports import is_loopback
@@ -55,7 +58,7 @@ async def _status(access: Access) -> dict[str, Any]:
         "disk_bytes": sum(node["disk_bytes"] for node in nodes),
         "budget_bytes": (health.view and health.view.budget_bytes) or charter.budget_bytes,
         "problems": health.problems(),
-        "warnings": outlook.get("warnings", []),
+        "warnings": outlook.get("warnings", []) + _move_notes(health),
         "history": _history(outlook.get("survey")),
         "federation": _federation(outlook) if outlook else None,
         "nodes": nodes,
@@ -69,6 +72,17 @@ def _outlook(home: Home) -> dict[str, Any]:
     except SetupError:
         return {}
     return dict(reply) if status == HTTPStatus.OK else {}
+
+
+def _move_notes(health: Health) -> list[str]:
+    view = health.view or View()
+    standing = Standing.parse(view.departure, view.arrival)
+    if standing.phase is Phase.HANDED_OVER:
+        return ["The server has moved. This cluster only forwards requests to the new one."]
+    if standing.is_arriving or (health.view and health.is_standby and not standing.arrival):
+        return ["This cluster is a standby. It serves once a move into it is cut over."]
+    is_moving = standing.phase not in (None, Phase.ABORTED)
+    return ["A move is under way. See cairn move status."] if is_moving else []
 
 
 def _history(survey: dict[str, Any] | None) -> dict[str, Any] | None:

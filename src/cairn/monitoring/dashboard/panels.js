@@ -1,6 +1,6 @@
 // Each export turns an overview into the children of the element with its name.
 
-import { plot } from "./plot.js";
+import { linear, logarithmic, plot } from "./plot.js";
 import {
   DAY_MS, bar, bytes, clock, count, date, dot, el, figure, note, plural, seconds, span, table,
 } from "./text.js";
@@ -41,22 +41,22 @@ export function tiles(overview) {
   ];
 }
 
-function trafficPlot(title, { traffic }, format, lines) {
+function trafficPlot(title, { traffic }, format, scale, lines) {
   if (traffic.length < 2) return [note("The first figures come within a few seconds.")];
   const series = lines.map(([name, field], index) => ({
     name, colour: `c${index}`, filled: index === 0,
     points: traffic.map((point) => [point.time_ms, point[field]]),
   }));
-  return plot(title, series, format, clock);
+  return plot(title, series, format, clock, scale);
 }
 
 export const throughput = (overview) =>
-  trafficPlot("Throughput", overview, figure, [
+  trafficPlot("Throughput", overview, figure, linear, [
     ["Events a second", "events_per_s"], ["Requests a second", "requests_per_s"],
   ]);
 
 export const latency = (overview) =>
-  trafficPlot("Latency", overview, seconds, [
+  trafficPlot("Latency", overview, seconds, logarithmic, [
     ["Sends, median", "send_p50_s"], ["Sends, slowest 1%", "send_p99_s"],
     ["From other servers, slowest 1%", "transaction_p99_s"],
   ]);
@@ -78,7 +78,7 @@ export const disk = withSurvey(({ budget }) => {
 
 export const forecast = withSurvey(({ budget, time_ms }) => {
   const { floor_bytes: floor, floor_growth_per_day: growth, days_until_full: days } = budget;
-  const ahead = growth === null ? 30 : Math.min(Math.max(days ?? 30, 1), MAX_FORECAST_DAYS);
+  const ahead = growth === null ? 0 : Math.min(Math.max(days ?? 30, 1), MAX_FORECAST_DAYS);
   const past = [...budget.floor_history, [time_ms, floor]], end = time_ms + ahead * DAY_MS;
   const series = [
     { name: "The floor", colour: "c0", filled: true, points: past },
@@ -92,7 +92,7 @@ export const forecast = withSurvey(({ budget, time_ms }) => {
       : `It grows by ${bytes(growth)} a day, and leaves no room for messages in ${span(days * DAY_MS)}.`;
   }
   return [
-    ...plot("Forecast", series, bytes, date),
+    ...plot("Forecast", series, bytes, end - past[0][0] < DAY_MS ? clock : date),
     el("p", "", `The floor is what compaction cannot free: ${bytes(floor)} now. ${outlook}`),
   ];
 });
@@ -134,13 +134,15 @@ export function peers({ outlook: { lagging, survey }, time_ms }) {
       .map((peer) => ["bad", peer.server, time_ms - peer.since_ms, retry(peer.retry_at_ms)]),
   ];
   if (!rows.length) return [note("No server is waiting for events from this one.")];
+  const absent = survey?.contents.absent_servers;
   return [
     table([
       ["Server", "name", ([tone, server]) => dot(tone, server)],
       ["Behind", "number", (row) => span(row[2])],
       ["State", "", (row) => row[3]],
     ], rows),
-    note(`Unreachable servers: ${count(survey?.contents.absent_servers ?? 0)}. They catch up when they return.`),
+    note(absent ? `${plural(absent, "server")} cannot be reached, and will catch up on returning.`
+      : "Events wait here until a server takes them."),
   ];
 }
 
@@ -171,7 +173,7 @@ export function move({ move }) {
   ];
   return [
     bar([["c2", move.copied_bytes]], move.total_bytes),
-    el("table", "", ...facts.map(([name, value]) => el("tr", "", el("th", "", name), el("td", "", value)))),
+    el("table", "", ...facts.map(([name, value]) => el("tr", "", el("td", "quiet", name), el("td", "", value)))),
     ...move.problems.map((text) => el("p", "warn", text)),
   ];
 }

@@ -12,9 +12,20 @@ function shape(tag, attributes, ...children) {
   return node;
 }
 
-function roundUp(value) {
-  const power = 10 ** Math.floor(Math.log10(value));
-  return power * [1, 2, 2.5, 5, 10].find((factor) => factor * power >= value);
+// A scale takes the largest value. It gives the levels to mark, and a value's height from 0 to 1.
+export function linear(most) {
+  const least = (most || 1) / STEPS, power = 10 ** Math.floor(Math.log10(least));
+  const step = power * [1, 2, 2.5, 5, 10].find((factor) => factor * power >= least);
+  const levels = Array.from({ length: STEPS + 1 }, (_, index) => index * step);
+  return { levels, height: (value) => value / levels.at(-1) };
+}
+
+// For seconds, so that one failover does not flatten half an hour of milliseconds.
+export function logarithmic(most) {
+  const decades = (value) => Math.log10(Math.max(value, 0.001) * 1000);
+  const top = Math.max(2, Math.ceil(decades(most)));
+  const levels = Array.from({ length: top + 1 }, (_, index) => 10 ** index / 1000);
+  return { levels, height: (value) => decades(value) / top };
 }
 
 // Stretches without a missing value. A line is never drawn across one.
@@ -28,21 +39,21 @@ function runs(points) {
 }
 
 // Each series has a name, a colour and [time, value] points, and may be filled or dashed.
-export function plot(title, series, formatValue, formatTime) {
+export function plot(title, series, formatValue, formatTime, scale = linear) {
   const all = series.flatMap((each) => each.points);
   const times = all.map(([time]) => time);
   const first = Math.min(...times), last = Math.max(...times, first + 1);
-  const step = roundUp((Math.max(0, ...all.map(([, value]) => value ?? 0)) || 1) / STEPS);
+  const { levels, height } = scale(Math.max(0, ...all.map(([, value]) => value ?? 0)));
   const x = (time) => LEFT + ((WIDTH - LEFT - RIGHT) * (time - first)) / (last - first);
-  const y = (value) => HEIGHT - BOTTOM - ((HEIGHT - BOTTOM - TOP) * value) / (step * STEPS);
+  const y = (value) => HEIGHT - BOTTOM - (HEIGHT - BOTTOM - TOP) * height(value);
 
   const svg = shape("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title });
   const label = (text, x, y, anchor) => shape("text", { x, y, "text-anchor": anchor }, text);
-  for (let index = 0; index <= STEPS; index++) {
-    const level = y(index * step);
+  for (const value of levels) {
+    const level = y(value);
     svg.append(
       shape("line", { class: "grid", x1: LEFT, x2: WIDTH - RIGHT, y1: level, y2: level }),
-      label(formatValue(index * step), LEFT - 8, level + 4, "end"),
+      label(formatValue(value), LEFT - 8, level + 4, "end"),
     );
   }
   for (const [time, anchor] of [[first, "start"], [(first + last) / 2, "middle"], [last, "end"]]) {

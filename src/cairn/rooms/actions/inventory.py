@@ -7,12 +7,15 @@ from msgspec import Struct
 from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.protocol import names
+from cairn.protocol.client_format import client_json
+from cairn.protocol.errors import too_large
 from cairn.rooms.actions.listings import PUBLISHED
 from cairn.rooms.actions.summaries import summarise
 from cairn.rooms.registry import open_room, require_room, room_ids
 from cairn.rooms.room import Room
 
 MEMBERS_PER_PAGE = 2000
+MAX_STATE_BYTES = 32 << 20
 
 
 class Particulars(Struct):
@@ -52,6 +55,17 @@ def room_particulars(shard: Shard, room_id: str) -> Particulars:
 def joined_users(shard: Shard, room_id: str, server: str | None, after: str | None) -> list[str]:
     members = require_room(shard, room_id).members("join", server, after)
     return [user_id for user_id, _ in islice(members, MEMBERS_PER_PAGE)]
+
+
+@operation
+def whole_state(shard: Shard, room_id: str) -> list[bytes]:
+    room, events, size = require_room(shard, room_id), [], 0
+    for _, number in room.state_items(room.head.current):
+        events.append(client_json(room.event(number)))
+        if (size := size + len(events[-1])) > MAX_STATE_BYTES:
+            raise too_large("The room's state is too large to list in one reply")
+        shard.pause()
+    return events
 
 
 def _particulars(room: Room) -> Particulars:
