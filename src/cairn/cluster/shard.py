@@ -153,16 +153,12 @@ class Shard:
     def pause(self) -> None:
         """Declare the writes so far consistent, and give way if this slice is used up."""
         self._end_step()
-        if self.must_give_way():
+        if time.monotonic() > self._slice_end or self.store.pending_bytes > CROWDED_BYTES:
             if self.call.is_background and not self._is_holding_others_up():
                 back_lane(self._loop).join(partial(self._enter_from_back_lane, getcurrent()))
             else:
                 self._loop.call_soon(self._enter, getcurrent())
             self._suspend()
-
-    def must_give_way(self) -> bool:
-        """Whether `pause` would suspend."""
-        return time.monotonic() > self._slice_end or self.store.pending_bytes > CROWDED_BYTES
 
     @contextmanager
     def in_background(self) -> Iterator[None]:

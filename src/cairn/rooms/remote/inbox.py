@@ -120,7 +120,10 @@ class Inbox:
         if (event := self.get(held)) is not None:
             EVENTS.delete(self._shard, held.room_id, held.origin, held.depth, held.event_id)
             self._resize(held.room_id, held.origin, -len(event.json))
-            self._held_at.pop(held.event_id, None)
+            self.note_judged(held.event_id)
+
+    def note_judged(self, event_id: str) -> None:
+        self._held_at.pop(event_id, None)
 
     def events(self, room_id: str, origin: str) -> Iterator[tuple[Held, Event]]:
         for _, event in EVENTS.under(self._shard, room_id, origin):

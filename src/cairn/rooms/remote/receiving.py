@@ -1,5 +1,6 @@
 """Taking the events of a transaction: each gets its verdict, or a place in the inbox."""
 
+import time
 from collections import deque
 from collections.abc import Mapping
 from contextlib import nullcontext
@@ -19,6 +20,7 @@ from cairn.rooms.room import Room
 
 NOT_IN_ROOM = "This server is not in the room"
 SHUT_OUT = "The room's server ACL shuts this server out"
+LONGEST_TURN_S = 0.025
 MAX_RELEASED = 1000
 UNVERIFIED_PAGE = 50
 
@@ -42,7 +44,6 @@ def receive_events(shard: Shard, index: int, origin: str, events: list[Event]) -
     for room_id, waiting in by_room.items():
         while waiting:
             room = open_room(shard, room_id)
-            # Held for a whole slice: once others queue for it, each taking costs a turn.
             with room.writing() if room else nullcontext():
                 _receive_some(shard, room, origin, waiting, errors)
             shard.pause()
@@ -85,11 +86,13 @@ def settle_unverified(
 def _receive_some(
     shard: Shard, room: Room | None, origin: str, waiting: deque[Event], errors: dict[str, str]
 ) -> None:
+    """The room is kept for a while. Otherwise transactions would take turns and all end late."""
+    deadline = time.monotonic() + LONGEST_TURN_S
     while waiting:
         event = waiting.popleft()
         if (error := _receive(shard, room, origin, event)) is not None:
             errors[event.event_id] = error
-        if room is None or not room.is_settled or shard.must_give_way():
+        if room is None or not room.is_settled or time.monotonic() > deadline:
             return
         shard.pause()
 
@@ -139,13 +142,17 @@ def hold(inbox: Inbox, origin: str, event: Event, missing_parents: list[str]) ->
 def release_children(room: Room, inbox: Inbox, event_id: str) -> None:
     """Judge what was waiting only for this event. A long queue is left to a drain."""
     waiting = inbox.awaited.pop(event_id)
+    inbox.note_judged(event_id)
     for _ in range(MAX_RELEASED):
         if not waiting:
             return
         held = waiting.pop()
         room.shard.pause()
         child = inbox.get(held) if held.room_id == room.room_id else None
-        if child is not None and not isinstance(verdict_on(room, child), Missing):
+        # One that has another parent in the inbox comes up again when that is released.
+        if child is None or any(map(inbox.is_seen_to, child.prev_events)):
+            continue
+        if not isinstance(verdict_on(room, child), Missing):
             inbox.remove(held)
             waiting += inbox.awaited.pop(child.event_id, [])
     inbox.call_for_work(room.room_id)
