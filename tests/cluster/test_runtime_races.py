@@ -93,7 +93,7 @@ async def test_a_caller_paused_between_tries_does_not_outlive_its_receipt(monkey
         asyncio.get_running_loop().call_soon(clock.__setitem__, 0, 2 * receipts.GENERATION_S)
         raise Unavailable("The reply was lost")
 
-    monkeypatch.setattr(client, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+    monkeypatch.setattr(client, "elapsed_s", lambda: clock[0])
     dialer = SimpleNamespace(connections={"w0": SimpleNamespace(is_open=True, call=call)})
     cluster = client.Cluster("f0", 1, dialer)
     cluster._addresses = ["w0"]

@@ -8,6 +8,7 @@ from typing import Concatenate, ParamSpec, TypeVar
 
 from msgspec import Raw
 
+from cairn.cluster.clock import elapsed_s
 from cairn.cluster.connection import pack
 from cairn.cluster.directory import View
 from cairn.cluster.operations import Operation, shard_of
@@ -79,7 +80,7 @@ class Cluster:
 
     async def send(self, index: int, name: str, body: Raw) -> Raw:
         """The body holds the call's ID, so a command happens once wherever it is sent."""
-        deadline, rest_s = time.monotonic() + CALL_PATIENCE_S, FIRST_RETRY_S
+        deadline, rest_s = elapsed_s() + CALL_PATIENCE_S, FIRST_RETRY_S
         while True:
             try:
                 if not (address := self._addresses[index]):
@@ -87,13 +88,15 @@ class Cluster:
                 connection = self.dialer.connections.get(address)
                 if connection is None or not connection.is_open:
                     connection = await self.dialer.connect(address)
+                    if elapsed_s() > deadline:
+                        raise Unavailable(f"Shard {index} was not reached in time")
                 return await connection.call(name, body)
             except Unavailable:
                 if self._successor is not None:
                     return await self._successor(index, name, body)
                 await asyncio.sleep(rest_s)
                 # After the rest: a process that was paused in it may have outlived its receipt.
-                if time.monotonic() > deadline:
+                if elapsed_s() > deadline:
                     raise
             rest_s = min(rest_s * 2, LAST_RETRY_S)
 

@@ -1,7 +1,6 @@
 """A front's live copy of the topics that it follows. `topics` is the other end."""
 
 import asyncio
-import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
@@ -10,6 +9,7 @@ import msgspec
 from msgspec import Raw
 
 from cairn.cluster.client import CALL_PATIENCE_S, Cluster
+from cairn.cluster.clock import elapsed_s
 from cairn.cluster.connection import NOTHING, Connection, pack
 from cairn.cluster.tasks import Tasks
 from cairn.cluster.topics import FRONT_LEASE_S, LOST, PUSH, RENEW, Topic, Update, follow, unfollow
@@ -65,7 +65,7 @@ class Feeds:
     def is_leased(self, shard: int) -> bool:
         """Whether every acknowledged urgent update from this shard is known to have arrived."""
         source = self._source_of[shard]
-        return source is not None and source.lease_end > time.monotonic()
+        return source is not None and source.lease_end > elapsed_s()
 
     def connection_to(self, shard: int) -> Connection | None:
         source = self._source_of[shard]
@@ -113,7 +113,7 @@ class Feeds:
 
     async def _keep_lease(self, source: _Source) -> None:
         while True:
-            asked = time.monotonic()
+            asked = elapsed_s()
             seconds = msgspec.msgpack.decode(await source.connection.call(RENEW, NOTHING))
             source.lease_end = asked + seconds
             await asyncio.sleep(max(LEASE_POLL_S, min(RENEW_INTERVAL_S, seconds / 3)))
@@ -142,10 +142,10 @@ class Feed(Generic[T]):
     async def follow(self, keys: Iterable[str]) -> None:
         """Return at a moment when all of these keys are current. Free if they already are."""
         keys = list(keys)
-        deadline = time.monotonic() + CALL_PATIENCE_S
+        deadline = elapsed_s() + CALL_PATIENCE_S
         rest_s = 0.001
         while not all(map(self.is_current, keys)):
-            if time.monotonic() > deadline:
+            if elapsed_s() > deadline:
                 raise Unavailable(f"No owner is serving {self._topic.name}")
             if starting := self._start([key for key in keys if key not in self._shard_of]):
                 for task in (await asyncio.wait(starting))[0]:

@@ -7,12 +7,12 @@ lease and a successor never overlap, given only that monotonic clocks run at abo
 
 import logging
 import secrets
-import time
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from cairn.cluster import directory
+from cairn.cluster.clock import elapsed_s
 from cairn.cluster.directory import View, WorkerInfo
 from cairn.cluster.placement import replan
 from cairn.storage.log import Change, Log, single
@@ -78,7 +78,7 @@ class Heartbeat:
         put: list[tuple[bytes, bytes]],
     ) -> None:
         self._beats += 1
-        info, sent = describe(self.incarnation, self._beats), time.monotonic()
+        info, sent = describe(self.incarnation, self._beats), elapsed_s()
         beat = (directory.worker_key(self._name), directory.encode(info))
         if (await self._log.commit([Change(expect, [beat, *put])]))[0]:
             self.is_member, self.lease_end = True, sent + info.timeout_s * LEASE_SHARE
@@ -88,7 +88,7 @@ class Heartbeat:
             self._on_removed()
 
     async def _remove_dead(self, view: View, stored: dict[bytes, bytes]) -> None:
-        now = time.monotonic()
+        now = elapsed_s()
         earlier = self._seen if now - self._last_look < BLIND_S + BEAT_INTERVAL_S else {}
         self._last_look = now
         self._seen = {

@@ -6,7 +6,6 @@ lease run out. A renewal travels behind earlier pushes, so it cannot revive a st
 """
 
 import asyncio
-import time
 from collections.abc import Callable
 from functools import cache
 from itertools import count
@@ -16,6 +15,7 @@ from weakref import WeakKeyDictionary
 import msgspec
 from msgspec import Raw
 
+from cairn.cluster.clock import elapsed_s
 from cairn.cluster.connection import Connection, pack
 from cairn.cluster.operations import job, operation, shard_of
 from cairn.cluster.shard import Batch, Shard
@@ -116,11 +116,11 @@ def key_on_shard(index: int, shard_count: int) -> str:
 
 
 def grant_lease(front: Connection, seconds: float) -> None:
-    _lease_ends[front] = max(_lease_ends.get(front, 0.0), time.monotonic() + seconds)
+    _lease_ends[front] = max(_lease_ends.get(front, 0.0), elapsed_s() + seconds)
 
 
 def _lease_left_s(front: Connection) -> float:
-    return _lease_ends.get(front, 0.0) - time.monotonic()
+    return _lease_ends.get(front, 0.0) - elapsed_s()
 
 
 def _make_known(

@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Raw
 
 from cairn.cluster.client import Cluster
+from cairn.cluster.clock import elapsed_s
 from cairn.cluster.committer import Committer
 from cairn.cluster.connection import Connection, pack
 from cairn.cluster.directory import WorkerInfo
@@ -133,7 +134,7 @@ class Worker:
         return self.cluster.view.budget_bytes
 
     def has_lease(self) -> bool:
-        return time.monotonic() < self._heartbeat.lease_end
+        return elapsed_s() < self._heartbeat.lease_end
 
     def wants_commit(self, shard: Shard) -> None:
         if shard.is_open and (holding := self.keepers[shard.index].holding):
@@ -161,7 +162,7 @@ class Worker:
             await self._beat()
 
     async def _beat(self) -> None:
-        if time.monotonic() > self._heartbeat.lease_end + CUT_OFF_S:
+        if elapsed_s() > self._heartbeat.lease_end + CUT_OFF_S:
             self._close_shards()
         view = await self._heartbeat.beat(self._describe)
         self.cluster.adopt(view)
@@ -192,7 +193,7 @@ class Worker:
         )
 
     def _on_renew(self, front: Connection, number: int, body: Raw) -> None:
-        seconds = max(0.0, min(FRONT_LEASE_S, self._heartbeat.lease_end - time.monotonic()))
+        seconds = max(0.0, min(FRONT_LEASE_S, self._heartbeat.lease_end - elapsed_s()))
         grant_lease(front, seconds)
         front.reply(number, pack(seconds))
 
