@@ -48,7 +48,8 @@ def decode_object(data: bytes | msgspec.Raw) -> JsonObject:
 
 def encode_plain(value: Any) -> bytes:
     """Canonical JSON for a value already known to hold no floats or large integers."""
-    return orjson.dumps(value, option=_PLAIN)
+    # Copied, since orjson's result holds on to a buffer of 8 kB however short it is.
+    return bytes(memoryview(orjson.dumps(value, option=_PLAIN)))
 
 
 def encode_canonical(value: Any) -> bytes:
@@ -71,7 +72,7 @@ def encode_checked(value: Any, *, strict: bool) -> bytes:
 
 def _encode_if_plain(value: Any) -> bytes | None:
     try:
-        data = orjson.dumps(value, option=_PLAIN)
+        data = encode_plain(value)
         # Reading it back in C finds floats sooner than walking the value in Python.
         decode_without_floats(data)
     except (orjson.JSONEncodeError, msgspec.DecodeError):
