@@ -27,7 +27,8 @@ TICK_S = 0.5
 STANDBY_GRACE_TICKS = 3
 """Records stay in the log this long, so that the standby seldom has to read the vault."""
 SEGMENT_MAX_AGE_S = 60.0
-SEGMENT_MAX_RECORDS = 4096
+SEGMENT_MAX_RECORDS = 1024
+"""Deleting records holds up every other commit, for a time that follows their number."""
 MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES = 32 << 10, 2 << 20
 LOG_SHARE_OF_BUDGET = 1 / 2000
 """For one copy of all shards' untrimmed records. Every storage node keeps a few copies."""

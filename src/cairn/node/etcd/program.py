@@ -35,6 +35,9 @@ def etcd_program(
         "strict-reconfig-check": "false",
         "quota-backend-bytes": _quota_bytes(access, directory),
         "snapshot-count": SNAPSHOT_ENTRIES,
+        # The write-ahead log makes commits durable. Each flush of the database holds them all up.
+        "backend-batch-interval": "500ms",
+        "experimental-backend-bbolt-freelist-type": "map",
         "max-wals": 0,  # See `upkeep.purge_released_files`.
         "max-snapshots": 2,
         "enable-v2": "false",

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from cairn.cluster.access import Access
+from cairn.cluster.allowances import allowances
 from cairn.cluster.directory import decode
 from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.node.etcd.control import Control, has_alarm, is_leader
@@ -26,6 +27,8 @@ logger = logging.getLogger(__name__)
 
 ADMISSION_GRACE_S = 2.0
 """How long a node has to take up the learner's seat before another may claim it."""
+COMPACT_INTERVAL_S = 20.0
+COMPACT_EARLY_SHARE = 1 / 8
 
 
 class Warden:
@@ -37,6 +40,7 @@ class Warden:
         self._clock = asyncio.get_running_loop().time
         self._reserved_until = 0.0
         self._compacted = 0
+        self._compact_at = 0.0
 
     async def admit(self, node: NodeEntry) -> Admission:
         async with self._lock:
@@ -102,9 +106,17 @@ class Warden:
             await self._take(step)
 
     async def _compact(self, status: Any) -> None:
-        """Nothing reads or watches old revisions."""
-        if (revision := status.header.revision) > self._compacted:
-            self._compacted = revision
+        """Nothing reads or watches old revisions.
+
+        But every member walks all its keys each time, and syncs its file after each thousand. So
+        it is done seldom, unless the room is needed.
+        """
+        is_due = (
+            self._clock() > self._compact_at
+            or status.dbSizeInUse > allowances(self._access.charter).log * COMPACT_EARLY_SHARE
+        )
+        if is_due and (revision := status.header.revision) > self._compacted:
+            self._compacted, self._compact_at = revision, self._clock() + COMPACT_INTERVAL_S
             with contextlib.suppress(Unavailable):  # Refused if done already, or writes are barred.
                 await self._control.compact(revision)
 
