@@ -36,6 +36,8 @@ class Audit:
         world.note("audit_began")
         self._deadline = now() + SETTLE_SECONDS
         await self._each(partial(self._close, place) for place in world.places)
+        while world.awaited_by_peers and now() < self._deadline:
+            await asyncio.sleep(0.1)
         await stop_readers()
         everyone = [*following, Reader(world, probes.sleeper, 0)]
         await self._each(partial(self._catch_up, reader) for reader in everyone)

@@ -114,6 +114,7 @@ class Probes:
                 continue
             if draw < 0.5:
                 user, device = peer.resident, "DEVICE"
+                world.awaited_by_peers.add((sender.id, number))
             path = path_of("sendToDevice", readers.DEVICE_MESSAGE, world.fresh_name())
             for _ in range(2 if self._rng.random() < 0.1 else 1):
                 request = {"messages": {user: {device: content}}}

@@ -66,6 +66,8 @@ class World:
         self.peers: list[Peer] = []
         self.tasks: set[asyncio.Task[None]] = set()
         """Requests under way, which the audit waits for."""
+        self.awaited_by_peers: set[tuple[str, int]] = set()
+        """To-device messages on their way out, by stream and number."""
         self._recorder = recorder
         self._run = secrets.token_hex(3)
         self._numbers = itertools.count()
@@ -142,6 +144,7 @@ class World:
             for user, devices in edu["content"]["messages"].items():
                 for content in devices.values():
                     self.note("device_got", to=user, message_id=message_id, **content)
+                    self.awaited_by_peers.discard((content["stream"], content["number"]))
 
     async def _found(self, number: int) -> Place:
         version, encrypted = (12, 11, 10)[number % 3], number % 2 == 1

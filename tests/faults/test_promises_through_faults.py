@@ -33,9 +33,18 @@ def can_make_hosts():
 
 
 @pytest.mark.skipif(not can_make_hosts(), reason="needs root, namespaces and loop devices")
-def test_every_promise_holds_through_a_partition_and_a_power_cut(tmp_path):
+@pytest.mark.parametrize(
+    "faults",
+    [
+        ["partition-leader", "power-all"],
+        # A replacement made from the operator's directory once kept the standby's placeholder name.
+        ["move", "erase-twice"],
+    ],
+    ids=["partition-and-power-cut", "replace-after-a-move"],
+)
+def test_every_promise_holds_on_separate_hosts(tmp_path, faults):
     command = [sys.executable, "-m", "sim.promises", "local", "--hosts", "--nodes=3", "--seed=4"]
     command += ["--rate=30", "--rooms=6", "--keep-newest=40", f"--out={tmp_path / 'trial'}"]
-    command += ["--fault=partition-leader", "--fault=power-all"]
+    command += [f"--fault={fault}" for fault in faults]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
