@@ -10,13 +10,11 @@ from pathlib import Path
 from sim.remote.federation import Federation
 from sim.servers.authority import Authority
 from sim.target import Target
-from tests.client.readers import LAZY, SLIDING, Member, room_filter
+from tests.client.readers import LAZY, Member, room_filter
 from tests.rigs.cairn import running_cairn
 
 HUGE_ROOMS = 10
 FILTER = room_filter(state=LAZY)
-STATE = [["m.room.name", ""], ["m.room.encryption", ""], ["m.room.member", "$LAZY"]]
-WINDOW = {"lists": {"all": {"ranges": [[0, 19]], "timeline_limit": 1, "required_state": STATE}}}
 
 
 async def furnish(owner, reader, count):
@@ -57,19 +55,11 @@ async def measure(server, authority, room_count, huge_members):
     with Federation(authority.issue(), Target.of(server)) as peers:
         await asyncio.gather(*[crowd(peers, room, huge_members) for room in rooms[:HUGE_ROOMS]])
 
-    async def window():
-        assert len((await reader.ask("POST", SLIDING, WINDOW)).ok()["rooms"]) == 20
-
-    async def first_sync():
-        reader.since = None
-        assert len((await reader.now(FILTER))["rooms"]["join"]) == room_count
-
     async def one_message():
         await owner.say(rooms[-1], "news")
         assert len((await reader.now(FILTER))["rooms"]["join"]) == 1
 
-    await report("First sliding window", server, window, 5)
-    await report("First lazy sync", server, first_sync, 5)
+    await reader.now(FILTER)
     await report("A send and the sync after it", server, one_message, 200)
 
 

@@ -64,7 +64,8 @@ async def full_backup(w):
 
 async def one_change(w):
     since = (await w.ada.now(w.names["filter"]))["next_batch"]
-    await w.bob.call("PUT", "devices", w.bob.device_id, body={"display_name": since[-20:]})
+    other = w.users[1]
+    await other.call("PUT", "devices", other.device_id, body={"display_name": str(w.values()["n"])})
     return {"from": since, "to": (await w.ada.now(w.names["filter"]))["next_batch"]}
 
 
@@ -178,10 +179,6 @@ CASES = [
     v3(f"PUT {KEYS}?version={{backup}}", lambda w, v: {"rooms": {w.room.id: sessions(w, v)}}),
     v3(f"PUT {KEYS}/{{room}}?version={{backup}}", sessions),
     v3(f"PUT {KEYS}/{{room}}/{{n}}?version={{backup}}", BACKED_UP_KEY),
-    v3(f"DELETE {KEYS}/{{room}}/s0?version={{backup}}", prepare=full_backup),
-    v3(f"DELETE {KEYS}/{{room}}?version={{backup}}", prepare=full_backup, grows="keys"),
-    v3(f"DELETE {KEYS}?version={{backup}}", prepare=full_backup, grows="keys"),
-    v3("DELETE room_keys/version/{backup}", prepare=full_backup, grows="keys"),
     v3("POST room_keys/version", BACKUP, pushed),
     v1("GET media/config"),
     media("POST v3/upload", lambda w, v: w.file, grows="bytes"),
@@ -198,5 +195,10 @@ CASES = [
     v3("POST logout/all", {}, newcomer),
     v3("POST account/password", proof(new_password=PASSWORD), newcomer),
     v3("POST account/deactivate", proof(), newcomer),
+    # These leave work in the background, which would count against any later case.
+    v3(f"DELETE {KEYS}/{{room}}/s0?version={{backup}}", prepare=full_backup),
+    v3(f"DELETE {KEYS}/{{room}}?version={{backup}}", prepare=full_backup, grows="keys"),
+    v3(f"DELETE {KEYS}?version={{backup}}", prepare=full_backup, grows="keys"),
+    v3("DELETE room_keys/version/{backup}", prepare=full_backup, grows="keys"),
     v3("PUT profile/{ada}/displayname", lambda w, v: {"displayname": str(v["n"])}, grows="rooms"),
 ]

@@ -11,6 +11,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from cairn.services.sync.shelf import IDLE_S
 from sim.remote.federation import Federation
 from sim.servers.authority import Authority
 from sim.target import Target
@@ -103,9 +104,6 @@ async def measure(scene):
     for reader in scene.readers[:3]:
         await scene.restart()
         cold_syncs.append(await scene.sync(reader, ROOMS))
-    # The rooms are open by now, but this front has never seen these two devices.
-    await scene.owner.say(scene.rooms[0], "news")
-    returning = [await scene.sync(reader, 1) for reader in scene.readers[:2]]
     for reader in scene.readers:
         reader.since = None
     window_ms = report("First window", [await scene.first_window(r) for r in scene.readers])
@@ -113,8 +111,9 @@ async def measure(scene):
     sync_ms = report("First `/sync`", [await scene.sync(r, ROOMS) for r in scene.readers])
     report("First `/sync`, as the first request after a restart", cold_syncs)
     for count in (0, 1, 10, 100, 1000):
-        report(f"`/sync` with news in {count:,} rooms", await scene.syncs_after_news(count))
-    report("`/sync` with news in 1 room, from a device that the front has forgotten", returning)
+        report(f"`/sync`, news in {count:,} of the rooms", await scene.syncs_after_news(count))
+    await asyncio.sleep(IDLE_S * 1.2)
+    report("`/sync` after the session has lapsed, news in 1", await scene.syncs_after_news(1))
     return window_ms < WINDOW_LIMIT_MS and sync_ms < SYNC_LIMIT_MS
 
 

@@ -18,7 +18,8 @@ const OPEN_ROOM = { timeline_limit: 20, required_state: [["*", "*"]] };
 let client, crypto, sliding, credentials, storageKey;
 
 function slidingSync(baseUrl, windowSize) {
-  const list = { ranges: [[0, windowSize - 1]], timeline_limit: 1, required_state: LIST_STATE };
+  // The SDK names a subscription in one request only, so the list's limit is the one that lasts.
+  const list = { ranges: [[0, windowSize - 1]], timeline_limit: 20, required_state: LIST_STATE };
   return new SlidingSync(baseUrl, new Map([["all", list]]), OPEN_ROOM, client, 10_000);
 }
 

@@ -88,7 +88,8 @@ def tracked_changes(
                 devices = everyone_tracked(room, has_left=want.has_left)
             else:
                 devices = device_changes(room, since, shard.position)
-            found.append(News(want.room_id, devices=devices))
+            if devices:
+                found.append(News(want.room_id, devices=devices))
         shard.pause()
     return found
 

@@ -30,7 +30,8 @@ from cairn.rooms.registry import open_room, peek_head
 from cairn.rooms.room import Room
 
 MAX_SCANNED = 2 * MAX_UNREAD
-MAX_CACHED_ROOMS = 256
+MAX_CACHED_ROOMS = 12_288
+"""Over all shards, so that a server with few shards remembers as many as any other."""
 MAX_MENTIONS_KEPT = 20
 EVERYONE = ""
 """Stands for all members among mentions, and for all threads among receipts."""
@@ -70,7 +71,7 @@ class _Recent:
 
 class _Cache:
     def __init__(self, shard: Shard) -> None:
-        self.rooms: LRU[str, _Recent] = LRU(MAX_CACHED_ROOMS)
+        self.rooms: LRU[str, _Recent] = LRU(MAX_CACHED_ROOMS // shard.host.shard_count + 1)
         self.redactions = 0
 
 
