@@ -1,5 +1,7 @@
 """Racing joins and leaves skip the resolver, and must still give Synapse's verdicts and states."""
 
+from functools import partial
+
 import pytest
 
 from cairn.rooms import history
@@ -7,6 +9,7 @@ from cairn.rooms.resolution import lag
 from tests.oracle.graphs import CREATOR, JOIN_RULES, LEVELS, MEMBER, SERVERS, Author
 from tests.rigs.local import LocalCluster
 from tests.rooms import test_room_twin as twin
+from tests.rooms.room_rig import events_of
 
 
 class Crowd(Author):
@@ -95,3 +98,68 @@ async def test_a_racing_crowd_agrees_at_the_limits(tmp_path, monkeypatch):
     monkeypatch.setattr(history, "MAX_DEPTH", 2)
     monkeypatch.setattr(history, "CHANGES_PER_VERSION", 2)
     await run_crowds(tmp_path, monkeypatch, "12", range(6, 12))
+
+
+GUEST, HELPER, LATE = (f"@guest:{server}" for server in SERVERS)
+
+
+def member(user, membership, sender=None):
+    return sender or user, MEMBER, user, {"membership": membership}
+
+
+def levels(sender, **more):
+    return sender, *LEVELS, {"users": {GUEST: 100, HELPER: 100}, **more}
+
+
+def a_clock_runs_backwards(add):
+    joined = add(member(GUEST, "join"))
+    add(member(GUEST, "leave"), origin_server_ts=1)
+    return joined
+
+
+def old_levels_are_cited(add):
+    old = add((CREATOR, *LEVELS, {"users": {CREATOR: 100}}))
+    add((CREATOR, *LEVELS, {"users": {CREATOR: 100}, "ban": 60}))
+    joined = add(member(GUEST, "join"))
+    add(member(GUEST, "leave"), auth=[add.create, old, joined])
+    return joined
+
+
+def a_moderator_is_renamed(add):
+    """The path between their two joins runs through old join rules, which are then replayed."""
+    add(levels(CREATOR))
+    add(member(GUEST, "join"))
+    add((GUEST, *JOIN_RULES, {"join_rule": "invite"}))
+    add(member(HELPER, "invite", GUEST))
+    add(member(HELPER, "join"))
+    add((CREATOR, *JOIN_RULES, {"join_rule": "public"}))
+    shared = add(levels(HELPER, ban=60))
+    add(member(GUEST, "join"))
+    add(member(LATE, "join"))
+    return shared
+
+
+@pytest.mark.parametrize(
+    ("version", "story"),
+    [("12", a_clock_runs_backwards), ("10", old_levels_are_cited), ("12", a_moderator_is_renamed)],
+)
+async def test_what_is_no_step_is_resolved_in_full(tmp_path, version, story):
+    """Each story is one line of events, whose end does not win a merge with an earlier point."""
+    crowd = Crowd(0, version, 0)
+    crowd.set_up()
+
+    def add(event, also=(), **fields):
+        crowd.clock += 10
+        fields = {"origin_server_ts": crowd.clock} | fields
+        crowd.tips = [crowd.send(*event, [*crowd.tips, *also], **fields)]
+        return crowd.tips[0]
+
+    add.create = next(iter(crowd.graph.pdus))
+    earlier, (end,) = story(add), crowd.tips
+    merge = add((CREATOR, "m.room.message", None, {}), also=[earlier])
+    assert crowd.oracle.state_before[merge] != crowd.oracle.state_after[end]
+    events = events_of(crowd.graph)
+    expected = twin.Expected(crowd.graph, events)
+    async with LocalCluster(tmp_path) as local:
+        for event in events.values():
+            await local.on_shard(0, partial(twin.deliver, crowd.graph, expected, event, False))

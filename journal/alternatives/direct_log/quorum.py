@@ -10,11 +10,11 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 import msgspec
+from cairn.cluster.direct.ledger import APPEND, Entry, fence, tail
 from msgspec.structs import replace
 
 from cairn.cluster import directory
 from cairn.cluster.connection import pack
-from cairn.cluster.direct.ledger import APPEND, Entry, fence, tail
 from cairn.cluster.directory import Manifest, Tenure
 from cairn.cluster.rpc import Dialer
 from cairn.storage.engine import Row
