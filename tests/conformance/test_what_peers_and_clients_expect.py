@@ -1,3 +1,6 @@
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
 import pytest
 from canonicaljson import encode_canonical_json
 
@@ -83,3 +86,18 @@ def test_the_directory_finds_a_remote_user_only_for_those_who_share_a_room(cairn
     for room in rooms:
         bob.ok("POST", f"/rooms/{room}/leave", {})
     assert found(bob, name) == []
+
+
+def test_a_rejoin_waits_until_the_resident_has_heard_of_the_leave(cairn, older):
+    ada, bob = register(older), register(cairn)
+    room = share_room(ada, bob)
+    for turn in range(10):
+        # The leave must queue behind these.
+        text = {"msgtype": "m.text", "body": "x" * 60_000}
+        paths = [f"/rooms/{room}/send/m.room.message/{turn}.{n}" for n in range(16)]
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(partial(bob.ok, "PUT", body=text), paths))
+        bob.ok("POST", f"/rooms/{room}/leave", {})
+        bob.ok("POST", f"/join/{room}", {})
+        newest = ada.ok("GET", f"/rooms/{room}/messages?dir=b&limit=2")["chunk"]
+        assert [event["content"].get("membership") for event in newest] == ["join", "leave"]

@@ -157,7 +157,8 @@ class Inbox:
         if wait_s > 0:
             if self._news is None:
                 self._news = asyncio.get_running_loop().create_future()
-            self._shard.wait(asyncio.wait([self._news], timeout=wait_s))
+            # As the shard's task it ends when the shard moves, and the front asks the new owner.
+            self._shard.wait(self._shard.tasks.spawn(asyncio.wait([self._news], timeout=wait_s)))
             # Waiting out the grace here makes one call of a burst, and none of most.
             self._shard.wait(asyncio.sleep(GRACE_S))
             now = time.monotonic()

@@ -268,7 +268,8 @@ class OutboundLog:
         self._polls.add(poll)
         self._idle_mask |= mask
         try:
-            self._shard.wait(poll.ready)
+            # As the shard's task it ends when the shard moves, and the front asks the new owner.
+            self._shard.wait(self._shard.tasks.spawn(asyncio.wait([poll.ready])))
         finally:
             self._polls.remove(poll)
 

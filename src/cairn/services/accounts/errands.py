@@ -82,7 +82,7 @@ class Errands:
 
         def finished(_: object) -> None:
             self._slots.release()
-            if self._last[lane] is task:
+            if self._last.get(lane) is task:
                 del self._last[lane]
 
         task.add_done_callback(finished)

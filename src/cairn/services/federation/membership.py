@@ -45,6 +45,7 @@ logger = logging.getLogger(__name__)
 MAX_SERVERS_TRIED = 10
 MAX_HANDSHAKE_BYTES = 1 << 20
 TURN_POLL_S = 0.1
+LEAVE_PATIENCE_MS = 5000
 GAP_PATIENCE_S = 30.0
 _TRY_ANOTHER = ("M_UNABLE_TO_AUTHORISE_JOIN", "M_UNABLE_TO_GRANT_JOIN", "M_UNRECOGNIZED")
 _GRAPH_FIELDS = ("auth_events", "prev_events", "depth")
@@ -151,9 +152,22 @@ class _Handshake:
                 return None
             if not is_busy:
                 event, version = await self._make(server)
-                if await self._call(intend_join, self._room_id, event.event_id, version.identifier):
+                is_early = await self._overtakes_leave(event)
+                intent = (self._room_id, event.event_id, version.identifier)
+                if not is_early and await self._call(intend_join, *intent):
                     return await self._join_in_turn(server, event, version)
             await asyncio.sleep(TURN_POLL_S)
+
+    async def _overtakes_leave(self, join: Event) -> bool:
+        """A resident that has yet to hear of a leave would judge the user as still a member."""
+        known = await self._call(membership_in, self._user_id, self._room_id)
+        return (
+            known is not None
+            and known.membership == "leave"
+            and known.room_position > 0
+            and known.event_id not in join.auth_events
+            and now_ms() < known.recorded_ms + LEAVE_PATIENCE_MS
+        )
 
     async def _join_in_turn(self, server: str, event: Event, version: RoomVersion) -> None:
         async def renew() -> None:

@@ -1,0 +1,29 @@
+import asyncio
+
+import pytest
+
+from cairn.rooms.remote.inbox import claim_trays
+from cairn.rooms.remote.outbound_log import OutboundLog, Place
+from cairn.storage.errors import Unavailable
+from tests.rigs.local import LocalCluster
+
+
+def pull(shard):
+    return shard.local(OutboundLog).pull("front", 1, Place())
+
+
+def claim(shard):
+    return claim_trays(shard, shard.index, 1)
+
+
+@pytest.mark.parametrize("poll", [pull, claim])
+async def test_an_idle_poll_ends_with_its_shard(tmp_path, poll):
+    """Or the next owner's events would wait until the poll timed out."""
+    async with LocalCluster(tmp_path) as local:
+        shard = await local.shard("key")
+        waiting = shard.run(lambda: poll(shard))
+        await asyncio.sleep(0.2)
+        assert not waiting.done()
+        await local.reopen("key")
+        with pytest.raises(Unavailable):
+            await asyncio.wait_for(waiting, 5)
