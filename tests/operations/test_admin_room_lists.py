@@ -20,3 +20,6 @@ async def test_rooms_are_filtered_and_their_state_shown(cairn, new_user):
     assert found("empty_rooms=false") == found("public_rooms=true") == [listed]
     state = ask(cairn.client_url, f"{ROOMS}/{listed}/state", operator_token(cairn)).json()["state"]
     assert {(e["type"], e["state_key"]): e["event_id"] for e in state} == await ada.state(listed)
+    details = ask(cairn.client_url, f"{ROOMS}/{listed}", operator_token(cairn)).json()
+    assert details["state_events"] == len(state)
+    assert (details["federatable"], details["history_visibility"]) == (True, "shared")

@@ -74,7 +74,7 @@ async def test_old_and_new_signatures_hold_through_rotations_and_a_move(
     await in_thread(old.run, "compact", "--keep-newest", "1")
     saved = checkpoint(old.client_url, ada, room_id)
 
-    sleeper = old.nodes()[2]
+    sleeper = old.nodes()[0]
     old.kill(sleeper)
     rotation = asyncio.create_task(in_thread(old.report, "key", "rotate"))
     said = []

@@ -9,6 +9,7 @@ from cairn.cluster import directory
 from cairn.cluster.access import Access
 from cairn.cluster.directory import DEPARTURE_KEY, ROTATIONS_KEY, SEAL_KEY
 from cairn.cluster.home import SetupError
+from cairn.cluster.retrying import persist
 from cairn.cluster.shard import now_ms
 from cairn.cluster.viewing import FRONT_TIMEOUT_S
 from cairn.federation.own_keys import OwnKey, Rotation, own_keys, parse_rotations
@@ -17,6 +18,7 @@ from cairn.move.state import Standing
 from cairn.protocol.signing import KEY_PREFIX, SigningKey
 from cairn.storage.log import Change, read_key, read_keys
 
+RETRY_S, PATIENCE_S = 0.2, 15.0
 MAX_ROTATIONS = 48
 """Every key stays in the published list, of which other servers read only so much."""
 
@@ -27,13 +29,13 @@ async def read_own_keys(access: Access) -> list[OwnKey]:
     except FileNotFoundError:
         raise SetupError("This cluster holds no key: it is a standby, or has moved.") from None
     first = SigningKey.from_text(access.charter.server_name, text)
-    return own_keys(first, parse_rotations(await read_key(access.log, ROTATIONS_KEY)))
+    return own_keys(first, await _rotations(access))
 
 
 async def rotate_key(access: Access) -> list[OwnKey]:
     """Announce a key, then take it into use. After an interruption, this finishes that key."""
     await read_own_keys(access)
-    rotations = parse_rotations(await read_key(access.log, ROTATIONS_KEY))
+    rotations = await _rotations(access)
     if not rotations or rotations[-1].began_ms is not None:
         if len(rotations) >= MAX_ROTATIONS:
             raise SetupError(f"The key has been rotated {MAX_ROTATIONS} times, which is the limit.")
@@ -43,6 +45,12 @@ async def rotate_key(access: Access) -> list[OwnKey]:
     await _swap(access, rotations, [*rotations[:-1], replace(rotations[-1], began_ms=now_ms())])
     await _let_fronts_hear()
     return await read_own_keys(access)
+
+
+async def _rotations(access: Access) -> list[Rotation]:
+    """The first member of the log that is tried may be down."""
+    value = await persist(lambda: read_key(access.log, ROTATIONS_KEY), RETRY_S, PATIENCE_S)
+    return parse_rotations(value)
 
 
 async def _swap(access: Access, old: list[Rotation], new: list[Rotation]) -> None:

@@ -11,7 +11,7 @@ from cairn.rooms.actions import blocking, inventory
 from cairn.rooms.actions.inventory import Particulars
 
 _ROOMS = "/_synapse/admin/v1/rooms"
-_LARGEST_FIRST = ("joined_members", "joined_local_members", "events")
+_LARGEST_FIRST = ("joined_members", "joined_local_members", "events", "state_events")
 
 
 class _Block(Struct):

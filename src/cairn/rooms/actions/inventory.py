@@ -10,7 +10,7 @@ from cairn.protocol import names
 from cairn.protocol.client_format import client_json
 from cairn.protocol.errors import too_large
 from cairn.rooms.actions.listings import PUBLISHED
-from cairn.rooms.actions.summaries import summarise
+from cairn.rooms.actions.summaries import federates, state_text, summarise
 from cairn.rooms.registry import open_room, require_room, room_ids
 from cairn.rooms.room import Room
 
@@ -33,6 +33,10 @@ class Particulars(Struct):
     public: bool
     join_rules: str | None
     room_type: str | None
+    federatable: bool
+    guest_access: str | None
+    history_visibility: str | None
+    state_events: int
     events: int
 
 
@@ -68,6 +72,14 @@ def whole_state(shard: Shard, room_id: str) -> list[bytes]:
     return events
 
 
+def _count_state(room: Room) -> int:
+    count = sum(room.head.member_counts.values())
+    for _ in room.state_items(room.head.current, without_members=True):
+        count += 1
+        room.shard.pause()
+    return count
+
+
 def _particulars(room: Room) -> Particulars:
     summary = summarise(room)
     return Particulars(
@@ -83,5 +95,9 @@ def _particulars(room: Room) -> Particulars:
         public=PUBLISHED.get(room.shard, room.room_id) is not None,
         join_rules=summary.join_rule,
         room_type=summary.room_type,
+        federatable=federates(room),
+        guest_access=state_text(room, "m.room.guest_access", "guest_access"),
+        history_visibility=state_text(room, "m.room.history_visibility", "history_visibility"),
+        state_events=_count_state(room),
         events=room.last_number,
     )

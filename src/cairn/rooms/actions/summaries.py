@@ -64,7 +64,7 @@ def describe_room(shard: Shard, room_id: str, viewer: str, with_children: bool) 
 
 
 def is_world_readable(room: Room) -> bool:
-    return _text(room, names.HISTORY_VISIBILITY, "history_visibility") == "world_readable"
+    return state_text(room, names.HISTORY_VISIBILITY, "history_visibility") == "world_readable"
 
 
 def summarise(room: Room) -> Summary:
@@ -72,20 +72,20 @@ def summarise(room: Room) -> Summary:
         room_id=room.room_id,
         num_joined_members=room.member_count("join"),
         world_readable=is_world_readable(room),
-        guest_can_join=_text(room, "m.room.guest_access", "guest_access") == "can_join",
-        name=_text(room, "m.room.name", "name"),
-        topic=_text(room, "m.room.topic", "topic"),
-        avatar_url=_text(room, "m.room.avatar", "url"),
-        canonical_alias=_text(room, "m.room.canonical_alias", "alias"),
-        join_rule=_text(room, names.JOIN_RULES, "join_rule"),
-        room_type=_text(room, names.CREATE, "type"),
+        guest_can_join=state_text(room, "m.room.guest_access", "guest_access") == "can_join",
+        name=state_text(room, "m.room.name", "name"),
+        topic=state_text(room, "m.room.topic", "topic"),
+        avatar_url=state_text(room, "m.room.avatar", "url"),
+        canonical_alias=state_text(room, "m.room.canonical_alias", "alias"),
+        join_rule=state_text(room, names.JOIN_RULES, "join_rule"),
+        room_type=state_text(room, names.CREATE, "type"),
         room_version=room.version.identifier,
-        encryption=_text(room, "m.room.encryption", "algorithm"),
+        encryption=state_text(room, "m.room.encryption", "algorithm"),
         allowed_room_ids=admitting_rooms(room) or [],
     )
 
 
-def _text(room: Room, type: str, field: str) -> str | None:
+def state_text(room: Room, type: str, field: str) -> str | None:
     return setting(room, type, field) or None
 
 
