@@ -69,10 +69,19 @@ def search(rate: float, precision: float, **given: Any) -> None:
 @click.option("--index", type=click.IntRange(min=0), required=True, help="Our place in --hosts.")
 @click.option("--start-at", type=float, required=True, help="Unix time, after every set-up.")
 @click.option("--out", type=click.Path(path_type=Path), required=True, help="For `merge`.")
-def part(rates: tuple[float, ...], index: int, start_at: float, out: Path, **given: Any) -> None:
+@click.option("--stage", "lengths", type=_RATE, multiple=True, help="Seconds, for each rate.")
+def part(
+    rates: tuple[float, ...],
+    lengths: tuple[float, ...],
+    index: int,
+    start_at: float,
+    out: Path,
+    **given: Any,
+) -> None:
     """Be one of several load machines, all given the same workload options."""
     options = dataclasses.replace(Options(**given), target="external")
-    loads = [(rates[0], options.warmup), *((rate, options.seconds) for rate in rates)]
+    lengths += (options.seconds,) * len(rates)
+    loads = [(rates[0], options.warmup), *zip(rates, lengths, strict=False)]
     stages = parts.timetable(start_at, loads, options.drain)
     with options.prepare(index) as (fleet, _):
         tallies = parts.follow(fleet, stages, options.drain)
