@@ -38,6 +38,8 @@ class Charter(msgspec.Struct, frozen=True, kw_only=True):
     """Every node runs on this machine, under `cairn up`."""
     is_standby: bool
     """Created empty and without a signing key, to be moved into."""
+    is_adopted: bool = False
+    """This copy of a standby's charter has the name and shards of the server that moved in."""
     founders: list[str]
     """The storage nodes at creation, which start the log together."""
     budget_bytes: int
@@ -97,7 +99,9 @@ class Home:
         """Make a standby cluster fit the server that is moving in."""
         with self._lock():
             old = self.read_charter()
-            new = msgspec.structs.replace(old, server_name=server_name, shard_count=shard_count)
+            new = msgspec.structs.replace(
+                old, server_name=server_name, shard_count=shard_count, is_adopted=True
+            )
             if new != old:
                 self.write_charter(new)
 

@@ -155,7 +155,7 @@ async def accept(access: Access, terms: Terms, size: Size) -> None:
 async def await_pairing(access: Access, on_waiting: Callable[[], None]) -> None:
     """A standby cluster has no name and no shards until it is told those of the old one."""
     home = access.home
-    if not access.charter.is_standby or home.key_file.exists() or home.farewell_file.exists():
+    if not access.charter.is_standby or access.charter.is_adopted or home.farewell_file.exists():
         return
     on_waiting()
     while True:
