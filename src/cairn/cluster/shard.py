@@ -257,7 +257,9 @@ class Shard:
             return
         self.store.landed()
         self._in_flight = None
-        for callback in batch.callbacks:
+        # Emptied, as a callback may refer to its batch, and cycles are collected late.
+        callbacks, batch.callbacks = batch.callbacks, []
+        for callback in callbacks:
             callback()
         for reply in batch.replies:
             self._reply(*reply)
