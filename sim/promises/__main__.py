@@ -94,6 +94,7 @@ def local(
 @click.option("--ports", default="12000,12001,12002", help="One for each scripted server.")
 @click.option("--seconds", default=60.0)
 @click.option("--until", type=_PATH, help="End the load early once this file exists.")
+@click.option("--moving-to", type=(_EXISTING, str), help="A standby's directory and addresses.")
 def external(
     out: Path,
     directory: Path,
@@ -105,11 +106,12 @@ def external(
     ports: str,
     seconds: float,
     until: Path | None,
+    moving_to: tuple[Path, str] | None,
     **given: Any,
 ) -> None:
     """Load and audit a running cluster. Faults come from outside, and end before the load does."""
     authority = Authority(ca)
-    urls = tuple(f"https://{address}" for address in addresses.split(","))
+    urls, operator = _urls(addresses), RemoteOperator(directory)
     names = [f"{host}:{port}" for port in ports.split(",")]
     site = Site(
         Target(server_name, urls, authority.certificate), authority.issue(host), names, bind
@@ -117,12 +119,18 @@ def external(
 
     async def wait() -> None:
         click.echo("The load has begun", err=True)
-        end = now() + seconds
+        end, heir = now() + seconds, moving_to
         while now() < end and not (until and until.exists()):
-            await asyncio.sleep(0.5)
+            await asyncio.sleep(1.0)
+            if heir is None:
+                continue
+            if await asyncio.to_thread(operator.follow_move, heir[0]):
+                session.doors.urls, heir = list(_urls(heir[1])), None
+                click.echo("The load has followed the move", err=True)
 
     with contextlib.closing(Recorder(out)) as recorder:
-        asyncio.run(Session(Load(**given), site, RemoteOperator(directory), recorder).run(wait))
+        session = Session(Load(**given), site, operator, recorder)
+        asyncio.run(session.run(wait))
     _conclude(out)
 
 
@@ -132,6 +140,10 @@ def external(
 def judge_again(record: Path, faults: Path | None) -> None:
     """Judge a record, and time the faults that came from outside."""
     _conclude(record, faults)
+
+
+def _urls(addresses: str) -> tuple[str, ...]:
+    return tuple(f"https://{address}" for address in addresses.split(","))
 
 
 def _conclude(path: Path, faults: Path | None = None) -> None:

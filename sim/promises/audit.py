@@ -101,6 +101,7 @@ class Audit:
             readers.read_backfill,
         )
         await self._each(partial(way, world, place, each) for each in sample for way in ways)
+        await readers.read_checkpoints(world, place)
 
     async def _drain_keys(self, owner: Member) -> None:
         for _ in range(100):

@@ -5,6 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from sim.matrix.signing import Json
 from sim.servers.processes import environment
 
 _TIMEOUT_SECONDS = 120
@@ -20,9 +21,18 @@ class RemoteOperator:
 
     def measure_disk(self) -> tuple[int, int] | None:
         """The nodes' own figures, as their disks are out of reach."""
-        result = self._run("status", "--json")
-        status = json.loads(result.stdout) if result and result.stdout.startswith("{") else {}
+        status = self._report("status")
         return (status["disk_bytes"], status["budget_bytes"]) if status.get("disk_bytes") else None
+
+    def follow_move(self, directory: Path) -> bool:
+        """Turn to the cluster in `directory`, if the server has moved there."""
+        if has_moved := bool(RemoteOperator(directory)._report("move", "status").get("is_active")):
+            self._directory = directory
+        return has_moved
+
+    def _report(self, *arguments: str) -> Json:
+        result = self._run(*arguments, "--json")
+        return dict(json.loads(result.stdout)) if result and result.stdout.startswith("{") else {}
 
     def _run(self, *arguments: str) -> subprocess.CompletedProcess[str] | None:
         program = Path(sys.executable).parent / "cairn"

@@ -12,6 +12,7 @@ from sim.promises.record import COMPACTED
 from sim.promises.world import Member, Place, World
 
 DEVICE_MESSAGE = "org.example.checked"
+_COMPACTION_API = "/_matrix/client/unstable/coop.kettleworth.compaction"
 _GAPS = "coop.kettleworth.gaps"
 _FILTER = orjson.dumps({"room": {"timeline": {"limit": 20}}}).decode()
 
@@ -99,6 +100,16 @@ async def read_backfill(world: World, place: Place, event_id: str, limit: int = 
     world.note(
         "backfill", room=place.id, id=event_id, limit=limit, count=count, compacted=compacted
     )
+
+
+async def read_checkpoints(world: World, place: Place) -> None:
+    chain: list[Json] = []
+    page: Json = {"next_batch": None}
+    while "next_batch" in page:
+        path = path_of("rooms", place.id, "checkpoints", **{"from": page["next_batch"]})
+        page = (await world.ask(place.steward, "GET", _COMPACTION_API + path)).json
+        chain += page["checkpoints"]
+    world.note("chain", room=place.id, checkpoints=chain)
 
 
 class Reader:

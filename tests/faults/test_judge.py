@@ -74,6 +74,16 @@ def number_two_checkpoints_alike(record):
     record["looked_up"].append(twin)
 
 
+def drop_the_first_checkpoint(record):
+    first(record, "chain", lambda entry: len(entry["checkpoints"]) > 1)["checkpoints"].pop(0)
+
+
+def cut_at_other_state(record):
+    create = first(record, "event", lambda entry: entry["pdu"]["type"] == "m.room.create")
+    checkpoint = {"number": 1000, "extremities": [create["id"]], "state_digest": "", "previous": ""}
+    first(record, "chain", lambda e: e["room"] == create["room"])["checkpoints"].append(checkpoint)
+
+
 def show_twice(record):
     events = long_timeline(record)
     events.append(events[0])
@@ -129,8 +139,13 @@ def overspend(record):
 
 DOCTORINGS = {
     "saved": [acknowledge_a_ghost, damage_an_upload],
-    "state": [change_the_state, sync_a_key_that_is_not_there, change_old_state],
-    "compacted": [say_plain_not_found, forge_the_answer, end_history_silently],
+    "state": [change_the_state, sync_a_key_that_is_not_there, change_old_state, cut_at_other_state],
+    "compacted": [
+        say_plain_not_found,
+        forge_the_answer,
+        end_history_silently,
+        drop_the_first_checkpoint,
+    ],
     "timelines": [show_twice, show_the_child_first, skip_an_event],
     "one_signer": [number_two_checkpoints_alike, answer_a_repeat_anew],
     "fresh": [read_an_old_value, honour_a_dead_token],

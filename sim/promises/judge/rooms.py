@@ -4,7 +4,8 @@ from collections import defaultdict
 from itertools import pairwise
 
 from sim.matrix.events import is_authentic, is_intact, server_of
-from sim.matrix.signing import Json, decode_base64, is_signed_by, signed_bytes
+from sim.matrix.signing import Json, decode_base64, is_signed_by
+from sim.promises.judge.checkpoints import Checkpoints
 from sim.promises.judge.findings import Findings
 from sim.promises.judge.graph import Graph, by_field
 from sim.promises.record import Record
@@ -18,7 +19,7 @@ class RoomJudge:
         world = record["world"][0]
         self._name = world["server_name"]
         self._keys = {name: decode_base64(key) for name, key in world["keys"].items()}
-        self._checkpoints: dict[tuple[str, int], bytes] = {}
+        self._checkpoints = Checkpoints(self._name, self._keys, findings)
 
     def judge(self) -> None:
         self._saved()
@@ -26,6 +27,8 @@ class RoomJudge:
         self._state()
         self._short_lists()
         self._delivery()
+        for entry in self._record["chain"]:
+            self._checkpoints.judge_chain(self._graphs[entry["room"]], entry["checkpoints"])
         for entries in by_field(self._record["sent"], "name").values():
             ids = {entry["id"] for entry in entries}
             self._require("one_signer", len(ids) == 1, "one transaction got several IDs", ids)
@@ -133,16 +136,10 @@ class RoomJudge:
         checkpoint = statement.get("checkpoint") or {}
         signed = is_signed_by(statement, self._name, self._keys)
         self._require("compacted", signed, "a bad signature", statement)
-        if not self._require(
+        if self._require(
             "compacted", checkpoint.get("room_id") == room, "no checkpoint", statement
         ):
-            return
-        key, text = (room, checkpoint["number"]), signed_bytes(checkpoint)
-        if key not in self._checkpoints:
-            signed = is_signed_by(checkpoint, self._name, self._keys)
-            self._require("compacted", signed, "a bad signature", checkpoint)
-        first = self._checkpoints.setdefault(key, text)
-        self._require("one_signer", first == text, "two checkpoints share a number", first, text)
+            self._checkpoints.meet(self._graphs[room], checkpoint)
 
     def _is_ours(self, graph: Graph, event_id: str) -> bool:
         return bool(server_of(graph.entries[event_id]["pdu"]["sender"]) == self._name)
