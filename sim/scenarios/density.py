@@ -23,6 +23,7 @@ PARTS = ("vault", "engines")
 """The log and the process logs have fixed allowances, and do not grow with history."""
 SERVERS = 50
 SPEAKERS = 100
+LONGEST_PAUSE_MS = 20_000
 QUIET_SECONDS = 12
 
 
@@ -49,18 +50,21 @@ async def run(setting: Setting, size: Size) -> Outcome:
             links = [federation.link(remote) for remote in remotes[: size.rooms]]
             moderator, each = moderator_of(names[0]), size.events // size.rooms
             lines = [await rig.open_line(host, [moderator]) for _ in links]
+            for line in lines:
+                # Time passes between events, and none may be newer than its signer's key.
+                line.clock_ms -= 3 * each * LONGEST_PAUSE_MS
             users = [f"@user{n}:{names[n % SERVERS]}" for n in range(each // EVENTS_PER_USER)]
             speakers = [f"@speaker{n}:{names[n % SERVERS]}" for n in range(SPEAKERS)]
             rng = random.Random(1)
 
             def talk(line: Line, encrypted: bool) -> Iterator[Event]:
                 while True:
-                    line.clock_ms += rng.randrange(20_000)
+                    line.clock_ms += rng.randrange(LONGEST_PAUSE_MS)
                     yield line.say(rng, rng.choice(speakers), encrypted)
 
             def churn(line: Line) -> Iterator[Event]:
                 for event in line.churn(rng, users, moderator):
-                    line.clock_ms += rng.randrange(20_000)
+                    line.clock_ms += rng.randrange(LONGEST_PAUSE_MS)
                     yield event
 
             async def after(make: Callable[[Line], Iterator[Event]], count: int) -> Counter[str]:

@@ -14,7 +14,7 @@ from typing import BinaryIO
 import msgspec
 
 from sim.clients import Client
-from sim.matrix.events import Event
+from sim.matrix.events import MEMBER, Event
 from sim.matrix.signing import Json
 from sim.remote.federation import Federation
 from sim.remote.server import RemoteServer
@@ -29,6 +29,7 @@ BUDGET = "50GB"
 """A twelfth of Kettleworth's, so buffers are sized as on one of its nodes."""
 EVENTS_PER_USER = 10
 CHANGES_PER_MESSAGE = 20
+SMALL_ROOM_USERS, TURNS = 100, 5
 MAX_MEMORY_BYTES = 300_000_000
 _ID_BYTES = 44
 _ENTRY_BYTES = _ID_BYTES + 1
@@ -95,15 +96,41 @@ def moderator_of(server_name: str) -> str:
 async def run(setting: Setting, size: Size) -> Outcome:
     """What a large room costs its owner: memory, and CPU for an event as the room grows."""
     outcome = Outcome((await seed_of(setting, size)).figures)
-    costs = outcome.figures["owner_cpu_us_per_event_by_tenth"]
-    outcome.limit("the last tenth's cost over the first's", round(costs[-1] / costs[0], 2), 2)
-    outcome.limit("owner's memory", outcome.figures["owner_memory_growth_bytes"], MAX_MEMORY_BYTES)
     async with copy_of(setting, size) as copy:
+        outcome.figures["after_a_restart"] = later = await _beside_a_small_room(copy, size)
         members = {user: event_id for user, (event_id, _) in copy.seed.line.members.items()}
-        state = await copy.host.state(copy.seed.line.room_id)
-        differing = sum(state.get(("m.room.member", user)) != it for user, it in members.items())
-        outcome.require(not differing, f"{differing} memberships are not what was sent")
+        started, state = time.monotonic(), await copy.host.state(copy.seed.line.room_id)
+        outcome.figures["whole_state_seconds"] = round(time.monotonic() - started, 1)
+    differing = sum(state.get((MEMBER, user)) != it for user, it in members.items())
+    outcome.require(not differing, f"{differing} memberships are not what was sent")
+    costs = later["cpu_us_per_event"]
+    outcome.limit("an event's cost against a small room", costs["large"] / costs["small"], 2)
+    for name, figures in (("while building", outcome.figures), ("after a restart", later)):
+        outcome.limit(f"memory {name}", figures["owner_memory_growth_bytes"], MAX_MEMORY_BYTES)
     return outcome
+
+
+async def _beside_a_small_room(copy: Copy, size: Size) -> Json:
+    """A hundredth more events in each, in turns, so that both meet the same load on the machine."""
+    rng, moderator = random.Random(4), moderator_of(copy.seed.servers[0])
+    link, owners = copy.federation.link(copy.remotes[0]), rig.shard_workers(copy.server)
+    small = await rig.open_line(copy.host, [moderator])
+    await rig.feed([link], [small.member(moderator, "join")])
+    users = [user for user in copy.seed.line.members if user.startswith("@user")]
+    streams = {
+        "large": copy.seed.line.churn(rng, users, moderator),
+        "small": small.churn(rng, users[:SMALL_ROOM_USERS], moderator),
+    }
+    count, seconds = max(100, size.events // 100 // TURNS), dict.fromkeys(streams, 0.0)
+    with rig.sampling(lambda: rig.largest_memory(owners), 0.5) as memory:
+        for name, events in list(streams.items()) * TURNS:
+            before = rig.cpu_seconds(owners)
+            await rig.feed([link], itertools.islice(events, count))
+            seconds[name] += rig.cpu_seconds(owners) - before
+    return {
+        "cpu_us_per_event": {name: round(s / count / TURNS * 1e6) for name, s in seconds.items()},
+        "owner_memory_growth_bytes": max(memory) - copy.seed.figures["owner_memory_at_start_bytes"],
+    }
 
 
 async def seed_of(setting: Setting, size: Size) -> Seed:

@@ -133,14 +133,17 @@ class StateHistory:
             rows = (next(same) for _, same in groupby(merged, itemgetter(0)))
         return (row for row in rows if row[1])
 
-    def difference(self, old: StateVersion, new: StateVersion) -> Difference:
-        """Takes time that follows the path between the two versions."""
+    def difference(
+        self, old: StateVersion, new: StateVersion, tick: Callable[[], None] | None = None
+    ) -> Difference:
+        """Takes time that follows the path between the two versions. `tick` must pause."""
+        tick = tick or self._shard.pause
         net: dict[int, int] = {}
         left, right = self._parting(old, new)
         for sign, (first, *rest) in ((-1, left), (1, right)):
             for span in [(min(left[0], right[0]), first), *((at & ~_PLACE, at) for at in rest)]:
                 for _, numbers in self.changes(*span):
-                    self._shard.pause()
+                    tick()
                     for removed, added in zip(numbers[::2], numbers[1::2], strict=True):
                         net[removed] = net.get(removed, 0) - sign
                         net[added] = net.get(added, 0) + sign
@@ -148,7 +151,7 @@ class StateHistory:
         # In the order they are stored, which is also the order that callers then see.
         for number in sorted(net):
             if number and (sign := net[number]):
-                self._shard.pause()
+                tick()
                 key = self._graph.node(number).key
                 was, now = difference.get(key, _ABSENT)
                 difference[key] = (was, number) if sign > 0 else (number, now)

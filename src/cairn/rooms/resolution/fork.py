@@ -36,7 +36,7 @@ class Fork:
     def move(self, version: StateVersion, tick: Callable[[], None]) -> tuple[Difference, list[int]]:
         """Become another state. Gives what changed, and what entered or left the auth chain."""
         history, graph = self._history, self._graph
-        difference = history.difference(self.version, version)
+        difference = history.difference(self.version, version, tick)
         for key, (_, new) in difference.items():
             tick()
             note(self.values, key, new, history.newest(key).number)

@@ -128,8 +128,8 @@ class Resolvers:
     def _updated(self, states: set[StateVersion], is_for_tips: bool) -> Resolver:
         self._was_used = True
         resolver = self._nearest_large(states)
-        if resolver is None and self._aside and self._patient is self._shard.call:
-            self._wait_if_far(states)
+        if self._aside and self._patient is self._shard.call:
+            self._wait_if_far(resolver.cost(states) if resolver else self._cost_afresh(states))
         if resolver is None and is_for_tips:
             resolver = next((each for each in self._resolvers if not each.is_large), None)
         # It is out of the pool while it changes, so that a failed read cannot leave half of one.
@@ -149,6 +149,7 @@ class Resolvers:
         try:
             resolver.update(states)
             if resolver in self._aside:
+                shard.call.is_background = False
                 shard.acquire(self._lock)
                 if self._aside[resolver]:
                     resolver.size, resolver.idle_changes = max(resolver.size, LARGE + 1), 0
@@ -162,12 +163,13 @@ class Resolvers:
 
     def _step_aside(self, resolver: Resolver) -> None:
         self._aside[resolver], self._updating, self._patient = True, None, None
+        self._shard.call.is_background = True
         self._shard.acquire(resolver)
         self._shard.release(self._lock)
 
-    def _wait_if_far(self, states: set[StateVersion]) -> None:
+    def _wait_if_far(self, cost: int) -> None:
         """It is probably the same conflict, and one resolver for that is enough."""
-        if self._cost_afresh(states) > FAR_VERSIONS:
+        if cost > FAR_VERSIONS:
             self._patient, busy = None, next(iter(self._aside))
             self._shard.release(self._lock)
             with self._shard.lock(busy):

@@ -53,17 +53,22 @@ class Subgraph:
         return self._descend({*changed, *self._walk(pending)})
 
     def _walk(self, pending: list[int]) -> list[int]:
-        turned = []
-        while pending:
+        """Newest first, so that each sealed block of the graph is read once."""
+        turned, heap, last = [], sorted(-number for number in pending), 0
+        while heap:
+            if (number := -heapq.heappop(heap)) == last:
+                continue
             self._tick()
-            node = self._graph.node(number := pending.pop())
+            node = self._graph.node(last := number)
             is_wanted = number in self._conflicted or number in self._citers
             if is_wanted and number < min(self._floor, self._key_floors.get(node.key, _NEVER)):
                 self._beneath.setdefault(node.key, set()).add(number)
             elif is_wanted != (number in self._walked):
                 self._walked ^= {number}
                 turned.append(number)
-                pending += (cited for cited in node.auth if self._citers.toggle(cited, number))
+                for cited in node.auth:
+                    if self._citers.toggle(cited, number):
+                        heapq.heappush(heap, -cited)
         return turned
 
     def _descend(self, doubtful: set[int]) -> set[int]:
