@@ -27,7 +27,7 @@ keys those are stops the walk at once for ordinary members.
 ## The order
 
 Power events are sorted topologically, least ready event first, which looks as if one insertion could move
-everything. It has a closed form (see `resolution/ranking.py`), so each event has a rank that depends only on its
+everything. It has a closed form (see `rooms/resolution/ranking.py`), so each event has a rank that depends only on its
 ancestors. Verdicts are then redone only for the readers of a key, between a changed write and the next one.
 
 ## What the measurements corrected

@@ -19,6 +19,6 @@ chunks and reads the vault itself.
 On one node, on a 32-core EPYC with a load average near 90, a 50 MiB file took 1.1 to 1.3 s up and 0.5 s
 down. The first 800×600 thumbnail of a 12-megapixel JPEG took 277 ms, and the next request 23 ms.
 
-**Left open.** Each chunk is a blob, with a fragment file on every storage node. A 3 kB thumbnail thus
-takes a disk block on each of 12 nodes, far more than the 4 KiB that it is counted as. Packing small
+**Left open.** Each chunk is a blob, with a fragment file on each node of its stripe. A 3 kB thumbnail thus
+takes a disk block on six of 12 nodes, far more than the 4 KiB that it is counted as. Packing small
 files into shared blobs would fix that, at the price of rewriting a pack to delete one.

@@ -35,8 +35,9 @@ Three details that the obvious version gets wrong:
 ## Lingering
 
 A transaction costs a signature and an HTTPS request however little it carries. The wait before each is
-proportional to the number of destinations that are waiting, which holds a front near 100 transactions a
-second until the wait reaches its cap of 2 s, and is zero on a quiet server.
+proportional to the number of destinations that are waiting, which holds a front near a set rate of transactions
+until the wait reaches its cap of about 2 s, and is zero on a quiet server. The rate was 100 a second in the
+run below. Today's is `TRANSACTIONS_PER_S` in `services/federation/destination.py`.
 
 `python -m sim run everyday --scale 0.01 --rate 200 --seconds 15 --processes 2`, with two fronts and two
 shard workers; 786 local events to 19.5 servers each. Both ran at once on a 32-core AMD EPYC machine at
@@ -44,9 +45,9 @@ a load average near 150, so trust the counts and not the times.
 
 | | Transactions sent | Remote p99 | CPU per event |
 |---|---|---|---|
-| No wait (`QUIET_DESTINATIONS` set very high) | 5,020 | 1.6 s | 9.33 ms |
+| No wait | 5,020 | 1.6 s | 9.33 ms |
 | Lingering | 2,243 | 1.8 s | 9.26 ms |
 
-I expected a visible saving in CPU, and at this size there is none: with 60 servers, pulling each shard
+We expected a visible saving in CPU, and at this size there is none: with 60 servers, pulling each shard
 only every 0.1 s and sending one transaction at a time already batch a good deal. The case for lingering
 is the full 3,000 servers, where it bounds the rate whatever the traffic. That has not been measured.

@@ -50,7 +50,7 @@ AMD EPYC machine with a load average over 100, using
 | Answer at once | 48,313 | 26.2 ms | 160 ms |
 | Hold for up to 0.4 s, past 50 replies a second | 2,170 | 19.0 ms | 449 ms |
 
-Holding won, since the limit is 1 s. The default threshold is 400 a second, so a quiet server answers at once.
+Holding won, since the limit is 1 s. The default threshold is 200 a second, so a quiet server answers at once.
 The trigger is the rate of replies and not the front's CPU use, which stays low when it competes for cores.
 
 An earlier comparison, with one front at 200 events/s, showed no difference (6.9 and 7.0 ms). Both runs were

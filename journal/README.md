@@ -1,0 +1,86 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and the wrong
+guesses. Each says which options were run and which were only reasoned about.
+
+The figures are those of the time, and most were taken on a busy shared machine, so compare them only within
+an entry. The [manual](../README.md#manual) has the current ones, and [Architecture](../docs/architecture.md)
+shows how the parts fit.
+
+## The log and the cluster
+
+| Entry | Subject |
+|---|---|
+| [commit-log](commit-log.md) | etcd against a quorum log of our own. Both were built, and the slower one runs |
+| [when-a-disk-may-vote](when-a-disk-may-vote.md) | Stock etcd loses a write when a disk is rolled back. What a returning node does instead |
+| [operations-on-uncommitted-state](operations-on-uncommitted-state.md) | Synchronous state machines on greenlets, with replies held until the commit |
+| [leased-pushes](leased-pushes.md) | How fronts answer without a call and are never stale, and ownership without a coordinator |
+| [short-turns](short-turns.md) | Pacing, garbage collection and timers on a busy worker |
+| [sharing-a-port](sharing-a-port.md) | Spreading connections over fronts, while some are frozen |
+| [watching-from-supervisors](watching-from-supervisors.md) | Metrics that still work when the cluster does not |
+
+## Storage and the budget
+
+| Entry | Subject |
+|---|---|
+| [surviving-five-of-twelve](surviving-five-of-twelve.md) | Copies against erasure coding, and the code that failed four losses in 792 |
+| [stripes-without-a-catalogue](stripes-without-a-catalogue.md) | Mending blobs with no lock and no record of their layout |
+| [engines-without-a-journal](engines-without-a-journal.md) | Why neither engine has a write-ahead log |
+| [sealed-tables](sealed-tables.md) | One merge tree in the vault for everything that grows |
+| [budget-governor](budget-governor.md) | Measuring the disks, and not cutting too much |
+
+## Rooms and compaction
+
+| Entry | Subject |
+|---|---|
+| [what-compaction-keeps](what-compaction-keeps.md) | Anchors, where to cut, and why the answer is a 404 |
+| [event-representation](event-representation.md) | An event in memory, and the choice of Ed25519 library |
+| [state-as-a-trunk](state-as-a-trunk.md) | Every state that a room has had, at a few bytes a change |
+| [resolution-by-conflict](resolution-by-conflict.md) | State resolution that reads only the conflict, and how it is compared with Synapse |
+| [incremental-resolution](incremental-resolution.md) | Resolving a fork of four days one event at a time |
+| [lagging-states](lagging-states.md) | Skipping resolution where senders only lag |
+
+## Federation and signing
+
+| Entry | Subject |
+|---|---|
+| [sign-after-commit](sign-after-commit.md) | One signer with no clock, and why sends are held during a cutover |
+| [keys-derived-from-the-first](keys-derived-from-the-first.md) | Rotating the signing key on machines that may be down |
+| [outbound-cursors](outbound-cursors.md) | Sending to thousands of servers with one row for each event |
+| [closing-gaps](closing-gaps.md) | An inbox and a walk back, for events whose parents are missing |
+| [large-transactions-in-pieces](large-transactions-in-pieces.md) | Checking the signature of a huge body in bounded memory |
+
+## Clients and accounts
+
+| Entry | Subject |
+|---|---|
+| [sync-from-tails](sync-from-tails.md) | Rendering an event once, and answering `/sync` on the front |
+| [unread-without-writes](unread-without-writes.md) | Unread counts, push and presence with no write for each member |
+| [pages-that-read-every-room](pages-that-read-every-room.md) | Requests whose cost grew with the account, and what mended them |
+| [tokens-name-their-user](tokens-name-their-user.md) | Token checks, logouts and registration with no shared state |
+| [device-lists](device-lists.md) | Telling of a changed device, and why remote keys are not stored |
+| [media-on-the-uploaders-shard](media-on-the-uploaders-shard.md) | Charging a quota in the commit that stores the file |
+
+## Moving
+
+| Entry | Subject |
+|---|---|
+| [moving-by-mirroring-the-log](moving-by-mirroring-the-log.md) | Copying and verifying a running cluster with no code for any table |
+| [cutover-holds-and-relays](cutover-holds-and-relays.md) | Open requests, the key, and an exhaustive search of the handover |
+
+## Measuring and checking
+
+| Entry | Subject |
+|---|---|
+| [headline-number](headline-number.md) | Why the headline counts readable events and not acknowledged ones |
+| [load-generator](load-generator.md) | A load that checks every answer without becoming the bottleneck |
+| [checking-the-promises](checking-the-promises.md) | A checker written from outside, what it found, and where it was wrong |
+
+## Alternatives
+
+Code that lost a comparison. The server imports none of it.
+
+| Code | What it is | Told in |
+|---|---|---|
+| [direct_log/](alternatives/direct_log/) | The quorum log. It loses writes when a disk is old, as its `old_disk.py` shows. Last ran at 529f117 | [commit-log](commit-log.md) |
+| [packing_on_a_thread.py](alternatives/packing_on_a_thread.py) | Times packing on a thread against packing in a child process | [sealed-tables](sealed-tables.md) |
