@@ -59,6 +59,9 @@ def test_a_key_backup_is_amended_and_emptied(cairn):
     assert ada.ok("GET", "/room_keys/version")["auth_data"] == {"public_key": "b"}
     assert ada.ok("PUT", "/room_keys/keys/!a:b" + query, {"sessions": {"x": KEY, "y": KEY}})
     assert ada.ok("GET", f"/room_keys/version/{version}")["count"] == 2
+    room = ada.ok("GET", "/room_keys/keys/!a:b" + query)
+    assert room == {"sessions": {"x": KEY, "y": KEY}}
+    assert ada.ok("GET", "/room_keys/keys" + query) == {"rooms": {"!a:b": room}}
     assert ada.ok("DELETE", "/room_keys/keys/!a:b/x" + query)["count"] == 1
     assert ada.ok("DELETE", "/room_keys/keys" + query)["count"] == 0
 
