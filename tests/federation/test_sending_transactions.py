@@ -130,4 +130,6 @@ async def test_after_a_crash_events_go_to_those_who_were_there(start_cairn, auth
         await eventually(late.heard)
         await to_device(early, 1)
         await eventually(lambda: device_numbers(early))
-        assert (early.heard(), late.heard()) == (["first"], ["second"])
+        # A front that takes over a lane may repeat events, as the fronts start one by one.
+        assert ({*early.heard()}, {*late.heard()}) == ({"first"}, {"second"})
+        assert not peers.commons.faults
