@@ -27,7 +27,8 @@ from sim.workloads.world import ONLINE_ONE_IN, RoomPlan, World, is_online
 _Item = TypeVar("_Item")
 _POLL_SECONDS = 0.5
 _ENCRYPTION = {"type": "m.room.encryption", "content": {"algorithm": "m.megolm.v1.aes-sha2"}}
-_KEPT_EVENTS = 2000
+_KEPT_EVENTS = 50_000
+"""For each room. An overloaded target asks late for a withheld parent, and must still get it."""
 
 
 class Population:
