@@ -95,6 +95,7 @@ async def _obey(pipe: Connection, generator: Generator) -> None:
         os._exit(1)  # The command has gone, and nobody is left to stop the load.
 
     asyncio.get_running_loop().add_reader(pipe.fileno(), receive)
+    os.set_blocking(pipe.fileno(), True)  # The loop undid this, and a large tally needs it.
     while True:
         method, arguments = await calls.get()
         try:
