@@ -10,7 +10,7 @@ machine that other work kept at a load of 80 to 110. A profiler was sampling. Co
 
 | Option | Outcome |
 |---|---|
-| The incremental resolver for every fork | Measured: 989/s, and 0.90 ms of the owner's CPU an event. Last ran alone at 9b7dff1 |
+| The incremental resolver for every fork | Measured: 989/s, and 0.90 ms of the owner's CPU an event. It runs alone at `first-version` |
 | Resolve once for each transaction | Reasoned: a verdict would depend on how events were batched |
 | Tune the resolver | Reasoned: its profile was flat, and its cost would still follow the forks' length |
 | **Skip it where the answer can be proved** | Measured: 1,989/s, all that was offered, and 0.34 ms an event. The shortcut is about 4% of that |
