@@ -29,7 +29,7 @@ still open when it wakes. So reads wait 70 s. Sends move on after 2 s, which lea
 land late and tests transaction IDs. With fencing planted out, reads that were answered 4 to 5 s after they
 began gave value 12 where 13 and 14 had been acknowledged.
 
-**One machine, with real kernels' faults.** No separate machines could be had. Namespaces give real
+**The same faults on one machine.** Separate machines are not always to hand, and CI has none. Namespaces give real
 partitions, and ext4's shutdown call on a loop device drops unsynced writes as a power cut does. A wrong
 static neighbour entry drops packets silently, in one direction, with no firewall. This does not test a
 disk's own cache, and the clock jumps reach only Python.
@@ -38,8 +38,9 @@ disk's own cache, and the clock jumps reach only Python.
 
 | Finding | Cause | Outcome |
 |---|---|---|
+| **After a move, replaced nodes served under the wrong server name.** Tokens were unknown, peers got 401s and our own events forked, while `status` said healthy. Seen 17 minutes into a run on 12 hosts (seed 100), and then every time with `move`, `erase-twice` | A standby's directory has a placeholder name. Having the signing key was taken as proof of having adopted the real one, but a node made from the operator's older copy gets the key first | Fixed in 687f4ae: the charter records the adoption. Kept as `replace-after-a-move`, which fails before that commit and passes on it. Neither fault shows it alone, nor does `cairn up`, whose nodes share one directory |
 | Synced state kept a topic that `/state` and the oracle lacked (seeds 5 and 9) | Two topics conflicted, and their sender had lost power, so resolution removed the key. `/sync` cannot express that | The manual overclaimed, and now says so. The judge allows exactly this: a contested, accepted event whose key the oracle lacks |
-| One cut link between two healthy nodes stalls the requests that need it, until it heals | Both still reach the log, so neither loses its shards, and no call is relayed | Open. It costs time only, but without bound |
+| One cut link between two healthy nodes stalls the requests that need it, until it heals (p99 16 to 18 s with two such links among five nodes) | Both still reach the log, so neither loses its shards, and no call is relayed | Open. It costs time only, but without bound |
 | A node on a saturated link stalls its rooms | Its small heartbeats still pass | Open, likewise |
 | `KeyError` in a callback when a front stops | Two errands of one user are cancelled, the later first | Harmless; reported |
 
@@ -51,6 +52,8 @@ disk's own cache, and the clock jumps reach only Python.
   own machine and failed every time. A run without compacted history now fails.
 - With one node of three paused for five minutes, a request drew that node four times running and used
   up its 240 s. Each request now tries every node before any again.
+- The audit waited for events to reach remote servers, but not for to-device messages, and once called two
+  lost that had been sent 8 s earlier. Both now get 90 s.
 - A fault's outage was charged to the quiet window before it as well, since a gap was counted in the window
   where it began.
 - Flipped fragments must be scrubbed before the next fault. `healthy` cannot know of damage that nothing
