@@ -16,6 +16,7 @@ shows how the parts fit.
 | [operations-on-uncommitted-state](operations-on-uncommitted-state.md) | Synchronous state machines on greenlets, with replies held until the commit |
 | [leased-pushes](leased-pushes.md) | How fronts answer without a call and are never stale, and ownership without a coordinator |
 | [short-turns](short-turns.md) | Pacing, garbage collection and timers on a busy worker |
+| [cheaper-fronts](cheaper-fronts.md) | The HTTP server, lingering, shared frames and held replies, each undone and measured |
 | [sharing-a-port](sharing-a-port.md) | Spreading connections over fronts, while some are frozen |
 | [watching-from-supervisors](watching-from-supervisors.md) | Metrics that still work when the cluster does not |
 
@@ -39,6 +40,7 @@ shows how the parts fit.
 | [resolution-by-conflict](resolution-by-conflict.md) | State resolution that reads only the conflict, and how it is compared with Synapse |
 | [incremental-resolution](incremental-resolution.md) | Resolving a fork of four days one event at a time |
 | [lagging-states](lagging-states.md) | Skipping resolution where senders only lag |
+| [compaction-at-scale](compaction-at-scale.md) | What a room of 2 million events showed: long resolutions, and history reads against live events |
 
 ## Federation and signing
 
@@ -74,6 +76,7 @@ shows how the parts fit.
 |---|---|
 | [headline-number](headline-number.md) | Why the headline counts readable events and not acknowledged ones |
 | [load-generator](load-generator.md) | A load that checks every answer without becoming the bottleneck |
+| [first-version](first-version.md) | The first whole version beside Synapse, before any work on speed |
 | [checking-the-promises](checking-the-promises.md) | A checker written from outside, what it found, and where it was wrong |
 
 ## Alternatives
@@ -83,4 +86,5 @@ Code that lost a comparison. The server imports none of it.
 | Code | What it is | Told in |
 |---|---|---|
 | [direct_log/](alternatives/direct_log/) | The quorum log. It loses writes when a disk is old, as its `old_disk.py` shows. Last ran at 529f117 | [commit-log](commit-log.md) |
+| [granian_server.py](alternatives/granian_server.py) | HTTP through Granian, whose threads cost more than the requests. Last ran at 6a05902 | [cheaper-fronts](cheaper-fronts.md) |
 | [packing_on_a_thread.py](alternatives/packing_on_a_thread.py) | Times packing on a thread against packing in a child process | [sealed-tables](sealed-tables.md) |

@@ -51,3 +51,4 @@ a load average near 150, so trust the counts and not the times.
 We expected a visible saving in CPU, and at this size there is none: with 60 servers, pulling each shard
 only every 0.1 s and sending one transaction at a time already batch a good deal. The case for lingering
 is the full 3,000 servers, where it bounds the rate whatever the traffic. That has not been measured.
+A [later trial](cheaper-fronts.md#sending-at-once-or-lingering) at 1,000 events/s did show a saving.

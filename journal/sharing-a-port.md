@@ -29,4 +29,4 @@ it raw paths themselves; one now goes through a socket.
 
 The runs alternated, with 256 connections for 5 s, on a 32-core machine with a load average near 90.
 At that noise it is a tie. Granian has since gone altogether (9665f1c): it handed each request between
-threads, and fronts now parse HTTP on their own event loop.
+threads, and fronts now [parse HTTP on their own event loop](cheaper-fronts.md#the-http-server).
