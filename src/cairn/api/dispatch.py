@@ -7,7 +7,7 @@ from time import perf_counter
 
 import msgspec
 
-from cairn.api.admission import admit
+from cairn.api.admission import PACED_BELOW_BYTES, admit, charge
 from cairn.api.http import Reply, Request, Response
 from cairn.api.router import Router
 from cairn.monitoring.activity import COUNTS
@@ -39,9 +39,12 @@ async def dispatch(router: Router, request: Request) -> Answer:
     try:
         route, arguments = router.find(request.method, request.path)
         kind = route.kind
-        if request.front.cluster.view.pressure:
+        view = request.front.cluster.view
+        if is_tight := view.pressure or 0 < view.budget_bytes < PACED_BELOW_BYTES:
             await admit(request)
         answer = _answer(await route.endpoint(request, **arguments))
+        if is_tight:
+            charge(request)
     except MatrixError as error:
         answer = refusal(error)
     except Unavailable as error:
