@@ -46,6 +46,5 @@ comparing the long fork with one resolution done in full.
 
 ## What is left
 
-The first late state event builds the resolver for the whole conflict while it holds the room's lock, which
-takes tens of seconds at this size. In a profile, a seventh of all samples were unpacking bodies. It has not
-been run in a room of 2 million events.
+The first late event builds the resolver for the whole conflict, which takes tens of seconds at this size.
+See [compaction at scale](compaction-at-scale.md).

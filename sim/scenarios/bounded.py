@@ -112,7 +112,7 @@ class Talk:
 
 
 async def run(setting: Setting, size: Size) -> Outcome:
-    """Many budgets of traffic stay inside one. Then a server at 6.7 budgets shrinks as it serves."""
+    """Many budgets of traffic stay inside one. Then one at 6.7 budgets shrinks as it serves."""
     outcome, budget = Outcome(), size.budget_mb * 1_000_000
     with setting.new_cairn("bounded", size.nodes, f"{budget}B") as server:
         target = Target.of(server)

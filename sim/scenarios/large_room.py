@@ -10,11 +10,12 @@ from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
+from urllib.parse import quote
 
 import msgspec
 
 from sim.clients import Client
-from sim.matrix.events import MEMBER, Event
+from sim.matrix.events import MEMBER, Event, StateKey
 from sim.matrix.signing import Json
 from sim.remote.federation import Federation
 from sim.remote.server import RemoteServer
@@ -88,6 +89,14 @@ class Copy:
     federation: Federation
     remotes: list[RemoteServer]
 
+    async def state(self) -> dict[StateKey, str]:
+        """Like `host.state`, for an answer that takes longer than a client waits."""
+        path = f"/_matrix/client/v3/rooms/{quote(self.seed.line.room_id)}/state"
+        http, bearer = Target.of(self.server).connect(), f"Bearer {self.host.access_token}"
+        events = (await http.request("GET", path, b"", bearer, rig.PATIENCE_SECONDS)).ok()
+        http.close()
+        return {(event["type"], event["state_key"]): event["event_id"] for event in events}
+
 
 def moderator_of(server_name: str) -> str:
     return f"@moderator:{server_name}"
@@ -99,7 +108,7 @@ async def run(setting: Setting, size: Size) -> Outcome:
     async with copy_of(setting, size) as copy:
         outcome.figures["after_a_restart"] = later = await _beside_a_small_room(copy, size)
         members = {user: event_id for user, (event_id, _) in copy.seed.line.members.items()}
-        started, state = time.monotonic(), await copy.host.state(copy.seed.line.room_id)
+        started, state = time.monotonic(), await copy.state()
         outcome.figures["whole_state_seconds"] = round(time.monotonic() - started, 1)
     differing = sum(state.get((MEMBER, user)) != it for user, it in members.items())
     outcome.require(not differing, f"{differing} memberships are not what was sent")

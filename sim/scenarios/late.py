@@ -170,5 +170,5 @@ async def _speak(copy: Copy, waits: Histogram) -> None:
 
 
 async def _state(copy: Copy) -> State:
-    state = await copy.host.state(copy.seed.line.room_id)
+    state = await copy.state()
     return {key: it for key, it in state.items() if not key[1].startswith(traffic.USER_PREFIX)}

@@ -88,7 +88,7 @@ class Resolvers:
     ) -> tuple[dict[StateKey, int], list[StateVersion]]:
         """What makes the resolution current, and which of the states are equal to it."""
         if len(states) == 1:
-            difference = self._history.difference(self._history.current, *states)
+            difference = self._history.difference(self._history.current, min(states))
             return {key: new for key, (_, new) in difference.items()}, list(states)
         resolver = self._updated(states, is_for_tips=True)
         equal = [fork.version for fork in resolver.forks if fork.values == resolver.result]
