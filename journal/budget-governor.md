@@ -31,3 +31,15 @@ is the one that matters.
 With a 60 MB budget the log's own share capped writes at about 2 MB/s, because records waited 1.5 s
 for the standby before they were trimmed. A crowded log is now trimmed at once, and the standby reads
 the vault instead.
+
+## Feedback alone overshoots
+
+Later speed work let a 60 MB server take about 15 MB/s. Samples then reached 61 to 63 MB in three runs
+of three on a busy machine. The governor needs a second or two to see growth and have writes held, and
+it judged growth by the last five seconds, which is zero just when held writers are let go. Two changes
+went in together, and were not measured apart: commits are paced so that writing a whole budget takes at
+least ten seconds, and the governor plans for the recent peak of growth. The pace binds only on budgets
+below about a gigabyte.
+
+At that rate one second of arrivals was a quarter of the budget, so a single cut-off time was too coarse,
+and kept 19.7 MB. The last second of a cut is now taken room by room.

@@ -28,13 +28,13 @@ async def free_space(front: Front, meter: Meter, wanted: int) -> bool:
     rooms = await meter.ages()
     latest_ms = now_ms() - int(front.settings.of(HistorySettings).min_age * 1000)
     cut = choose_cut(rooms, share_to_cut(wanted, layers["messages"]), latest_ms)
-    if cut.rooms:
-        logger.info("Compacting %d rooms to free %s", len(cut.rooms), format_size(wanted))
+    if cut:
+        logger.info("Compacting %d rooms to free %s", len(cut), format_size(wanted))
 
     async def compact(room_id: str) -> int:
-        return (await front.cluster.call(compact_room, room_id, None, cut.before_ms)).events
+        return (await front.cluster.call(compact_room, room_id, None, cut[room_id])).events
 
-    return await _in_rooms(front, cut.rooms, compact) > 0 or await free_anchors(front, rooms)
+    return await _in_rooms(front, list(cut), compact) > 0 or await free_anchors(front, rooms)
 
 
 async def free_anchors(front: Front, rooms: list[Ages]) -> bool:
@@ -42,8 +42,8 @@ async def free_anchors(front: Front, rooms: list[Ages]) -> bool:
     horizon = choose_horizon(rooms, latest_ms)
     expired = await _in_rooms(
         front,
-        horizon.rooms,
-        lambda room_id: front.cluster.call(expire_anchors, room_id, horizon.before_ms),
+        list(horizon),
+        lambda room_id: front.cluster.call(expire_anchors, room_id, horizon[room_id]),
     )
     if expired:
         logger.info("Dropped the anchors of %d events", expired)

@@ -46,6 +46,7 @@ class Governor:
         self._data_bytes = gauge.data
         if view.budget_bytes != self._budget_bytes:
             self._budget_bytes, self._is_shrinking = view.budget_bytes, gauge.data > gauge.space
+            self._meter.forget_growth()
         if not gauge.excess():
             self._is_shrinking = False
         elif self._round is None or self._round.done():

@@ -12,6 +12,7 @@ from cairn.services.site import Site
 from cairn.storage.vault.placement import spares
 
 GROWTH_WINDOW_S = 5.0
+PEAK_HALF_LIFE_S = 20.0
 HOT_COST = 3
 """Bytes on disk for one in the engine: the owner's, the standby's, and compressed snapshots."""
 OVERHEAD_PARTS = ("log", "process-logs")
@@ -25,6 +26,7 @@ class Meter:
         self._disks: dict[str, dict[str, int]] = {}
         """A node that is down still holds what it last reported."""
         self._readings: deque[tuple[float, int]] = deque()
+        self._peak_growth = 0.0
 
     async def read(self) -> Gauge:
         reports = await gather_reports(self._access)
@@ -41,6 +43,10 @@ class Meter:
         data = sum(size for part, size in self.parts().items() if part not in OVERHEAD_PARTS)
         budget = self._front.cluster.view.budget_bytes or charter.budget_bytes
         return Gauge(max(0, budget - reserved), data, self._growth_per_s(data))
+
+    def forget_growth(self) -> None:
+        self._readings.clear()
+        self._peak_growth = 0.0
 
     def parts(self) -> Counter[str]:
         """Allocated bytes on all nodes, as of the last reading."""
@@ -67,13 +73,16 @@ class Meter:
         ]
 
     def _growth_per_s(self, data: int) -> float:
-        """Net growth. Merges and snapshots make the size rise and fall from second to second."""
+        """The recent peak of net growth. Writers that are held back resume at their old rate."""
         now, readings = time.monotonic(), self._readings
+        if readings:
+            self._peak_growth *= 0.5 ** ((now - readings[-1][0]) / PEAK_HALF_LIFE_S)
         readings.append((now, data))
         while len(readings) > 2 and readings[1][0] < now - GROWTH_WINDOW_S:
             readings.popleft()
         then, earlier = readings[0]
-        return max(0, data - earlier) / max(now - then, 1.0)
+        self._peak_growth = max(self._peak_growth, (data - earlier) / max(now - then, 1.0))
+        return self._peak_growth
 
 
 def floor_of(layers: dict[str, int]) -> int:

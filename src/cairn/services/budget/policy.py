@@ -43,11 +43,8 @@ class Gauge:
         return self.data + min(self.growth_per_s * lead_s, MAX_LEAD_SHARE * self.space)
 
 
-@dataclass(frozen=True, slots=True)
-class Cut:
-    before_ms: int
-    rooms: list[str]
-    """Those that free most come first."""
+Cut = dict[str, int]
+"""Rooms, each with the time before which its events go."""
 
 
 def share_to_cut(wanted: int, message_bytes: int) -> float:
@@ -57,7 +54,7 @@ def share_to_cut(wanted: int, message_bytes: int) -> float:
 
 
 def choose_cut(rooms: Sequence[Ages], share: float, latest_ms: int) -> Cut:
-    """One time for all rooms, before which lies about this share of all messages."""
+    """About this share of all messages, the oldest. Rooms that free most come first."""
     wanted = share * sum(room.stretch_bytes * len(room.ends_ms) for room in rooms)
     stretches = sorted(
         (end_ms, room.room_id, room.stretch_bytes)
@@ -66,16 +63,17 @@ def choose_cut(rooms: Sequence[Ages], share: float, latest_ms: int) -> Cut:
         if end_ms + 1000 <= latest_ms and not room.is_exempt
     )
     freed: Counter[str] = Counter()
-    total = before_ms = 0
+    times: Cut = {}
+    total = 0
     for end_ms, room_id, size in stretches:
-        if total >= wanted and end_ms >= before_ms:
+        if total >= wanted:
             break
-        before_ms = end_ms + 1000  # arrival times are kept to the second
+        times[room_id] = end_ms + 1000  # arrival times are kept to the second
         was_worth_it = freed[room_id] >= MIN_CUT_BYTES
         freed[room_id] += size
         if freed[room_id] >= MIN_CUT_BYTES:
             total += size if was_worth_it else freed[room_id]
-    return Cut(before_ms, [room for room, size in freed.most_common() if size >= MIN_CUT_BYTES])
+    return {room: times[room] for room, size in freed.most_common() if size >= MIN_CUT_BYTES}
 
 
 def choose_horizon(rooms: Sequence[Ages], latest_ms: int) -> Cut:
@@ -87,4 +85,4 @@ def choose_horizon(rooms: Sequence[Ages], latest_ms: int) -> Cut:
     }
     first_ms = min(oldest.values(), default=latest_ms)
     before_ms = first_ms + max(1000, (latest_ms - first_ms) // 4)
-    return Cut(before_ms, [room_id for room_id, at_ms in oldest.items() if at_ms < before_ms])
+    return {room_id: before_ms for room_id, at_ms in oldest.items() if at_ms < before_ms}
