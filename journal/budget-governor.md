@@ -37,9 +37,9 @@ the vault instead.
 Later speed work let a 60 MB server take about 15 MB/s. Samples then reached 61 to 63 MB in three runs
 of three on a busy machine. The governor needs a second or two to see growth and have writes held, and
 it judged growth by the last five seconds, which is zero just when held writers are let go. Two changes
-went in together, and were not measured apart: commits are paced so that writing a whole budget takes at
-least ten seconds, and the governor plans for the recent peak of growth. The pace binds only on budgets
-below about a gigabyte.
+went in together, and were not measured apart: under a budget of 1 GB the fronts admit 4% of it a
+second, and the governor plans for the recent peak of growth. Pacing the commits instead was also built
+(46ecaba), and dropped without a comparison, because it delays reads too.
 
 At that rate one second of arrivals was a quarter of the budget, so a single cut-off time was too coarse,
 and kept 19.7 MB. The last second of a cut is now taken room by room.

@@ -59,7 +59,6 @@ class Committer:
         self.interval_s = 0.0
         """The least time between transactions."""
         self.busy_extra_s = 0.0
-        self.seconds_per_byte = 0.0
         self._log = log
         self._waiting: dict[int, Holding] = {}
         self._wake = asyncio.Event()
@@ -78,9 +77,7 @@ class Committer:
             started, gathered = time.monotonic(), self._gather()
             await self._commit(gathered)
             if gathered:
-                paced_s = self.seconds_per_byte * sum(len(each.record) for each in gathered)
-                spacing_s = self._spacing_s([each.batch for each in gathered])
-                self._next_round = started + max(paced_s, spacing_s)
+                self._next_round = started + self._spacing_s([each.batch for each in gathered])
 
     def _spacing_s(self, landed: list[Batch]) -> float:
         """The log's cost follows the number of transactions, and every node pays for each.

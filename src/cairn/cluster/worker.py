@@ -38,8 +38,6 @@ logger = logging.getLogger(__name__)
 COMMIT_INTERVAL_PER_NODE_S = 0.001
 """A worker's rest between commits grows with the cluster, since every node pays for each one."""
 BUSY_EXTRA_S, BUSY_EXTRA_PER_WORKER_S, MAX_BUSY_EXTRA_S = 0.005, 0.001, 0.03
-FASTEST_FILL_S = 10.0
-"""Writing a whole budget takes at least this long, or the governor could not react in time."""
 CUT_OFF_S = 10.0
 """After this long without the log, callers are sent away rather than held."""
 RECLAIM_INTERVAL_S = 5.0
@@ -171,10 +169,6 @@ class Worker:
         for callback in self.on_view:
             callback()
         nodes = {worker.node for worker in view.workers.values()}
-        if view.budget_bytes:
-            self._committer.seconds_per_byte = (
-                FASTEST_FILL_S * len(view.workers) / view.budget_bytes
-            )
         self._committer.interval_s = COMMIT_INTERVAL_PER_NODE_S * len(nodes)
         extra_s = BUSY_EXTRA_S + BUSY_EXTRA_PER_WORKER_S * len(view.workers)
         self._committer.busy_extra_s = min(extra_s, MAX_BUSY_EXTRA_S)
