@@ -1,6 +1,6 @@
 # Making the fronts cheaper
 
-**Problem.** At 1,000 events/s of `everyday` the first version's fronts used 2.8 cores, and at 500/s they
+**Problem.** At 1,000 events/s of `everyday` the fronts of `9965a86`, just after the first version, used 2.8 cores, and at 500/s they
 used the same. A cost that does not follow the load belongs to wake-ups, not to events. In the samples,
 the lines that call Granian held a sixth of the interpreter's time, and its threads used a fifth as much
 CPU again as the main thread.

@@ -55,6 +55,9 @@ python -m sim run WORKLOAD --nodes 12 --cores 24 --processes 8 --scale 0.05 --se
 The win is in latency. The saving of CPU is only an eighth to a third, since ledgers are Python and etcd still
 carries heartbeats.
 
+On twelve real machines only etcd was run, and it missed both targets with CPU to spare: see
+[Performance](../docs/performance.md#twelve-machines). The direct log was not measured there.
+
 ## Why it is not the default
 
 On three nodes the promise checker passed it through `kill`, `pause` and `kill-all`, so fencing and the recovery of
