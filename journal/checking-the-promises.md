@@ -42,7 +42,7 @@ disk's own cache, and the clock jumps reach only Python.
 | Synced state kept a topic that `/state` and the oracle lacked (seeds 5 and 9) | Two topics conflicted, and their sender had lost power, so resolution removed the key. `/sync` cannot express that | The manual overclaimed, and now says so. The judge allows exactly this: a contested, accepted event whose key the oracle lacks |
 | One cut link between two healthy nodes stalls the requests that need it, until it heals (p99 16 to 18 s with two such links among five nodes) | Both still reach the log, so neither loses its shards, and no call is relayed | Open. It costs time only, but without bound |
 | A node on a saturated link stalls its rooms | Its small heartbeats still pass | Open, likewise |
-| `KeyError` in a callback when a front stops | Two errands of one user are cancelled, the later first | Harmless; reported |
+| `KeyError` in a callback when a front stops | Two errands of one user are cancelled, the later first | Harmless: the front is stopping anyway |
 
 ## Where the checker was wrong
 
