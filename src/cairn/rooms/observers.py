@@ -4,7 +4,7 @@ Each is a decorator. An observer runs in the same step as the write, with the ro
 already showing the change. It must not pause, raise or add events to the room.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Generic, TypeVar
 
 from cairn.rooms.model import Checkpoint, Entry, StateChange
@@ -42,6 +42,3 @@ on_redaction: Hook[Callable[["Room", Entry, Entry], None]] = Hook()
 
 on_cut: Hook[Callable[["Room", Checkpoint], None]] = Hook()
 """A checkpoint was made. Rows about events up to `checkpoint.cut` can go."""
-
-wanted_bodies: Hook[Callable[["Room"], Iterable[int]]] = Hook()
-"""Asked at each cut: a bounded list of event numbers to pin, such as those owed to peers."""

@@ -10,7 +10,6 @@ from typing import TYPE_CHECKING
 
 from cairn.cluster.shard import now_ms
 from cairn.rooms.admission import NEAR
-from cairn.rooms.observers import wanted_bodies
 from cairn.rooms.schema import FAR_CHILDREN, PINNED, PINS
 
 if TYPE_CHECKING:
@@ -29,8 +28,6 @@ def needed(room: "Room", cut: int, extremities: list[int]) -> set[int]:
     head = room.head
     pushed = {tip.number for tip in (*head.tips, head.own_tip) if tip is not None}
     pushed.update(extremities, _lasting(room))
-    for observer in wanted_bodies.observers:
-        pushed.update(observer(room))
     parents = _parents(room, pushed)
     listed = parents | set(range(cut + 1, min(cut + NEAR, head.last) + 1))
     kept = pushed | parents | _parents(room, listed) | _with_far_children(room, cut)
