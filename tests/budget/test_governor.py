@@ -1,14 +1,13 @@
 import asyncio
 import base64
-import contextlib
 import hashlib
 import random
-import threading
 from urllib.parse import quote
 
 import pytest
 
 from sim.clients import Client
+from sim.scenarios.rig import sampling
 from sim.target import Target
 
 MB = 1_000_000
@@ -19,24 +18,6 @@ A_DAY = {"history.min_age": "24h"}
 
 def noise(rng, size):
     return {"msgtype": "m.text", "body": base64.b64encode(rng.randbytes(size)).decode()}
-
-
-@contextlib.contextmanager
-def sampled_disk(server):
-    """Allocated blocks, measured from outside ten times a second."""
-    samples, done = [], threading.Event()
-
-    def sample():
-        while not done.wait(0.1):
-            samples.append(server.disk_bytes())
-
-    thread = threading.Thread(target=sample)
-    thread.start()
-    try:
-        yield samples
-    finally:
-        done.set()
-        thread.join()
 
 
 async def chatter(client, rooms, total_bytes, size=8000):
@@ -70,7 +51,7 @@ async def until(condition):
 async def test_five_budgets_of_traffic_stay_inside_one(start_cairn, engine):
     server = start_cairn(engine=engine, budget="60MB", settings=NO_MINIMUM)
     client, rooms = await member_of(server, 12)
-    with sampled_disk(server) as samples:
+    with sampling(server.disk_bytes, 0.1) as samples:
         sent = await chatter(client, rooms, 300 * MB)
     assert max(samples) <= 60 * MB
     for room, events in zip(rooms, sent, strict=True):
@@ -101,7 +82,7 @@ async def test_a_budget_that_cannot_be_met_refuses_with_a_retry_and_loses_nothin
     client, (room,) = await member_of(server, 1)
     client.patience_seconds, rng, sent = 0, random.Random(0), []
     http, bearer = Target.of(server).connect(0), f"Bearer {client.access_token}"
-    with sampled_disk(server) as samples:
+    with sampling(server.disk_bytes, 0.1) as samples:
         for number in range(10_000):
             path = f"/_matrix/client/v3/rooms/{quote(room)}/send/x/{number}"
             body = b'{"a":"%b"}' % base64.b64encode(rng.randbytes(20_000))
