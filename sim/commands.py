@@ -10,6 +10,7 @@ from typing import Any
 
 import click
 
+from sim.comparison.command import compare
 from sim.matrix.signing import Json
 from sim.options import Options, workload_options
 from sim.scenarios.command import scenario
@@ -113,6 +114,7 @@ def certificate(directory: Path, hosts: tuple[str, ...]) -> None:
     click.echo(json.dumps(files, default=str, indent=2))
 
 
+cli.add_command(compare)
 cli.add_command(scenario)
 
 

@@ -1,9 +1,6 @@
 """The options of the workload commands, and the run that they describe."""
 
 import contextlib
-import os
-import shutil
-import tempfile
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
@@ -15,6 +12,7 @@ import click
 from sim.servers.authority import Authority
 from sim.servers.cairn import Cairn
 from sim.servers.homeserver import Homeserver
+from sim.servers.launching import launched
 from sim.servers.ports import free_port
 from sim.servers.synapse import Synapse
 from sim.servers.synapse_tuned import TunedSynapse
@@ -132,7 +130,7 @@ class Options:
             if self.target == "external":
                 server, site = None, self._external_site(part)
             else:
-                server = running.enter_context(self._launch())
+                server = running.enter_context(launched(self._server, self.directory, self.cores))
                 names = tuple(f"127.0.0.1:{free_port()}" for _ in range(spec.census.servers))
                 site = Site(_spread(server), names, server.authority.issue(), "127.0.0.1")
             fleet = running.enter_context(Fleet(spec, site, cells, self.processes))
@@ -161,22 +159,6 @@ class Options:
             authority.issue(self.host_list[part]),
             self.bind,
         )
-
-    @contextlib.contextmanager
-    def _launch(self) -> Iterator[Homeserver]:
-        with contextlib.ExitStack() as running:
-            directory = self.directory
-            if directory is None:
-                directory = Path(tempfile.mkdtemp(prefix="sim-"))
-                directory.chmod(0o711)  # PostgreSQL may run as another user.
-                running.callback(shutil.rmtree, directory, ignore_errors=True)
-            elif directory.exists() and any(directory.iterdir()):
-                raise click.UsageError(f"{directory} is not empty")
-            cores = sorted(os.sched_getaffinity(0))
-            os.sched_setaffinity(0, cores[: self.cores])
-            server = running.enter_context(self._server(directory))
-            os.sched_setaffinity(0, cores[self.cores :] or cores)
-            yield server
 
     def _server(self, directory: Path) -> Homeserver:
         authority = Authority(directory / "ca")

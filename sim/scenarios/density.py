@@ -72,14 +72,14 @@ async def run(setting: Setting, size: Size) -> Outcome:
                 await asyncio.gather(
                     *(rig.feed([link], itertools.islice(make(line), count)) for link, line in pairs)
                 )
-                return await _at_rest(server, "--older-than", "1d")
+                return await at_rest(server, "--older-than", "1d")
 
             founders = [moderator, *speakers]
             empty = await after(lambda line: (line.member(u, "join") for u in founders), each)
             members = await after(churn, each)
             plain = await after(lambda line: talk(line, False), each)
             encrypted = await after(lambda line: talk(line, True), each)
-            compacted = await _at_rest(server, "--keep-newest", "1")
+            compacted = await at_rest(server, "--keep-newest", "1")
             outcome.figures["layers"] = server.report("budget", "show")["layers"]
     steps = {
         "membership": (empty, members, 1),
@@ -95,7 +95,7 @@ async def run(setting: Setting, size: Size) -> Outcome:
     return outcome
 
 
-async def _at_rest(server: Cairn, *limit: str) -> Counter[str]:
+async def at_rest(server: Cairn, *limit: str) -> Counter[str]:
     """`cairn compact` also seals what is hot. Old snapshots and engine files go a little later."""
     await asyncio.to_thread(server.run, "compact", *limit)
     nodes, readings = server.nodes(), list[Counter[str]]()

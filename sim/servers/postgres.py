@@ -52,6 +52,12 @@ class Postgres:
     def stop(self) -> None:
         self.programs.stop(stop_signal=signal.SIGINT)
 
+    def packed_bytes(self) -> int:
+        """The size of the tables and indexes, once rewritten without dead rows."""
+        command = [_program("psql"), "-qAt", "-Usynapse", "-h127.0.0.1", "-p", str(self.port)]
+        command += ["-c", "VACUUM FULL", "-c", "SELECT pg_database_size('postgres')", "postgres"]
+        return int(subprocess.check_output(command))
+
     def _create(self) -> None:
         self.directory.mkdir()
         if self._user:

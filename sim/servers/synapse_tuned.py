@@ -39,7 +39,7 @@ class TunedSynapse(Synapse):
 
     def __init__(self, directory: Path, authority: Authority, *, workers: bool) -> None:
         super().__init__(directory, authority, log_level="WARNING")
-        self._postgres = Postgres(self._data / "postgres", self.log)
+        self.postgres = Postgres(self._data / "postgres", self.log)
         self._main = _Worker("main", "main")
         self._redis_port = free_port()
         cores = list(os.sched_getaffinity(0))
@@ -52,13 +52,13 @@ class TunedSynapse(Synapse):
 
     def stop(self) -> None:
         super().stop()
-        self._postgres.stop()
+        self.postgres.stop()
 
     def cpu_seconds(self) -> float:
-        return super().cpu_seconds() + self._postgres.programs.cpu_seconds()
+        return super().cpu_seconds() + self.postgres.programs.cpu_seconds()
 
     def _launch(self, timeout_seconds: float) -> None:
-        self._postgres.start(timeout_seconds)
+        self.postgres.start(timeout_seconds)
         if self._workers:
             options = ["--bind", "127.0.0.1", "--port", str(self._redis_port), "--save", ""]
             self.programs.start([find_program("redis-server"), *options], self.log)
@@ -97,7 +97,7 @@ class TunedSynapse(Synapse):
             )
 
     def _config(self) -> dict[str, Any]:
-        database = {"host": "127.0.0.1", "port": self._postgres.port, "user": "synapse"}
+        database = {"host": "127.0.0.1", "port": self.postgres.port, "user": "synapse"}
         database |= {"dbname": "postgres", "cp_min": 5, "cp_max": 10}
         config = super()._config() | {
             "listeners": [_listener(self._main)],

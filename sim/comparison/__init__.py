@@ -1,0 +1,1 @@
+"""Single requests, a late queue and stored bytes, measured alike on Cairn and on Synapse."""
