@@ -294,3 +294,21 @@ async def test_device_lists_follow_shared_rooms(ada, bob):
 async def test_bad_requests_are_refused(ada, query):
     assert (await ada.ask("GET", "/_matrix/client/v3/sync", **query)).status == 400
     assert "next_batch" in await ada.now()
+
+
+async def test_key_changes_notice_a_room_that_was_quiet_and_rooms_come_and_gone(ada, bob):
+    async def changes(since):
+        path = "/_matrix/client/v3/keys/changes"
+        return (await ada.ask("GET", path, from_=since, to=(await ada.now())["next_batch"])).ok()
+
+    room = await bob.create_room()
+    outside = (await ada.now())["next_batch"]
+    await ada.join(room)
+    assert bob.user_id in (await changes(outside))["changed"]
+    inside = ada.since
+    assert await changes(inside) == {"changed": [], "left": []}
+    await bob.call("PUT", "devices", bob.device_id, body={"display_name": "Phone"})
+    assert await changes(inside) == {"changed": [bob.user_id], "left": []}
+    inside = ada.since
+    await ada.act(room, "leave")
+    assert await changes(inside) == {"changed": [], "left": [bob.user_id]}

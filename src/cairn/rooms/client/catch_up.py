@@ -9,7 +9,6 @@ from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
 from cairn.rooms.client.presence import presence_in
 from cairn.rooms.client.receipts import receipts_for
 from cairn.rooms.client.sight import Sight
-from cairn.rooms.client.standing import standing_of
 from cairn.rooms.client.stretch import Stretch
 from cairn.rooms.client.summary import summary_of
 from cairn.rooms.client.typists import Typists
@@ -73,25 +72,6 @@ def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
 @operation
 def current_position(shard: Shard, index: int) -> int:
     return shard.position
-
-
-@operation
-def tracked_changes(
-    shard: Shard, index: int, user_id: str, wants: list[Want], since: int
-) -> list[News]:
-    """Only the device changes that `catch_up` would give."""
-    found = []
-    for want in wants:
-        room = open_room(shard, want.room_id)
-        if room and (not want.has_left or standing_of(room, user_id).left_position > since):
-            if want.is_new or want.has_left:
-                devices = everyone_tracked(room, has_left=want.has_left)
-            else:
-                devices = device_changes(room, since, shard.position)
-            if devices:
-                found.append(News(want.room_id, devices=devices))
-        shard.pause()
-    return found
 
 
 def _joined(

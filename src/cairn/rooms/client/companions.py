@@ -5,7 +5,7 @@ however many members those have. Only encrypted rooms and small ones carry such 
 public room they would be most of the traffic, and nobody would use them.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from lru import LRU
 
@@ -24,7 +24,7 @@ from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 
 SMALL_ROOM_MEMBERS = 16
-MAX_CACHED_USERS = 4096
+MAX_CACHED_USERS = MAX_CACHED_ROOMS = 4096
 PRESENT = ("join", "invite")
 
 _RETENTION = Retention(Keep.FLOOR, "A row for each member of an encrypted or small room.")
@@ -44,6 +44,8 @@ on_shared: Hook[Callable[[Shard, str, str], None]] = Hook()
 class _Cache:
     def __init__(self, shard: Shard) -> None:
         self.rooms: LRU[str, list[str]] = LRU(MAX_CACHED_USERS)
+        self.changed_at: LRU[str, int] = LRU(MAX_CACHED_ROOMS)
+        """By room, the position of its last device change."""
 
 
 @operation
@@ -90,6 +92,18 @@ def device_changes(room: Room, since: int, through: int) -> list[DeviceChange]:
         changes.append(change)
         room.shard.pause()
     return changes
+
+
+def stirred_since(shard: Shard, room_ids: list[str], since: int) -> Iterator[Room]:
+    """The rooms with a later device change. One that is known to be quiet is not opened."""
+    changed_at = shard.local(_Cache).changed_at
+    for room_id in room_ids:
+        if changed_at.get(room_id, since + 1) > since and (room := open_room(shard, room_id)):
+            last = DEVICE_CHANGES.newest(room, 0, shard.position, 1)
+            changed_at[room_id] = position = last[0].position if last else 0
+            if position > since:
+                yield room
+            shard.pause()
 
 
 def everyone_tracked(room: Room, *, has_left: bool) -> list[DeviceChange]:
@@ -160,4 +174,5 @@ async def _enrol_soon(shard: Shard) -> None:
 
 def _announce(room: Room, user_id: str, *, has_left: bool) -> None:
     change = DeviceChange(room.shard.next_position(), user_id, has_left)
+    room.shard.local(_Cache).changed_at.pop(room.room_id, None)
     DEVICE_CHANGES.publish(room, user_id.encode(), change)

@@ -1,14 +1,12 @@
 """Turning the device changes of a user's rooms into `device_lists`."""
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from cairn.accounts.changes import account_changes
-from cairn.accounts.memberships import all_memberships
-from cairn.rooms.client.catch_up import Want, tracked_changes
 from cairn.rooms.client.companions import shared_rooms_of
+from cairn.rooms.client.key_changes import rooms_since, tracked_changes
 from cairn.rooms.client.news import News
 from cairn.services.accounts.scatter import scatter
 from cairn.services.front import Front
@@ -46,25 +44,17 @@ async def changes_between(
 ) -> dict[str, list[str]]:
     """For `/keys/changes`. It reports everything up to now, which holds all that was asked for."""
     call = front.cluster.call
-    own, memberships = await asyncio.gather(
+    own, shards = await asyncio.gather(
         call(account_changes, user_id, device_id, since.streams.get(ACCOUNT_STREAM, 1), 0),
-        call(all_memberships, user_id),
+        call(rooms_since, user_id, since.memberships, since.behind),
     )
-    wants: dict[int, list[Want]] = defaultdict(list)
-    for room_id, held in memberships.items():
-        shard = front.cluster.shard_of(room_id)
-        is_news = held.position > since.behind.get(shard, since.memberships)
-        if held.membership == "join":
-            wants[shard].append(Want(room_id, held.room_position, is_new=is_news))
-        elif is_news and not held.shown:
-            wants[shard].append(Want(room_id, held.room_position, has_left=True))
     lists = DeviceLists(set(own.devices_changed))
     for found in await asyncio.gather(
-        *[call(tracked_changes, s, user_id, w, since.shards.get(s, 0)) for s, w in wants.items()]
+        *[call(tracked_changes, s, user_id, r, since.shards.get(s, 0)) for s, r in shards.items()]
     ):
         for news in found:
             lists.add(news)
-    joined = {room_id for room_id, held in memberships.items() if held.membership == "join"}
+    joined = {room_id for rooms in shards.values() for room_id in rooms.stayed + rooms.joined}
     return await lists.settle(front, user_id, joined)
 
 

@@ -1,0 +1,49 @@
+"""The shards' parts of `/keys/changes`, which spend next to nothing on a room without news."""
+
+import msgspec
+
+from cairn.accounts.memberships import memberships_of
+from cairn.cluster.operations import operation, shard_of
+from cairn.cluster.shard import Shard
+from cairn.rooms.client.companions import device_changes, everyone_tracked, stirred_since
+from cairn.rooms.client.news import News
+from cairn.rooms.client.standing import standing_of
+from cairn.rooms.registry import open_room
+
+
+class Rooms(msgspec.Struct, array_like=True):
+    """A user's rooms in one shard, by what the user has done there since a token."""
+
+    stayed: list[str] = []
+    joined: list[str] = []
+    left: list[str] = []
+
+
+@operation
+def rooms_since(shard: Shard, user_id: str, known: int, behind: dict[int, int]) -> dict[int, Rooms]:
+    """By shard. `known` and `behind` are a token's."""
+    found: dict[int, Rooms] = {}
+    for room_id, held in memberships_of(shard, user_id):
+        index = shard_of(room_id, shard.host.shard_count)
+        is_news = held.position > behind.get(index, known)
+        if held.membership == "join" or (is_news and not held.shown):
+            rooms = found.get(index) or found.setdefault(index, Rooms())
+            moved = rooms.joined if held.membership == "join" else rooms.left
+            (moved if is_news else rooms.stayed).append(room_id)
+    return found
+
+
+@operation
+def tracked_changes(shard: Shard, index: int, user_id: str, rooms: Rooms, since: int) -> list[News]:
+    """Only the device changes that a sync would give."""
+    found = [
+        News(room.room_id, devices=device_changes(room, since, shard.position))
+        for room in stirred_since(shard, rooms.stayed, since)
+    ]
+    for room_ids, has_left in ((rooms.joined, False), (rooms.left, True)):
+        for room_id in room_ids:
+            room = open_room(shard, room_id)
+            if room and (not has_left or standing_of(room, user_id).left_position > since):
+                found.append(News(room_id, devices=everyone_tracked(room, has_left=has_left)))
+            shard.pause()
+    return found
