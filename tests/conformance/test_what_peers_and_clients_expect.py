@@ -101,3 +101,30 @@ def test_a_rejoin_waits_until_the_resident_has_heard_of_the_leave(cairn, older):
         bob.ok("POST", f"/join/{room}", {})
         newest = ada.ok("GET", f"/rooms/{room}/messages?dir=b&limit=2")["chunk"]
         assert [event["content"].get("membership") for event in newest] == ["join", "leave"]
+
+
+def test_joined_members_holds_only_what_the_schema_allows(cairn):
+    ada = register(cairn)
+    room = ada.ok("POST", "/createRoom", {})["room_id"]
+    shown = {"display_name": "Ada", "avatar_url": "mxc://a.test/b"}
+    for name, avatar, expected in (("Ada", "mxc://a.test/b", shown), (None, "https://a.test", {})):
+        content = {"membership": "join", "displayname": name, "avatar_url": avatar}
+        ada.ok("PUT", f"/rooms/{room}/state/m.room.member/{ada.user_id}", content)
+        assert ada.ok("GET", f"/rooms/{room}/joined_members")["joined"] == {ada.user_id: expected}
+
+
+def test_the_members_at_a_rooms_start_are_its_creator(cairn):
+    ada, bob = register(cairn), register(cairn)
+    room = ada.ok("POST", "/createRoom", {"preset": "public_chat"})["room_id"]
+    start = ada.ok("GET", "/sync")["rooms"]["join"][room]["timeline"]["prev_batch"]
+    bob.ok("POST", f"/join/{room}", {})
+    members = ada.ok("GET", f"/rooms/{room}/members?at={start}")["chunk"]
+    assert [event["state_key"] for event in members] == [ada.user_id]
+
+
+def test_the_predefined_push_rules_are_those_of_the_last_version_claimed(cairn):
+    ada = register(cairn)
+    assert ada.request("GET", "/_matrix/client/versions").json()["versions"][-1] == "v1.17"
+    rules = {r["rule_id"] for kind in ada.ok("GET", "/pushrules/global/").values() for r in kind}
+    assert ".m.rule.is_user_mention" in rules
+    assert rules.isdisjoint({".m.rule.contains_display_name", ".m.rule.contains_user_name"})

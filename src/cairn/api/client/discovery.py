@@ -9,7 +9,8 @@ from cairn.protocol.errors import not_found
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.services.rooms.settings import RoomSettings
 
-VERSIONS = ["r0.6.1", *(f"v1.{minor}" for minor in range(1, 13))]
+VERSIONS = ["r0.6.1", *(f"v1.{minor}" for minor in range(1, 18))]
+"""Where these differ, as in the predefined push rules, Cairn follows the last."""
 UNSTABLE_FEATURES: dict[str, bool] = {}
 """A module that implements a proposal names it here, so that nothing absent is claimed."""
 

@@ -134,11 +134,12 @@ def _render(room: Room, selection: Selection, numbers: list[int]) -> tuple[list[
 
 
 def _profile(member: Event) -> bytes:
-    content = member.content
-    profile = {
-        name: value if isinstance(value := content.get(field), str) else None
-        for name, field in (("display_name", "displayname"), ("avatar_url", "avatar_url"))
-    }
+    """The schema allows no null, and only an `mxc:` avatar."""
+    content, profile = member.content, {}
+    if isinstance(name := content.get("displayname"), str):
+        profile["display_name"] = name
+    if isinstance(avatar := content.get("avatar_url"), str) and avatar.startswith("mxc://"):
+        profile["avatar_url"] = avatar
     return msgspec.json.encode({member.state_key: profile})[1:-1]
 
 
@@ -156,8 +157,11 @@ def _state_at(sight: Sight, readable: StateVersion, token: str | None) -> StateV
         state = room.state_at(int(token[1:]))
     elif entries := room.timeline(cursor, 1, backwards=True).entries:
         state = entries[0].state_after
-    elif entries := room.timeline(cursor, 1, backwards=False).entries:
+    elif entries := room.timeline(cursor, 2, backwards=False).entries:
         state = entries[0].state_before if cursor >= room.cut else None
+        if state is not None and entries[0].event.type == names.CREATE:
+            # To a client, a room begins with its creator in it.
+            state = entries[-1].state_after
     if state is not None and not sight.sees_state(state):
         raise forbidden("You may not see the room as it was then")
     return state
