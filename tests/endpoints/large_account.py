@@ -1,28 +1,32 @@
 """Times the syncs of a member of 1,000 rooms, ten of them huge, and prints a Markdown table.
 
-    python -m tests.endpoints.large_account [MEMBERS_OF_A_HUGE_ROOM]
+    python -m tests.endpoints.large_account [--members N] [--nodes N] [--keep DIRECTORY]
 
-It exits with 1 if a first sliding window takes 100 ms, or a first `/sync` 1 s, in the median.
+It exits with 1 if a first sliding window takes 100 ms, or a first `/sync` 1 s, in the median,
+whether or not the server has just restarted.
 """
 
+import argparse
 import asyncio
+import json
 import statistics
 import sys
 import tempfile
 from pathlib import Path
 
 from cairn.services.sync.shelf import IDLE_S
+from sim.matrix.events import MEMBER
 from sim.remote.federation import Federation
 from sim.servers.authority import Authority
+from sim.servers.cairn import Cairn
 from sim.target import Target
 from tests.client.readers import LAZY, SLIDING, Member, room_filter
 from tests.endpoints.meter import Meter
-from tests.endpoints.room_cases import WINDOW
+from tests.endpoints.room_cases import TEXT, WINDOW
 from tests.endpoints.world import crowd, each
-from tests.rigs.cairn import running_cairn
 
 ROOMS, HUGE_ROOMS, READERS = 1000, 10, 5
-SETTINGS = {"processes.fronts": "1", "processes.shard_workers": "4"}
+SHARDS, BATCH = 4, 1000
 FILTER = room_filter(state=LAZY)
 SYNC = "/_matrix/client/v3/sync"
 WINDOW_LIMIT_MS, SYNC_LIMIT_MS = 100, 1000
@@ -39,8 +43,21 @@ class Scene:
         self.owner = await Member(self.target).register("owner")
         self.readers = [await Member(self.target).register(f"r{n}") for n in range(READERS)]
         self.rooms = await each(self._furnish, range(ROOMS))
-        with Federation(self.server.authority.issue(), self.target) as peers:
+        identity = self.server.authority.issue()
+        with Federation(identity, self.target, keep_events=2 * BATCH) as peers:
             await each(lambda room: _fill(peers, room, huge_members), self.rooms[:HUGE_ROOMS])
+
+    def notes(self):
+        members = [(m.user_id, m.access_token) for m in (self.owner, *self.readers)]
+        return {"server_name": self.server.server_name, "rooms": self.rooms, "members": members}
+
+    async def resume(self, notes):
+        self.rooms = notes["rooms"]
+        self.owner, *self.readers = members = [Member(self.target) for _ in notes["members"]]
+        for member, (user_id, access_token) in zip(members, notes["members"], strict=True):
+            member.user_id, member.access_token = user_id, access_token
+        # An earlier run ended with news in every room, which took the huge ones out of the window.
+        await each(lambda room_id: self.owner.say(room_id, "back"), self.rooms[:HUGE_ROOMS])
 
     async def _furnish(self, number):
         room_id = await self.owner.create_room(name=f"Room {number}")
@@ -83,9 +100,14 @@ class Scene:
 async def _fill(peers, room_id, members):
     peer = await peers.add_server()
     room = await peers.link(peer).join(room_id, peer.user("first"))
-    for first in range(0, members, 1000):
-        users = [peer.user(number) for number in range(first, min(first + 1000, members))]
-        await crowd(peers.link(peer), room, users)
+    link, speakers = peers.link(peer), [peer.user(members * n // 10) for n in range(10)]
+    for first in range(0, members, BATCH):
+        users = [peer.user(number) for number in range(first, min(first + BATCH, members))]
+        await crowd(link, room, users)
+        for user in set(users).difference(speakers):
+            del room.state[MEMBER, user]
+    said = [room.add(peer.signer, user, "m.room.message", TEXT) for user in speakers]
+    assert not await link.send_all(said)
 
 
 def report(name, costs):
@@ -107,29 +129,41 @@ async def measure(scene):
     for reader in scene.readers:
         reader.since = None
     window_ms = report("First window", [await scene.first_window(r) for r in scene.readers])
-    report("First window, as the first request after a restart", cold_windows)
+    cold_window_ms = report("First window, as the first request after a restart", cold_windows)
     sync_ms = report("First `/sync`", [await scene.sync(r, ROOMS) for r in scene.readers])
-    report("First `/sync`, as the first request after a restart", cold_syncs)
+    cold_sync_ms = report("First `/sync`, as the first request after a restart", cold_syncs)
     for count in (0, 1, 10, 100, 1000):
         report(f"`/sync`, news in {count:,} of the rooms", await scene.syncs_after_news(count))
     await asyncio.sleep(IDLE_S * 1.2)
     report("`/sync` after the session has lapsed, news in 1", await scene.syncs_after_news(1))
+    window_ms, sync_ms = max(window_ms, cold_window_ms), max(sync_ms, cold_sync_ms)
     return window_ms < WINDOW_LIMIT_MS and sync_ms < SYNC_LIMIT_MS
 
 
-async def run(server, huge_members):
-    scene = Scene(server)
-    await scene.build(huge_members)
-    return await measure(scene)
+async def run(directory, huge_members, nodes):
+    """Builds the scene, unless an earlier run left one in `directory`."""
+    file = directory / "scene.json"
+    notes = json.loads(file.read_text()) if file.exists() else {}
+    settings = {"processes.fronts": "1", "processes.shard_workers": str(SHARDS // nodes or 1)}
+    options = {"nodes": nodes, "shards": SHARDS, "server_name": notes.get("server_name")}
+    authority = Authority(directory / "authority")
+    with Cairn(directory / "cairn", authority, settings=settings, **options) as server:
+        scene = Scene(server)
+        await (scene.resume(notes) if notes else scene.build(huge_members))
+        file.write_text(json.dumps(scene.notes()))
+        return await measure(scene)
 
 
-def main(huge_members=20_000):
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--members", type=int, default=200_000, help="of each huge room")
+    parser.add_argument("--nodes", type=int, default=1)
+    parser.add_argument("--keep", type=Path, help="build here, or use what was built here")
+    options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        authority = Authority(Path(directory, "authority"))
-        place = Path(directory, "cairn")
-        with running_cairn(place, authority, shards=4, settings=SETTINGS) as server:
-            sys.exit(not asyncio.run(run(server, huge_members)))
+        place = options.keep or Path(directory)
+        sys.exit(not asyncio.run(run(place, options.members, options.nodes)))
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))
+    main()
