@@ -6,6 +6,7 @@ import random
 import time
 from collections import Counter
 from dataclasses import dataclass
+from itertools import pairwise
 from urllib.parse import quote
 
 from sim.clients import Client
@@ -40,7 +41,7 @@ class Size:
     shrinks: bool = True
 
 
-SIZES = {"small": Size(1, 30, 3, 40, 6), "full": Size(12, 6000, 10, 60, 48)}
+SIZES = {"small": Size(1, 30, 3, 40, 6), "full": Size(12, 4800, 10, 60, 48)}
 
 
 class Talk:
@@ -119,17 +120,24 @@ async def run(setting: Setting, size: Size) -> Outcome:
         with Federation(server.authority.issue(), target, verify_every=16) as federation:
             talk = Talk(target, federation, size)
             await talk.set_up()
-            outcome.figures["flood"] = await _flood(server, talk, budget, size.budgets, outcome)
-            rig.progress(f"flood: {outcome.figures['flood']}")
+            if size.budgets:
+                outcome.figures["flood"] = await _flood(server, talk, budget, size.budgets, outcome)
+                rig.progress(f"flood: {outcome.figures['flood']}, {outcome.wrong + outcome.missed}")
             if size.shrinks:
                 outcome.figures["shrink"] = await _shrink(server, talk, budget, outcome)
+                rig.progress(f"shrink: {outcome.figures['shrink']}")
             await _check_history(server, talk, outcome)
     return outcome
 
 
 async def _flood(server: Cairn, talk: Talk, budget: int, budgets: int, outcome: Outcome) -> Json:
-    started = time.monotonic()
-    with rig.sampling(server.disk_bytes, 1.0) as samples:
+    started, times = time.monotonic(), []
+
+    def measure() -> int:
+        times.append(time.monotonic())
+        return server.disk_bytes()
+
+    with rig.sampling(measure, 1.0) as samples:
         for done in range(1, budgets + 1):
             await talk.until(done * budget)
             rig.progress(f"{done} budgets sent, {max(samples) / budget:.1%} at most, {talk.counts}")
@@ -141,6 +149,7 @@ async def _flood(server: Cairn, talk: Talk, budget: int, budgets: int, outcome: 
         "sent_bytes": talk.sent_bytes,
         "seconds": round(seconds),
         "samples": len(samples),
+        "longest_seconds_between_samples": round(max(b - a for a, b in pairwise(times)), 1),
         "most_disk_bytes": max(samples),
         **talk.counts,
     }

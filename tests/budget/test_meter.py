@@ -25,5 +25,5 @@ async def test_a_node_that_answers_late_is_not_taken_for_growth(monkeypatch):
     reports["n3"] = report
     gauge = await disk.read()
     assert (gauge.data, gauge.excess(), gauge.pressure(False)) == (75 * GB, 0, 0)
-    reports["n3"] = SimpleNamespace(disk={"vault": 27 * GB})
+    reports["n3"] = SimpleNamespace(disk={"vault": 29 * GB})
     assert (await disk.read()).excess() > 0

@@ -62,6 +62,7 @@ class Identity:
     node: str
     address: str
     local_address: str
+    log_reserve_bytes: int = 0
 
 
 class Worker:
@@ -131,7 +132,8 @@ class Worker:
 
     @property
     def budget_bytes(self) -> int:
-        return self.cluster.view.budget_bytes
+        """Less the log's part, which is most of a small cluster's budget."""
+        return max(0, self.cluster.view.budget_bytes - self.identity.log_reserve_bytes)
 
     def has_lease(self) -> bool:
         return elapsed_s() < self._heartbeat.lease_end

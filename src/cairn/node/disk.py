@@ -9,7 +9,8 @@ from pathlib import Path
 PARTS = ("log", "engines", "vault", "process-logs")
 FRESH_S = 0.2
 REST_FACTOR = 20
-"""A measurement is reused for this many times as long as it took."""
+"""A measurement is reused for this many times as much CPU as it took. Waiting for a busy machine
+is not counted, as that is when the disks fill fastest."""
 
 
 class DiskMeter:
@@ -28,10 +29,12 @@ class DiskMeter:
         return self._parts
 
     async def _measure(self) -> None:
-        started = time.monotonic()
-        self._parts = await asyncio.to_thread(measure_parts, self._directory)
-        now = time.monotonic()
-        self._stale_at = now + max(FRESH_S, (now - started) * REST_FACTOR)
+        def timed() -> tuple[dict[str, int], float]:
+            started = time.thread_time()
+            return measure_parts(self._directory), time.thread_time() - started
+
+        self._parts, cost_s = await asyncio.to_thread(timed)
+        self._stale_at = time.monotonic() + max(FRESH_S, cost_s * REST_FACTOR)
 
 
 def measure_parts(directory: Path) -> dict[str, int]:

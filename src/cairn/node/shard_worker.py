@@ -5,7 +5,7 @@ import contextlib
 import logging
 from pathlib import Path
 
-from cairn.cluster.allowances import allowances
+from cairn.cluster.allowances import allowances, least_log_reserve
 from cairn.cluster.repair import Inspector, whole_shards
 from cairn.cluster.rpc import Server
 from cairn.cluster.settings import Settings
@@ -41,6 +41,7 @@ async def serve(assignment: Assignment) -> None:
         node=assignment.node,
         address=access.entry().worker_address(assignment.index),
         local_address=assignment.shard_sockets[assignment.index],
+        log_reserve_bytes=least_log_reserve(charter),
     )
     path = NodeDirectory(access.home, assignment.node).engines / str(assignment.index)
     allowance_bytes = allowances(charter).engines // len(assignment.shard_sockets)

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from cairn.cluster.access import Access
-from cairn.cluster.allowances import allowances
+from cairn.cluster.allowances import allowances, snapshot_entries
 from cairn.cluster.home import write_whole
 from cairn.node.children import Program
 from cairn.node.directories import NodeDirectory
@@ -12,8 +12,6 @@ from cairn.node.ports import bind_address
 from cairn.storage.logs.etcd import REQUIRED_FLAGS
 
 QUOTA_FACTOR = 2
-SNAPSHOT_ENTRIES = 1000
-"""Write-ahead files can be deleted only behind a snapshot."""
 
 
 def etcd_program(
@@ -34,7 +32,7 @@ def etcd_program(
         # The supervisors decide which changes of membership are safe.
         "strict-reconfig-check": "false",
         "quota-backend-bytes": _quota_bytes(access, directory),
-        "snapshot-count": SNAPSHOT_ENTRIES,
+        "snapshot-count": snapshot_entries(charter),
         # The write-ahead log makes commits durable. Each flush of the database holds them all up.
         "backend-batch-interval": "500ms",
         "experimental-backend-bbolt-freelist-type": "map",

@@ -10,9 +10,11 @@ from cairn.rooms.compaction.surveying import Ages
 # Shares of the space for data. What is above them is kept for repair, merges and snapshots.
 FREE_ABOVE, FREE_DOWN_TO = 0.82, 0.76
 NO_UPLOADS_ABOVE, NO_WRITES_ABOVE = 0.88, 0.93
-FREEING_LEAD_S, REFUSING_LEAD_S = 8.0, 4.0
-"""How long it takes for freeing, or refusing, to show on disk."""
+REFUSING_LEAD_S = 4.0
+"""How long it takes for refusing to show on disk."""
 MAX_LEAD_SHARE = 0.25
+FREEING_GAP = 0.03
+"""Freeing starts at least this far below the use at which writes would be held."""
 ANCHOR_SHARE = 0.1
 SAFE_STEP = 0.2
 MIN_CUT_BYTES = 16_000
@@ -27,20 +29,25 @@ class Gauge:
     growth_per_s: float
 
     def excess(self) -> int:
-        """How much to free now."""
-        expected = self._expected(FREEING_LEAD_S)
-        is_due = expected > FREE_ABOVE * self.space
-        return int(expected - FREE_DOWN_TO * self.space) if is_due else 0
+        """How much to free now.
+
+        Nothing is freed for growth that may not come, unless writes would else be held for it.
+        Holding them is what keeps the budget, and unlike a cut it loses nothing.
+        """
+        held_above = NO_WRITES_ABOVE * self.space - self._lead()
+        start = min(FREE_ABOVE * self.space, held_above - FREEING_GAP * self.space)
+        target = start - (FREE_ABOVE - FREE_DOWN_TO) * self.space
+        return int(self.data - target) if self.data > start else 0
 
     def pressure(self, is_shrinking: bool) -> Pressure:
         """A server that began over its budget goes on serving, so long as it can get under."""
-        expected = self._expected(REFUSING_LEAD_S)
+        expected = self.data + self._lead()
         if expected > NO_WRITES_ABOVE * self.space and not is_shrinking:
             return Pressure.NO_WRITES
         return Pressure.NO_UPLOADS if expected > NO_UPLOADS_ABOVE * self.space else Pressure.NONE
 
-    def _expected(self, lead_s: float) -> float:
-        return self.data + min(self.growth_per_s * lead_s, MAX_LEAD_SHARE * self.space)
+    def _lead(self) -> float:
+        return min(self.growth_per_s * REFUSING_LEAD_S, MAX_LEAD_SHARE * self.space)
 
 
 Cut = dict[str, int]
