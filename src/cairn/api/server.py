@@ -19,6 +19,7 @@ from pathlib import Path
 from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, Answer, Headers, dispatch, refusal
 from cairn.api.http import Request
 from cairn.api.router import Router
+from cairn.api.turnstile import LONG_POLL, Turnstile
 from cairn.api.wire import HEADER_TIMEOUT_S, Connection, WireRequest
 from cairn.cluster.tasks import Tasks
 from cairn.protocol.errors import retry_later
@@ -29,7 +30,6 @@ logger = logging.getLogger(__name__)
 MAX_OPEN_REQUESTS = 200_000
 BACKLOG = 16384
 SWEEP_INTERVAL_S = 5.0
-_LONG_POLL = "/sync"
 _BODILESS = (204, 304)
 
 
@@ -41,6 +41,7 @@ class HttpServer:
         self._open: set[asyncio.Task[None] | None] = set()
         self._connections: set[Connection] = set()
         self._listeners: list[asyncio.Server] = []
+        self._turnstile = Turnstile(self._begin)
         self._is_draining = False
         self._tasks = Tasks()
         self._tasks.repeat(self._close_idle, SWEEP_INTERVAL_S)
@@ -64,14 +65,15 @@ class HttpServer:
             async with asyncio.timeout(patience_s):
                 # The first rest lets requests in transit arrive.
                 await asyncio.sleep(0.05)
-                while self._open or any(c.is_full for c in self._connections):
+                while self._open or any(c.requests or c.is_full for c in self._connections):
                     await asyncio.sleep(0.05)
         for connection in list(self._connections):
             connection.transport.close()
         await asyncio.sleep(0.01)
 
     async def _listen(self, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
-        accept = partial(Connection, self._front, self._begin, self._connections, tls is not None)
+        enter = self._turnstile.enter
+        accept = partial(Connection, self._front, enter, self._connections, tls is not None)
         handshake_s = HEADER_TIMEOUT_S if tls else None
         self._listeners.append(
             await self._loop.create_server(
@@ -92,7 +94,7 @@ class HttpServer:
         connection, is_sent = request.connection, False
         try:
             # Any other handler runs to its end, so that no write is left half done.
-            request.is_dispensable = request.method == "GET" and request.path.endswith(_LONG_POLL)
+            request.is_dispensable = request.method == "GET" and request.path.endswith(LONG_POLL)
             if len(self._open) > MAX_OPEN_REQUESTS:
                 answer = refusal(retry_later("The server is busy", UNAVAILABLE_RETRY_MS))
             else:

@@ -19,6 +19,7 @@ from cairn.cluster.connection import Connection, pack
 from cairn.cluster.directory import WorkerInfo
 from cairn.cluster.heartbeat import BEAT_INTERVAL_S, Heartbeat
 from cairn.cluster.keeper import Keeper
+from cairn.cluster.lobby import HELD, INGEST, READS, Lobby
 from cairn.cluster.operations import OPERATIONS, Operation
 from cairn.cluster.receipts import run_once
 from cairn.cluster.rpc import Dialer, Server
@@ -97,12 +98,14 @@ class Worker:
         self._beating = asyncio.Lock()
         self._tending: dict[int, asyncio.Task[None]] = {}
         self._tasks = Tasks()
+        self._lobbies = {kind: Lobby(kind) for kind in (INGEST, READS)}
         self._is_draining = False
 
     def start(self, server: Server) -> None:
         """Answer on `server`, which must listen on both of the identity's addresses."""
         for name, operation in OPERATIONS.items():
-            server.handlers[name] = partial(self._on_call, operation)
+            handler = self._on_held_call if name in HELD else self._on_call
+            server.handlers[name] = partial(handler, operation)
         server.handlers[RENEW] = self._on_renew
         server.provide(self._viewpoint, current_view)
         self._tasks.repeat(self._committer.run, 0)
@@ -199,8 +202,19 @@ class Worker:
         grant_lease(front, seconds)
         front.reply(number, pack(seconds))
 
-    def _on_call(
+    def _on_held_call(
         self, operation: Operation[Any, Any], caller: Connection, number: int, body: Raw
+    ) -> None:
+        lobby, start = self._lobbies[HELD[operation.name][0]], partial(self._on_call, operation)
+        lobby.enter(operation.name, _decode_call(body)[0], start, caller, number, body)
+
+    def _on_call(
+        self,
+        operation: Operation[Any, Any],
+        caller: Connection,
+        number: int,
+        body: Raw,
+        has_run: Callable[[], None] = lambda: None,
     ) -> None:
         index, call_id, encoded = _decode_call(body)
         holding = self.keepers[index].holding
@@ -209,9 +223,12 @@ class Worker:
         shard, args = holding.shard, operation.decode_arguments(encoded)
 
         def work() -> Raw:
-            if call_id:
-                return run_once(shard, call_id, operation, args)
-            return pack(operation.function(shard, *args))
+            try:
+                if call_id:
+                    return run_once(shard, call_id, operation, args)
+                return pack(operation.function(shard, *args))
+            finally:
+                has_run()
 
         def done(reply: Raw, error: BaseException | None) -> None:
             if error is None:

@@ -8,7 +8,7 @@ import msgspec
 from cairn.api.http import MAX_JSON_BYTES, Request
 from cairn.cluster.shard import now_ms
 from cairn.federation.large_transactions import canonical_in_pieces
-from cairn.federation.request_signing import parse_authorisation, request_bytes, unauthorised
+from cairn.federation.request_signing import Claim, parse_authorisation, request_bytes, unauthorised
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError, bad_json
 from cairn.protocol.signing import verify_signature
@@ -33,6 +33,13 @@ class Signed:
 
 async def authenticate(request: Request, limit: int = MAX_JSON_BYTES) -> Signed:
     """Check the request's signature. This reads the body, so take that from the result."""
+    claim, key = await identify(request)
+    body = b"" if request.method == "GET" else await request.body(limit)
+    return await check_signature(request, claim, key, body)
+
+
+async def identify(request: Request) -> tuple[Claim, bytes]:
+    """Who the request says it is from, and the key that would prove it."""
     front = request.front
     claim = parse_authorisation(request.header("authorization"))
     if claim.destination not in (None, front.server_name):
@@ -47,7 +54,11 @@ async def authenticate(request: Request, limit: int = MAX_JSON_BYTES) -> Signed:
             raise MatrixError(503, "M_UNKNOWN", f"The keys of {claim.origin} could not be fetched")
         if key is None:
             raise unauthorised(f"{claim.origin} publishes no such key")
-    body = b"" if request.method == "GET" else await request.body(limit)
+    return claim, key
+
+
+async def check_signature(request: Request, claim: Claim, key: bytes, body: bytes) -> Signed:
+    front = request.front
     content: JsonObject | None = None
     if len(body) > MAX_JSON_BYTES:
         canonical = await canonical_in_pieces(body)

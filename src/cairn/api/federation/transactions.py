@@ -2,7 +2,8 @@
 
 import orjson
 
-from cairn.api.federation.auth import authenticate
+from cairn.api.federation.auth import check_signature, identify
+from cairn.api.federation.intake import Intake
 from cairn.api.http import Reply, Request, route
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS
 from cairn.protocol.parsing import MAX_EVENT_BYTES
@@ -14,6 +15,12 @@ MAX_TRANSACTION_BYTES = (MAX_PDUS + MAX_EDUS + 50) * MAX_EVENT_BYTES
 @route("PUT", "/_matrix/federation/v1/send/{transaction_id}")
 @route("PUT", "/_matrix/federation/v1/send/{transaction_id}/")
 async def send(request: Request, transaction_id: str) -> Reply:
-    signed = await authenticate(request, MAX_TRANSACTION_BYTES)
-    results = await request.front.service(Receiver).receive(signed.origin, signed.content)
+    claim, key = await identify(request)
+    body, intake = await request.body(MAX_TRANSACTION_BYTES), request.front.service(Intake)
+    await intake.enter(claim.origin, len(body))
+    try:
+        signed = await check_signature(request, claim, key, body)
+        results = await request.front.service(Receiver).receive(signed.origin, signed.content)
+    finally:
+        intake.leave(claim.origin, len(body))
     return orjson.dumps({"pdus": results})

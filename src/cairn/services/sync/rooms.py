@@ -5,13 +5,13 @@ a shard is being asked, and however long that takes, the others go on.
 """
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from cairn.accounts.memberships import PENDING, Membership
 from cairn.cluster.client import CALL_PATIENCE_S
+from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.catch_up import Answer, Question, Want, catch_up
 from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
 from cairn.services.sync.counting import catch_up_count
@@ -23,6 +23,7 @@ from cairn.storage.errors import Unavailable
 GRACE_S = 0.25
 """How long a long-poll that has other news waits for a shard."""
 FIRST_RETRY_S, LAST_RETRY_S = 0.002, 0.25
+TOO_BUSY, BUSY_RETRY_S = 429, 2.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -217,11 +218,17 @@ class RoomReader:
                 # The token may yet be used to page through a room that the user has left.
                 fetched.answer.position = max((m.room_position for m in rooms.values()), default=0)
                 return fetched
-            with contextlib.suppress(Unavailable):
+            try:
                 fetched.tails = await hub.follow_rooms(reader, joined)
                 if answer := await hub.front.cluster.call(catch_up, shard, question):
                     fetched.answer = answer
                     return fetched
+            except Unavailable:
+                pass
+            except MatrixError as refusal:
+                if refusal.status != TOO_BUSY:
+                    raise
+                rest_s = BUSY_RETRY_S
             await asyncio.sleep(rest_s)
             rest_s = min(rest_s * 2, LAST_RETRY_S)
 

@@ -1,0 +1,23 @@
+"""Which calls wait in a busy worker's lobby, and for how long before new ones are refused.
+
+These are the calls whose number follows the load that is offered, and not what was accepted.
+"""
+
+from cairn.cluster.lobby import HELD, INGEST, READS
+from cairn.rooms.actions.sending import send_message, send_state
+from cairn.rooms.client.catch_up import catch_up
+from cairn.rooms.client.pages import read_context, read_messages
+from cairn.rooms.relations.reading import read_relations, read_threads
+from cairn.rooms.remote.receiving import receive_events
+
+CLIENT_PATIENCE_S = 10.0
+"""Clients give up at 30 s, and take a 429 well."""
+SERVER_PATIENCE_S = 40.0
+"""Servers give up at 60 s, and back off for minutes after a few refusals."""
+
+HELD[receive_events.name] = (INGEST, SERVER_PATIENCE_S)
+HELD |= {send.name: (INGEST, CLIENT_PATIENCE_S) for send in (send_message, send_state)}
+HELD |= {
+    read.name: (READS, CLIENT_PATIENCE_S)
+    for read in (catch_up, read_messages, read_context, read_relations, read_threads)
+}

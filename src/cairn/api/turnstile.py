@@ -1,0 +1,67 @@
+"""Starting requests no faster than the front can work on them.
+
+A turn of the event loop would otherwise take up every request that has arrived. Leases, replies
+and pushes each cross the loop several times, so they would wait for seconds behind new work. Here
+a turn starts only a few milliseconds of it. The rest waits unparsed, in a lane for each kind.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from cairn.api.wire import WireRequest
+
+TURN_US = 8000
+REQUEST_US, MOST_US = 150, 10_000
+BYTES_PER_US = 6
+"""These estimate a request's cost. A body is mostly events, whose signatures are checked."""
+LONG_POLL = "/sync"
+
+
+@dataclass(slots=True)
+class _Lane:
+    share: int
+    waiting: deque[WireRequest] = field(default_factory=deque)
+    served: float = 0.0
+    """Cost so far, over its share. The lane with the least goes next."""
+
+
+class Turnstile:
+    def __init__(self, start: Callable[[WireRequest], None]) -> None:
+        self.waiting = 0
+        self._start = start
+        self._loop = asyncio.get_running_loop()
+        self._lanes = self._writes, self._polls, self._reads = _Lane(4), _Lane(2), _Lane(1)
+        self._spent_us = 0
+        self._served = 0.0
+
+    def enter(self, request: WireRequest) -> None:
+        if self._spent_us < TURN_US and not self.waiting:
+            self._pass(request)
+            return
+        lane = self._writes if request.method in ("PUT", "POST") else self._reads
+        lane = self._polls if request.path.endswith(LONG_POLL) else lane
+        if not lane.waiting:
+            lane.served = max(lane.served, self._served)  # Idleness earns no credit.
+        lane.waiting.append(request)
+        self.waiting += 1
+
+    def _pass(self, request: WireRequest) -> int:
+        size = int(request.headers.get(b"content-length", 0))
+        cost_us = min(REQUEST_US + size // BYTES_PER_US, MOST_US)
+        self._start(request)
+        if not self._spent_us:
+            self._loop.call_soon(self._next_turn)
+        self._spent_us += cost_us
+        return cost_us
+
+    def _next_turn(self) -> None:
+        self._spent_us = 0
+        while self.waiting and self._spent_us < TURN_US:
+            lane = min((lane for lane in self._lanes if lane.waiting), key=lambda x: x.served)
+            request, self._served = lane.waiting.popleft(), lane.served
+            self.waiting -= 1
+            # A client that gave up will ask again, so working for it now would be wasted.
+            if request.connection.is_open:
+                lane.served += self._pass(request) / lane.share

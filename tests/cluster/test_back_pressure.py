@@ -1,0 +1,157 @@
+"""What waits where, when a worker or a front is offered more than it can do."""
+
+import asyncio
+import socket
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from cairn.api import turnstile
+from cairn.api.federation import intake
+from cairn.api.router import Router
+from cairn.api.server import HttpServer
+from cairn.cluster import lobby
+from cairn.cluster.client import Cluster
+from cairn.cluster.operations import operation
+from cairn.cluster.rpc import Dialer
+from cairn.cluster.shard import Shard
+from cairn.protocol.errors import MatrixError
+from tests.rigs.local import LocalCluster
+
+RAN = []
+BATCH = bytes(lobby.INGEST.window // 4)
+
+
+@operation
+def flood_in(shard: Shard, index: int, events: bytes) -> None:
+    with shard.lock("room"):
+        time.sleep(0.005)
+        shard.pause()
+        RAN.append(f"flood {index}")
+
+
+@operation
+def follow_up(shard: Shard, index: int) -> None:
+    with shard.lock("room"):
+        RAN.append("follow-up")
+
+
+@operation
+def get_stuck(shard: Shard, index: int, events: bytes) -> None:
+    shard.wait(asyncio.sleep(3600))
+
+
+@pytest.fixture
+def patience_s(monkeypatch):
+    def hold(seconds):
+        for held in (flood_in, get_stuck):
+            monkeypatch.setitem(lobby.HELD, held.name, (lobby.INGEST, seconds))
+
+    RAN.clear()
+    hold(60)
+    return hold
+
+
+async def test_a_flood_holds_up_neither_work_under_way_nor_other_shards(
+    tmp_path, patience_s, monkeypatch
+):
+    monkeypatch.setattr(lobby, "STALL_S", 60)
+    monkeypatch.setattr(lobby, "LONGEST_STAY_S", 60)
+    async with LocalCluster(tmp_path) as local:
+        flood = [local.call(flood_in, 0, BATCH) for _ in range(100)]
+        await asyncio.gather(*flood, local.call(follow_up, 0), local.call(flood_in, 1, BATCH))
+    assert len(RAN) == 102
+    assert RAN.index("follow-up") < 50
+    assert RAN.index("flood 1") < 50
+
+
+async def test_calls_that_are_stuck_do_not_keep_others_out(tmp_path, patience_s):
+    async with LocalCluster(tmp_path) as local:
+        stuck = [asyncio.create_task(local.call(get_stuck, 0, BATCH)) for _ in range(12)]
+        await asyncio.sleep(0.05)
+        await asyncio.wait_for(local.call(flood_in, 0, BATCH), 30)
+        assert not any(task.done() for task in stuck)
+        for task in stuck:
+            task.cancel()
+
+
+async def test_a_long_line_refuses_newcomers_with_a_retry_and_then_recovers(tmp_path, patience_s):
+    patience_s(0.05)
+    async with LocalCluster(tmp_path) as local:
+        flood = asyncio.gather(*[local.call(flood_in, 0, BATCH) for _ in range(20)])
+        refusals = []
+        while not refusals:
+            calls = [local.call(flood_in, 0, BATCH) for _ in range(40)]
+            flood = asyncio.gather(flood, *calls, return_exceptions=True)
+            await asyncio.sleep(0.1)
+            try:
+                await local.call(flood_in, 0, BATCH)
+            except MatrixError as refusal:
+                refusals.append(refusal)
+        assert (refusals[0].status, refusals[0].extra["retry_after_ms"] > 0) == (429, True)
+        await flood
+        await local.call(flood_in, 0, BATCH)
+
+
+async def test_transactions_past_the_limit_are_held_and_one_origin_cannot_take_it_all():
+    door, size = intake.Intake(None), intake.SHARE_BYTES
+    origins = ["a", "a", "b", "c", "d", "e", "f"]
+    tasks = [asyncio.create_task(door.enter(origin, size)) for origin in origins]
+
+    async def admitted():
+        await asyncio.sleep(0.01)
+        return [n for n, task in enumerate(tasks) if task.done() and not task.cancelled()]
+
+    assert await admitted() == [0, 2, 3, 4]
+    tasks[5].cancel()
+    assert await admitted() == [0, 2, 3, 4]
+    door.leave("b", size)
+    assert await admitted() == [0, 2, 3, 4, 6]
+    door.leave("a", size)
+    assert await admitted() == [0, 1, 2, 3, 4, 6]
+
+
+async def test_a_transaction_is_refused_only_after_the_longest_hold(monkeypatch):
+    monkeypatch.setattr(intake, "HOLD_S", 0.01)
+    door = intake.Intake(None)
+    await door.enter("a", 50 * intake.SHARE_BYTES)
+    await door.enter("b", 1)
+    with pytest.raises(MatrixError) as refusal:
+        await door.enter("a", 1)
+    assert refusal.value.status == 429
+    door.leave("a", 50 * intake.SHARE_BYTES)
+    await door.enter("a", 1)
+
+
+async def test_a_turn_starts_few_requests_and_writes_go_ahead_of_reads():
+    turn, started, count = 0, [], 300
+
+    async def count_turns():
+        nonlocal turn
+        while True:
+            turn += 1
+            await asyncio.sleep(0)
+
+    async def endpoint(request):
+        started.append((turn, request.method))
+        return {}
+
+    front = SimpleNamespace(cluster=Cluster("", 1, Dialer(None)))
+    server = HttpServer(front, Router([("GET", "/x", endpoint), ("PUT", "/x", endpoint)]))
+    listener = socket.create_server(("127.0.0.1", 0))
+    address = listener.getsockname()
+    server.serve(listener, None)
+    streams = [await asyncio.open_connection(*address) for _ in range(count)]
+    await asyncio.sleep(0.1)
+    counting = asyncio.create_task(count_turns())
+    for number, (_, writer) in enumerate(streams):
+        writer.write(b"%b /x HTTP/1.1\r\n\r\n" % (b"PUT" if number % 2 else b"GET"))
+    for reader, writer in streams:
+        assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
+        writer.close()
+    counting.cancel()
+    await server.drain(1)
+    turns = [at for at, _ in started]
+    assert max(map(turns.count, set(turns))) <= 2 * turnstile.TURN_US / turnstile.REQUEST_US + 2
+    assert {method for _, method in started[-count // 6 :]} == {"GET"}
