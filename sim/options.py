@@ -38,6 +38,9 @@ _DECORATORS = (
     click.option("--warmup", default=5.0, help="Seconds of load that are checked but not timed."),
     click.option("--drain", default=15.0, help="Longest wait for deliveries after the load."),
     click.option("--sync-pause", default=0.0, help="Seconds between a member's syncs."),
+    click.option(
+        "--roaming", is_flag=True, help="Members' requests go to any front, as by a proxy."
+    ),
     click.option("--processes", type=_COUNT, default=4, help="Of the generator, on this machine."),
     click.option("--setup-concurrency", type=_COUNT, default=8, help="Requests per process."),
     click.option(
@@ -85,6 +88,7 @@ class Options:
     warmup: float
     drain: float
     sync_pause: float
+    roaming: bool
     processes: int
     setup_concurrency: int
     cores: int | None
@@ -111,6 +115,7 @@ class Options:
             Census.at(self.scale, self.rooms),
             history=self.history,
             sync_pause_seconds=self.sync_pause,
+            roaming=self.roaming,
             setup_concurrency=self.setup_concurrency,
         )
 

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Self
 
 from sim.servers.homeserver import Homeserver
-from sim.wire.client import HttpClient
+from sim.wire.client import HttpClient, PooledClient
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,6 +25,9 @@ class Target:
     def connect(self, first: int = 0) -> HttpClient:
         """Connections for one party. Different values of `first` spread parties over the nodes."""
         return HttpClient(self.urls, trusting(self.ca_certificate), first)
+
+    def connect_through_pool(self) -> HttpClient:
+        return PooledClient(self.urls, trusting(self.ca_certificate))
 
 
 @functools.lru_cache(maxsize=16)

@@ -1,6 +1,7 @@
 """Keep-alive HTTP requests."""
 
 import asyncio
+import random
 import ssl
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -12,6 +13,7 @@ import orjson
 
 _MAX_IDLE_CONNECTIONS = 128
 _CONNECT_TIMEOUT_SECONDS = 10.0
+_POOLS = 96
 
 
 class RefusedError(Exception):
@@ -168,3 +170,25 @@ class HttpClient:
                 server_hostname=name if secure else None,
             )
         return connection
+
+
+class PooledClient(HttpClient):
+    """Shared by many parties. Like a reverse proxy, it gives each request any free connection."""
+
+    def __init__(self, urls: Sequence[str], tls: ssl.SSLContext | None) -> None:
+        self._pools = [HttpClient(urls, tls, first) for first in range(_POOLS)]
+
+    async def request(
+        self,
+        method: str,
+        path: str,
+        body: bytes = b"",
+        authorization: str | None = None,
+        timeout_seconds: float = 60.0,
+    ) -> Response:
+        pool = random.choice(self._pools)
+        return await pool.request(method, path, body, authorization, timeout_seconds)
+
+    def close(self) -> None:
+        for pool in self._pools:
+            pool.close()

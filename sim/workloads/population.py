@@ -49,6 +49,7 @@ class Population:
         self._spec = spec
         self._site = site
         self._shared_http = [site.target.connect(node) for node in range(len(site.target.urls))]
+        self._proxy = site.target.connect_through_pool() if spec.roaming else None
         self._room_ids: dict[int, str] = {}
         self._signers: dict[int, Signer] = {}
 
@@ -94,7 +95,8 @@ class Population:
         """Offline members share connections: a TLS handshake each would be most of the set-up."""
         target, place = self._site.target, member // ONLINE_ONE_IN
         shared = self._shared_http[member % len(self._shared_http)]
-        client = Client(target, target.connect(place) if is_online(member) else shared)
+        own = self._proxy or target.connect(place)
+        client = Client(target, own if is_online(member) else shared)
         self.clients[member] = await client.register(self._localpart(member))
 
     async def _create(self, plan: RoomPlan) -> None:

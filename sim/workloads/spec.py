@@ -18,6 +18,7 @@ class Spec:
     history: int = 0
     """Membership events to put into each large room beforehand."""
     sync_pause_seconds: float = 0.0
+    roaming: bool = False
     verify_every: int = 16
     setup_concurrency: int = 8
     setup_timeout_seconds: float = 900.0

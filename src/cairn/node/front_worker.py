@@ -12,6 +12,7 @@ from cairn.api.router import Router
 from cairn.api.server import HttpServer
 from cairn.cluster.access import Access
 from cairn.cluster.client import Cluster
+from cairn.cluster.rpc import Server
 from cairn.cluster.settings import Settings
 from cairn.cluster.tasks import Tasks
 from cairn.cluster.viewing import POLL_INTERVAL_S, ViewFollower
@@ -30,6 +31,8 @@ from cairn.services.budget.scratch import Scratch
 from cairn.services.federation.sender import Sender
 from cairn.services.front import Front
 from cairn.services.site import Site
+from cairn.services.sync.homes import FIRST_FRONT_PORT, sync_here
+from cairn.services.sync.pacer import SyncSettings
 from cairn.storage.errors import Unavailable
 
 FIRST_VIEW_RETRY_S = 0.05
@@ -63,6 +66,12 @@ async def serve(assignment: Assignment) -> None:
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
     tasks.repeat(partial(_post_activity, front, access, usher), POST_INTERVAL_S)
     usher.attend(front)
+    if settings.of(SyncSettings).home != "none":
+        (peers := Server()).provide(front, sync_here)
+        address = access.entry().address(FIRST_FRONT_PORT + assignment.index)
+        await peers.listen(
+            bind_address(charter, address), access.credentials.context(is_server=True)
+        )
     certificate, key = map(Path, assignment.tls_files)
     for descriptor in assignment.plain_listeners:
         server.serve(socket.socket(fileno=descriptor), None)

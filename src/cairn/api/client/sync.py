@@ -5,7 +5,8 @@ from cairn.api.http import Reply, Request, route
 from cairn.protocol.errors import invalid_param
 from cairn.rooms.client.presence import OFFLINE, ONLINE, UNAVAILABLE
 from cairn.services.sync.device_lists import changes_between
-from cairn.services.sync.sessions import SyncRequest, Syncs
+from cairn.services.sync.homes import Homes
+from cairn.services.sync.sessions import SyncRequest
 from cairn.services.sync.tokens import parse_token
 
 
@@ -14,7 +15,7 @@ async def sync(request: Request) -> Reply:
     who, presence = await authenticate(request), request.param("set_presence") or ONLINE
     if presence not in (ONLINE, UNAVAILABLE, OFFLINE):
         raise invalid_param("set_presence must be online, unavailable or offline")
-    return await request.front.service(Syncs).sync(
+    return await request.front.service(Homes).sync(
         SyncRequest(
             who.user_id,
             who.device_id,

@@ -7,7 +7,7 @@ replies are few, and past that rate holds each for a moment, in which more news 
 import asyncio
 import time
 from collections import deque
-from typing import ClassVar
+from typing import ClassVar, Literal
 
 from cairn.cluster.settings import Seconds, Section
 from cairn.services.credit import Credit
@@ -21,6 +21,7 @@ class SyncSettings(Section, frozen=True):
     prompt_replies_per_second: int = 200
     """How many long-polls a front worker answers each second without holding them."""
     longest_hold: Seconds = Seconds(0.5)
+    home: Literal["none", "member", "issuer"] = "none"
 
 
 class Pacer:

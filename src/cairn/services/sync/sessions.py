@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 
 from lru import LRU
+from xxhash import xxh32_intdigest
 
 from cairn.accounts.filters import read_filter
 from cairn.protocol.errors import invalid_param
@@ -17,7 +18,7 @@ from cairn.services.sync.presence import LINGER_S, Attendance
 from cairn.services.sync.reply import Reply, Style
 from cairn.services.sync.rooms import RoomReader, Scope
 from cairn.services.sync.shelf import Shelf
-from cairn.services.sync.tokens import parse_token
+from cairn.services.sync.tokens import ISSUER, parse_token
 from cairn.services.sync.watcher import Watcher
 
 DEFAULT_TIMELINE_LIMIT = 10
@@ -68,6 +69,10 @@ class Syncs:
                 raise invalid_param("No such filter")
             known = self._filters[key] = parse_filter(stored.decode())
         return known
+
+
+def mark_of(front: str) -> int:
+    return xxh32_intdigest(front.encode())
 
 
 @lru_cache(maxsize=512)
@@ -133,6 +138,7 @@ class _Session:
         if not is_known:
             self._style.sent_members.clear()
             self._rooms.resume(token, request.full_state)
+            self._rooms.token.streams[ISSUER] = mark_of(hub.front.name)
 
     async def _read(self, is_strict: bool) -> Reply:
         reader, reply = self._watcher.reader, Reply(self._style)

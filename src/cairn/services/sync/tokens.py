@@ -14,7 +14,7 @@ from cairn.protocol.errors import invalid_param
 PREFIX = "s1"
 """The format's version."""
 MAX_TOKEN_CHARS = 32 << 10
-ACCOUNT_STREAM = "a"
+ACCOUNT_STREAM, ISSUER = "a", "f"
 
 Position = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 
