@@ -61,7 +61,7 @@ def test_the_key_reaches_every_new_machine_and_leaves_every_old_one(tmp_path):
         tmp_path / "old", 3, "--server-name=example.org", "--shards=5", "--engine=sqlite"
     )
     try:
-        new = Machines(tmp_path / "new", 3, "--standby", "--server-name=example.org")
+        new = Machines(tmp_path / "new", 3, "--standby")
         try:
             follow_the_runbook(old, new, tmp_path / "invitation.json")
         finally:
@@ -76,6 +76,9 @@ def follow_the_runbook(old, new, invitation):
     old.wait_for(old.is_healthy)
     new.wait_for(new.is_healthy)
     key = (old.homes[0] / "secrets/signing.key").read_bytes()
+    seats = json.loads(old.run("status", "--json"))["placement"]
+    assert [seat["shard"] for seat in seats] == list(range(5))
+    assert all(len({seat["owner"], seat["standby"]} & {"m0", "m1", "m2"}) == 2 for seat in seats)
     old.run("user", "add", "ada")
     new.run("move", "invite", invitation, machine=1)
     assert "5 of 5 shards verified" in old.run("move", "start", "--to", invitation)
@@ -86,6 +89,7 @@ def follow_the_runbook(old, new, invitation):
     assert "The new cluster is serving" in old.run("move", "cutover", machine=1)
     assert "@ada:example.org" in new.run("user", "add", "ada", check=False)
     assert "@bob:example.org" in new.run("user", "add", "bob")
+    assert "The server has moved" in old.run("user", "add", "cy", check=False)
 
     old.start(2)
     new.start(2)

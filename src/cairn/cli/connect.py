@@ -62,6 +62,8 @@ class AdminClient:
 
     def address(self) -> tuple[str, int]:
         """Only a running node's port gets the secret: anything could be behind another."""
+        if self.home.farewell_file.exists():
+            raise SetupError("The server has moved. Run this command on the new cluster.")
         for node in self.charter.roster.nodes:
             if NodeDirectory(self.home, node.name).run.is_awake():
                 return node.host if is_loopback(node.host) else "127.0.0.1", node.port

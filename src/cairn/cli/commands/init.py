@@ -13,7 +13,7 @@ from cairn.node.settings_file import load_settings
 
 @click.command("init")
 @options.directory_option
-@click.option("--server-name", required=True, help="The name in every user's ID.")
+@click.option("--server-name", help="The name in every user's ID. A standby needs none.")
 @click.option(
     "--node", "storage", multiple=True, required=True, metavar="[NAME=]HOST", help="A storage node."
 )
@@ -28,7 +28,7 @@ from cairn.node.settings_file import load_settings
 @options.set_option
 def command(
     directory: Path,
-    server_name: str,
+    server_name: str | None,
     storage: tuple[str, ...],
     fronts: tuple[str, ...],
     engine: str | None,
@@ -41,6 +41,8 @@ def command(
     overrides: tuple[str, ...],
 ) -> None:
     """Create the directory of a cluster with one node on each machine."""
+    if server_name is None and not standby:
+        raise click.UsageError("Give --server-name, the name in every user's ID.")
     home = Home(directory)
     nodes = [
         NodeEntry(*options.name_and_host(text), internal_port, port, federation_port, is_storage)
@@ -48,7 +50,7 @@ def command(
         for text in texts
     ]
     founding = Founding(
-        server_name=server_name,
+        server_name=server_name or "standby",
         engine=engine or options.DEFAULT_ENGINE,
         shard_count=shards or options.DEFAULT_SHARDS,
         budget_bytes=None if budget is None else parse_budget(budget),

@@ -62,7 +62,16 @@ async def _status(access: Access) -> dict[str, Any]:
         "history": _history(outlook.get("survey")),
         "federation": _federation(outlook) if outlook else None,
         "nodes": nodes,
+        "placement": _placement(health.view or View()),
     }
+
+
+def _placement(view: View) -> list[dict[str, Any]]:
+    nodes = {name: worker.node for name, worker in view.workers.items()}
+    return [
+        {"shard": index, "owner": nodes.get(seat.owner), "standby": nodes.get(seat.standby)}
+        for index, seat in enumerate(view.plan)
+    ]
 
 
 def _outlook(home: Home) -> dict[str, Any]:
