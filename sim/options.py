@@ -153,13 +153,17 @@ class Options:
         kills = {stage + bool(self.warmup): count for stage, count in self.kills}
         return Meddling(server, self.compact, kills)
 
-    def _external_site(self, part: int) -> Site:
+    def external_target(self) -> Target:
         if not (self.server_name and self.addresses and self.ca and (self.ca / "ca.key").exists()):
             raise click.UsageError("an external target needs --server-name, --addresses and --ca")
-        authority = Authority(self.ca)
         urls = tuple(f"https://{address}" for address in self.addresses.split(","))
+        return Target(self.server_name, urls, Authority(self.ca).certificate)
+
+    def _external_site(self, part: int) -> Site:
+        target = self.external_target()
+        authority = Authority(target.ca_certificate.parent)
         return Site(
-            Target(self.server_name, urls, authority.certificate),
+            target,
             parts.server_names(self.spec.census, self.host_list, self.base_port),
             authority.issue(self.host_list[part]),
             self.bind,

@@ -1,0 +1,79 @@
+"""Every room's state and checkpoints as its creator reads them, to compare across a move."""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from urllib.parse import quote
+
+from sim.clients import Client
+from sim.matrix.events import StateKey
+from sim.matrix.signing import Json
+from sim.moving.admin import SYNAPSE_ADMIN, Caller
+
+_CHECKPOINTS = "/_matrix/client/unstable/coop.kettleworth.compaction/rooms"
+_PASSWORD = "a census taker"
+_AT_ONCE = 8
+
+
+@dataclass(frozen=True, slots=True)
+class Entry:
+    state: dict[StateKey, tuple[str, int]]
+    """Each key's event ID and timestamp."""
+    checkpoints: list[Json]
+
+
+class Census:
+    def __init__(self) -> None:
+        self._tokens: dict[str, asyncio.Task[str]] = {}
+
+    async def take(self, admin: Caller) -> dict[str, Entry]:
+        entries: dict[str, Entry] = {}
+        remaining = iter(await admin.rooms())
+
+        async def take_turns() -> None:
+            for room_id in remaining:
+                entries[room_id] = await self._read(admin, quote(room_id, safe=""))
+
+        await asyncio.gather(*(take_turns() for _ in range(_AT_ONCE)))
+        return entries
+
+    async def _read(self, admin: Caller, room: str) -> Entry:
+        creator = (await admin.call("GET", f"{SYNAPSE_ADMIN}/v1/rooms/{room}"))["creator"]
+        if creator not in self._tokens:
+            self._tokens[creator] = asyncio.create_task(_sign_in(admin, creator))
+        member = admin.acting_as(await self._tokens[creator])
+        events = await member.call("GET", f"/_matrix/client/v3/rooms/{room}/state")
+        state = {
+            (e["type"], e["state_key"]): (e["event_id"], e["origin_server_ts"]) for e in events
+        }
+        checkpoints: list[Json] = []
+        query: str | None = ""
+        while query is not None:
+            page = await member.call("GET", f"{_CHECKPOINTS}/{room}/checkpoints{query}")
+            checkpoints += page["checkpoints"]
+            query = f"?from={quote(str(page['next_batch']))}" if "next_batch" in page else None
+        return Entry(state, checkpoints)
+
+
+async def _sign_in(admin: Caller, user_id: str) -> str:
+    await admin.change_user(user_id, {"password": _PASSWORD, "logout_devices": False})
+    return (await Client(admin.target).login(user_id, _PASSWORD)).access_token
+
+
+def now_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+def differences(before: dict[str, Entry], after: dict[str, Entry], since_ms: int) -> Iterator[str]:
+    """Only an event that was made since `since_ms` may have changed a room's state."""
+    for room_id, old in before.items():
+        if (new := after.get(room_id)) is None:
+            yield f"{room_id} is gone"
+            continue
+        if new.checkpoints[: len(old.checkpoints)] != old.checkpoints:
+            yield f"the checkpoints of {room_id} differ"
+        for key in old.state.keys() | new.state.keys():
+            was, now = old.state.get(key), new.state.get(key)
+            if was != now and (now is None or now[1] < since_ms):
+                yield f"{key} in {room_id} was {was}, and is {now}"
