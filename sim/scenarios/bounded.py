@@ -39,9 +39,11 @@ class Size:
     event_kb: int
     rooms: int
     shrinks: bool = True
+    shards: int = 0
+    """Or the default. Fewer make larger blobs, which take less CPU for each byte."""
 
 
-SIZES = {"small": Size(1, 30, 3, 40, 6), "full": Size(12, 4800, 10, 60, 48)}
+SIZES = {"small": Size(1, 30, 3, 40, 6), "full": Size(12, 4800, 10, 60, 24, shards=12)}
 
 
 class Talk:
@@ -115,7 +117,7 @@ class Talk:
 async def run(setting: Setting, size: Size) -> Outcome:
     """Many budgets of traffic stay inside one. Then one at 6.7 budgets shrinks as it serves."""
     outcome, budget = Outcome(), size.budget_mb * 1_000_000
-    with setting.new_cairn("bounded", size.nodes, f"{budget}B") as server:
+    with setting.new_cairn("bounded", size.nodes, f"{budget}B", size.shards) as server:
         target = Target.of(server)
         with Federation(server.authority.issue(), target, verify_every=16) as federation:
             talk = Talk(target, federation, size)

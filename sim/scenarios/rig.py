@@ -37,17 +37,18 @@ class Setting:
     engine: str = "rocksdb"
     settings: dict[str, str] = field(default_factory=dict)
 
-    def new_cairn(self, name: str, nodes: int, budget: str | None = None) -> Cairn:
+    def new_cairn(self, name: str, nodes: int, budget: str | None = None, shards: int = 0) -> Cairn:
         shutil.rmtree(self.directory / name, ignore_errors=True)
-        return self.cairn(name, nodes, budget)
+        return self.cairn(name, nodes, budget, shards)
 
-    def cairn(self, name: str, nodes: int = 1, budget: str | None = None) -> Cairn:
+    def cairn(self, name: str, nodes: int = 1, budget: str | None = None, shards: int = 0) -> Cairn:
         authority = Authority(self.directory / "ca")
         return Cairn(
             self.directory / name,
             authority,
             nodes=nodes,
             engine=self.engine,
+            shards=shards,
             budget=budget,
             settings=self.settings,
         )
