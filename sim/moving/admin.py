@@ -24,7 +24,8 @@ CAIRN_ADMIN, SYNAPSE_ADMIN = "/_cairn/admin/v1", "/_synapse/admin"
 
 async def report(directory: Path, *arguments: str) -> Json:
     """The output of `cairn ARGUMENTS --json`. A command that fails may still report."""
-    command = [Path(sys.executable).parent / "cairn", *arguments, "--json", "--dir", directory]
+    program = Path(sys.executable).parent / "cairn"
+    command = [str(program), *arguments, "--json", "--dir", str(directory)]
     result = await asyncio.to_thread(
         subprocess.run, command, capture_output=True, text=True, env=environment(), check=False
     )
