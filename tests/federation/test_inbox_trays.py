@@ -1,35 +1,144 @@
 """In a busy room, one missing parent sends every server's next events into the inbox."""
 
+import asyncio
+
+import msgspec
+import pytest
+
+from cairn.cluster.connection import pack
 from cairn.rooms.registry import require_room
-from cairn.rooms.remote import inbox
-from cairn.rooms.remote.gaps import drain, stash
+from cairn.rooms.remote import errands, releasing
+from cairn.rooms.remote.errands import Errand, Errands
+from cairn.rooms.remote.gaps import Step, stash
+from cairn.rooms.remote.inbox import EVENTS, Inbox
 from cairn.rooms.remote.receiving import receive_events
 from tests.rigs.local import LocalCluster
+from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import Branch, new_room
 
 
-def two_trays(shard):
-    """Two trays, where the second's event follows one that waits in the first."""
-    branch = Branch(new_room(shard))
-    missing, first, withheld, last = (branch.say(body=str(number)) for number in range(4))
-    assert receive_events(shard, 0, "a.test", [first]) == {}
-    assert receive_events(shard, 0, "b.test", [last]) == {}
-    wanted = {withheld.event_id: last.event_id}
-    stashed = stash(shard, branch.room_id, "b.test", [withheld], wanted)
-    return branch.room_id, missing, last, stashed, drain(shard, branch.room_id, "b.test")
+class Scene:
+    """A room, and a front that answers errands only when the test does."""
+
+    is_open = True
+
+    def __init__(self, local):
+        self.local, self.sent, self.answer = local, [], None
+
+    async def set(self, count):
+        def build(shard):
+            branch = Branch(new_room(shard))
+            return branch.room_id, [branch.say(body=str(number)) for number in range(count)]
+
+        self.room_id, events = await self.run(build)
+        await self.attend()
+        return events
+
+    def call(self, name, body):
+        self.sent.append(msgspec.msgpack.decode(body, type=Errand))
+        reply = asyncio.get_running_loop().create_future()
+        if self.answer is not None:
+            reply.set_result(pack(self.answer))
+        return reply
+
+    def run(self, work):
+        return self.local.on_shard(0, work)
+
+    def attend(self):
+        return self.run(lambda shard: shard.local(Errands).attend(self))
+
+    async def push(self, origin, *events):
+        assert await self.run(lambda shard: receive_events(shard, 0, origin, list(events))) == {}
+
+    def pull(self, origin, wanted, *events):
+        ids, step = [wanted.event_id], Step(80, False)
+        return self.run(lambda shard: stash(shard, self.room_id, origin, list(events), ids, step))
+
+    def asked(self):
+        return [(e.origin, p) for e in self.sent for b in e.blocked for p in b.missing.parents]
+
+    async def reaches(self, last):
+        def is_there(shard):
+            return require_room(shard, self.room_id).extremities == [last.event_id]
+
+        await eventually(lambda: self.run(is_there))
+        assert await self.run(lambda s: (list(EVENTS.under(s)), s.local(Inbox).backlogs)) == (
+            [],
+            {},
+        )
 
 
-async def test_what_waits_in_one_tray_is_not_fetched_for_another(tmp_path):
+@pytest.fixture
+async def scene(tmp_path, monkeypatch):
+    monkeypatch.setattr(errands, "PATIENCE_S", 3600)
     async with LocalCluster(tmp_path) as local:
-        room_id, missing, last, stashed, drained = await local.on_shard(0, two_trays)
-        assert (stashed.wanted, drained.blocked, drained.is_waiting) == ({}, [], True)
-        await local.on_shard(0, lambda shard: receive_events(shard, 0, "a.test", [missing]))
-        tips = await local.on_shard(0, lambda shard: require_room(shard, room_id).extremities)
-        assert tips == [last.event_id]
+        yield Scene(local)
 
 
-async def test_a_stuck_tray_holds_up_another_only_for_a_while(tmp_path, monkeypatch):
-    monkeypatch.setattr(inbox, "TRUSTED_S", 0)
-    async with LocalCluster(tmp_path) as local:
-        *_, stashed, drained = await local.on_shard(0, two_trays)
-        assert list(stashed.wanted) == drained.blocked[0].missing.parents != []
+async def test_every_hole_is_pursued_while_the_first_is_still_open(scene, monkeypatch):
+    """Taking them in turn once left a busy room minutes behind."""
+    judged, verdict_on = [], releasing.verdict_on
+    monkeypatch.setattr(releasing, "verdict_on", lambda *a: judged.append(a) or verdict_on(*a))
+    events = await scene.set(800)
+    withheld = events[::45]
+    for number, event in enumerate(events):
+        if event not in withheld:
+            await scene.push(f"{number // 5 % 8}.test", event)
+    await eventually(lambda: len(scene.asked()) >= len(withheld))
+    assert [parent for _, parent in scene.asked()] == [event.event_id for event in withheld]
+    for event in reversed(withheld):
+        assert await scene.pull("0.test", event, event)
+    await scene.reaches(events[-1])
+    assert len(judged) == len(events)
+
+
+async def test_what_waits_in_one_tray_is_not_fetched_for_another(scene):
+    missing, first, withheld, last = await scene.set(4)
+    await scene.push("a.test", first)
+    await scene.push("b.test", last)
+    await eventually(lambda: len(scene.sent) == 2)
+    assert await scene.pull("b.test", withheld, missing, first, withheld)
+    await scene.push("a.test", missing)
+    await scene.reaches(last)
+    assert scene.asked() == [("a.test", missing.event_id), ("b.test", withheld.event_id)]
+
+
+async def test_a_silent_origin_holds_up_others_only_for_a_while(scene, monkeypatch):
+    monkeypatch.setattr(errands, "PATIENCE_S", 0.05)
+    missing, first, second, last = await scene.set(4)
+    await scene.push("a.test", first, second)
+    await scene.push("b.test", last)
+    await eventually(lambda: len(scene.sent) == 2)
+    assert scene.asked() == [("a.test", missing.event_id), ("b.test", missing.event_id)]
+    assert [errand.blocked[0].may_cross for errand in scene.sent] == [True, False]
+
+
+async def test_an_unobtainable_parent_is_not_asked_for_with_each_new_event(scene, monkeypatch):
+    monkeypatch.setattr(errands, "FIRST_REST_S", 3600)
+    scene.answer = False
+    events = await scene.set(200)
+    for number, event in enumerate(events[1:]):
+        await scene.push(f"{number % 4}.test", event)
+    assert scene.asked() == [("0.test", events[0].event_id)]
+
+
+async def test_each_rest_is_twice_the_last(scene, monkeypatch):
+    monkeypatch.setattr(errands, "FIRST_REST_S", 0.01)
+    scene.answer = False
+    _, child = await scene.set(2)
+    await scene.push("a.test", child)
+    await eventually(lambda: len(scene.sent) >= 6)
+    assert all(e.blocked[0].stuck_s >= 0.01 * (2**n - 1) for n, e in enumerate(scene.sent))
+
+
+async def test_a_new_owner_finds_the_holes_again(scene):
+    events = await scene.set(40)
+    for number, event in enumerate(events[1:]):
+        await scene.push(f"{number % 3}.test", event)
+    await scene.local.reopen(0)
+    scene.sent.clear()
+    await scene.attend()
+    await eventually(scene.asked)
+    assert await scene.pull("0.test", events[0], events[0])
+    await scene.reaches(events[-1])
+    assert scene.asked() == [("0.test", events[0].event_id)]

@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from cairn.rooms.remote.inbox import claim_trays
+from cairn.rooms.remote.errands import attend
 from cairn.rooms.remote.outbound_log import OutboundLog, Place
 from cairn.storage.errors import Unavailable
 from tests.rigs.local import LocalCluster
@@ -12,11 +12,11 @@ def pull(shard):
     return shard.local(OutboundLog).pull("front", 1, Place())
 
 
-def claim(shard):
-    return claim_trays(shard, shard.index, 1)
+def wait_for_errands(shard):
+    return attend(shard, shard.index)
 
 
-@pytest.mark.parametrize("poll", [pull, claim])
+@pytest.mark.parametrize("poll", [pull, wait_for_errands])
 async def test_an_idle_poll_ends_with_its_shard(tmp_path, poll):
     """Or the next owner's events would wait until the poll timed out."""
     async with LocalCluster(tmp_path) as local:

@@ -1,51 +1,29 @@
 """Events that were acknowledged but cannot be judged yet. They stay until they can be.
 
-Each room has a tray for each origin, so one server's stuck events hold up nobody else's. A front
-claims a tray, fetches what its events lack, and has it drained. A claim is only a hint held in
-memory: two fronts at one tray waste requests and do no harm.
+Each room has a tray for each origin, with a quota of its own. What the events lack is kept in the
+room's `Backlog`, which a new owner rebuilds from the trays. `releasing` judges them, and `errands`
+has the rest fetched.
 """
 
 import asyncio
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-import msgspec
 from lru import LRU
 
-from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.cluster.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
+from cairn.rooms.remote.backlog import Backlog, Hole, Waiter
 
-GRACE_S = 0.05
-"""A missing parent is usually on its way from another server."""
-SECOND_IN_LINE_S = 1.0
-"""The grace for an event whose parent is in the inbox too, and so is being seen to."""
-TRUSTED_S = 3.0
-"""For this long, an event in one tray is not fetched for another. After that it may be stuck."""
-MAX_WAITING_CHILDREN = 20
-FIRST_REST_S, LONGEST_REST_S = 1.0, 6 * 3600.0
-CLAIM_S = 10.0
-IDLE_POLL_S = 5.0
-MAX_AWAITED = 20_000
 SMALL_TRAY_BYTES, SMALLEST_QUOTA, LARGEST_QUOTA = 128 << 10, 4 << 20, 256 << 20
 QUOTAS_PER_SHARD = 4
-
-
-class Held(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """The key of an event in the inbox. Depth puts parents first, unless its sender lied."""
-
-    room_id: str
-    origin: str
-    depth: int
-    event_id: str
-
-
-def held_as(origin: str, event: Event) -> Held:
-    return Held(event.room_id, origin, event.depth, event.event_id)
-
+MAX_LINKS = 500_000
+"""From a room's waiters to what they lack. Each takes about 600 bytes of memory."""
+MAX_REFUSED = 1000
+HEARD_EVERY_S = 30.0
 
 _UNTIL_JUDGED = Retention(Keep.QUEUE, "Until judged. Senders wait while their tray is full.")
 EVENTS = Records(150, "inbox", Event, _UNTIL_JUDGED)
@@ -56,162 +34,134 @@ TRAY_BYTES = Records(152, "inbox trays", int, _UNTIL_JUDGED)
 @dataclass(slots=True)
 class _Tray:
     size: int = 0
-    due_at: float = 0.0
-    claimed_until: float = 0.0
-    rest_s: float = 0.0
-    has_news: bool = False
-    stuck_since: float | None = None
-    is_in_line: bool = False
-    """The last drain left only events whose parents are being seen to."""
+    heard_at: float | None = None
+
+
+@dataclass(slots=True)
+class News:
+    """What has happened since `errands` last looked. Pairs are a room and an origin."""
+
+    due: dict[Hole, None] = field(default_factory=dict)
+    heard: set[tuple[str, str]] = field(default_factory=set)
+    """The origin is alive, and has events waiting."""
+    unverified: set[tuple[str, str]] = field(default_factory=set)
+    unsorted: set[str] = field(default_factory=set)
+    """Rooms whose trays may have events that their backlogs lack."""
 
 
 class Inbox:
     def __init__(self, shard: Shard) -> None:
-        self.awaited: LRU[str, list[Held]] = LRU(MAX_AWAITED)
-        """Who waits for a parent. What this forgets is found by the next drain."""
-        self._held_at: LRU[str, float] = LRU(MAX_AWAITED)
+        self.backlogs: dict[str, Backlog] = {}
+        """There is one for just as long as the room has a tray."""
+        self.refused: LRU[str, bool] = LRU(MAX_REFUSED)
+        """Events that left the inbox without being stored. Fetching them again is no use."""
+        self.has_news = asyncio.Event()
+        self._news = News()
         self._shard = shard
-        self._trays: dict[tuple[str, str], _Tray] = {
-            parts_of(key, str, str): _Tray(size) for key, size in TRAY_BYTES.under(shard)
-        }
-        self._size = sum(tray.size for tray in self._trays.values())
-        self._news: asyncio.Future[None] | None = None
+        self._trays: dict[str, dict[str, _Tray]] = {}
+        self._size = 0
+        for key, size in TRAY_BYTES.under(shard):
+            room_id, origin = parts_of(key, str, str)
+            self._tray(room_id, origin).size = size
+            self._size += size
+            self._tell().unsorted.add(room_id)
+            self._tell().unverified.add((room_id, origin))
+
+    def origins(self, room_id: str) -> list[str]:
+        return list(self._trays.get(room_id, ()))
 
     def has_space(self, room_id: str, origin: str, share: float = 1.0) -> bool:
-        tray = self._trays.get((room_id, origin))
+        tray = self._trays.get(room_id, {}).get(origin)
         if tray is None or tray.size < SMALL_TRAY_BYTES:
             return True
         quota = min(max(self._shard.host.budget_bytes // 100, SMALLEST_QUOTA), LARGEST_QUOTA)
-        return tray.size < quota * share and self._size < quota * QUOTAS_PER_SHARD
+        return (
+            tray.size < quota * share
+            and self._size < quota * QUOTAS_PER_SHARD
+            and self.backlogs[room_id].links < MAX_LINKS * share
+        )
 
     def require_space(self, room_id: str, origin: str) -> None:
         if not self.has_space(room_id, origin):
             raise retry_later("Too many of this server's events await their parents", 5000)
 
-    def add(self, origin: str, event: Event) -> bool:
-        """False if the tray has it already."""
-        if self.get(held_as(origin, event)) is not None:
-            return False
-        EVENTS.put(self._shard, event.room_id, origin, event.depth, event.event_id, value=event)
-        self._resize(event.room_id, origin, len(event.json))
-        self._held_at.setdefault(event.event_id, time.monotonic())
-        return True
+    def add(self, origin: str, event: Event) -> Waiter:
+        """The caller must go on to note what it lacks, or else to judge it."""
+        self.store(origin, event)
+        return self.backlogs[event.room_id].add(event.event_id, origin, event.depth)
 
-    def is_seen_to(self, event_id: str) -> bool:
-        """Whether the event has lately come into some tray, so that nobody need fetch it."""
-        held_at = self._held_at.get(event_id)
-        return held_at is not None and time.monotonic() < held_at + TRUSTED_S
+    def store(self, origin: str, event: Event) -> None:
+        """Leaves it out of the backlog, so the caller must go on to have it sorted."""
+        if self.get(event.room_id, origin, event.depth, event.event_id) is None:
+            EVENTS.put(self._shard, event.room_id, origin, event.depth, event.event_id, value=event)
+            self._resize(event.room_id, origin, len(event.json))
 
-    def note_waiting(self, held: Held, parents: list[str]) -> bool:
-        """Remember what an event lacks. Whether all of that is being seen to."""
-        for parent in parents:
-            if held not in (children := self.awaited.get(parent) or []):
-                self.awaited[parent] = [held, *children][:MAX_WAITING_CHILDREN]
-        return bool(parents) and all(map(self.is_seen_to, parents))
+    def ask_to_sort(self, room_id: str) -> None:
+        if room_id in self._trays:
+            self._tell().unsorted.add(room_id)
 
-    def note_drained(self, room_id: str, origin: str, is_in_line: bool) -> None:
-        if tray := self._trays.get((room_id, origin)):
-            tray.is_in_line = is_in_line
+    def get(self, room_id: str, origin: str, depth: int, event_id: str) -> Event | None:
+        return EVENTS.get(self._shard, room_id, origin, depth, event_id)
 
-    def get(self, held: Held) -> Event | None:
-        return EVENTS.get(self._shard, held.room_id, held.origin, held.depth, held.event_id)
+    def events(self, room_id: str, origin: str) -> Iterator[Event]:
+        """By depth. One may have been removed since its page was read."""
+        return (event for _, event in EVENTS.under(self._shard, room_id, origin))
 
-    def remove(self, held: Held) -> None:
-        if (event := self.get(held)) is not None:
-            EVENTS.delete(self._shard, held.room_id, held.origin, held.depth, held.event_id)
-            self._resize(held.room_id, held.origin, -len(event.json))
-            self.note_judged(held.event_id)
+    def delete(self, room_id: str, origin: str, depth: int, event_id: str) -> None:
+        if (event := self.get(room_id, origin, depth, event_id)) is not None:
+            EVENTS.delete(self._shard, room_id, origin, depth, event_id)
+            self._resize(room_id, origin, -len(event.json))
 
-    def note_judged(self, event_id: str) -> None:
-        self._held_at.pop(event_id, None)
-
-    def events(self, room_id: str, origin: str) -> Iterator[tuple[Held, Event]]:
-        for _, event in EVENTS.under(self._shard, room_id, origin):
-            yield held_as(origin, event), event
+    def settle(self, room_id: str, event_id: str) -> list[Waiter]:
+        """An event has its verdict, and leaves if it was here. Gives the waiters now ready."""
+        if (backlog := self.backlogs.get(room_id)) is None:
+            return []
+        if (waiter := backlog.waiters.get(event_id)) is not None:
+            for origin, depth in waiter.copies:
+                self.delete(room_id, origin, depth, event_id)
+            backlog.remove(waiter)
+        return backlog.fill(event_id)
 
     def add_unverified(self, room_id: str, origin: str, event_id: str, json: bytes) -> None:
         if UNVERIFIED.get(self._shard, room_id, origin, event_id) is None:
             UNVERIFIED.put(self._shard, room_id, origin, event_id, value=json)
             self._resize(room_id, origin, len(json))
+        self._tell().unverified.add((room_id, origin))
 
     def remove_unverified(self, room_id: str, origin: str, event_id: str) -> None:
         if (json := UNVERIFIED.get(self._shard, room_id, origin, event_id)) is not None:
             UNVERIFIED.delete(self._shard, room_id, origin, event_id)
             self._resize(room_id, origin, -len(json))
 
-    def call_for_work(
-        self, room_id: str, origin: str | None = None, grace_s: float = GRACE_S
-    ) -> None:
-        """Have a front look at a tray soon, or at all of a room's trays."""
-        keys = [(room_id, origin)] if origin else [k for k in self._trays if k[0] == room_id]
-        for tray in filter(None, map(self._trays.get, keys)):
-            delay_s = FIRST_REST_S if tray.rest_s and origin else grace_s
-            tray.due_at, tray.has_news = min(tray.due_at, time.monotonic() + delay_s), True
-        self._announce()
+    def note_heard(self, room_id: str, origin: str) -> None:
+        tray, now = self._tray(room_id, origin), time.monotonic()
+        if tray.heard_at is None or now > tray.heard_at + HEARD_EVERY_S:
+            tray.heard_at = now
+            self._tell().heard.add((room_id, origin))
 
-    def claim(self, most: int) -> list[tuple[str, str, float]]:
-        """Trays that are due, and for how long each has been stuck. Waits a while for one."""
-        now = time.monotonic()
-        due_times = [max(tray.due_at, tray.claimed_until) for tray in self._trays.values()]
-        wait_s = min([IDLE_POLL_S, *(at - now for at in due_times)])
-        if wait_s > 0:
-            if self._news is None:
-                self._news = asyncio.get_running_loop().create_future()
-            # As the shard's task it ends when the shard moves, and the front asks the new owner.
-            self._shard.wait(self._shard.tasks.spawn(asyncio.wait([self._news], timeout=wait_s)))
-            # Waiting out the grace here makes one call of a burst, and none of most.
-            self._shard.wait(asyncio.sleep(GRACE_S))
-            now = time.monotonic()
-        due = [k for k, t in self._trays.items() if max(t.due_at, t.claimed_until) <= now][:most]
-        for key in due:
-            self._trays[key].claimed_until, self._trays[key].has_news = now + CLAIM_S, False
-        return [(*key, now - (self._trays[key].stuck_since or now)) for key in due]
+    def take_news(self) -> News:
+        self.has_news.clear()
+        news, self._news = self._news, News()
+        return news
 
-    def renew(self, room_id: str, origin: str) -> None:
-        if tray := self._trays.get((room_id, origin)):
-            tray.claimed_until = time.monotonic() + CLAIM_S
+    def _tell(self) -> News:
+        self.has_news.set()
+        return self._news
 
-    def release(self, room_id: str, origin: str, is_stuck: bool) -> None:
-        if tray := self._trays.get((room_id, origin)):
-            is_in_line, tray.is_in_line = tray.is_in_line, False
-            is_stuck = is_stuck and not is_in_line
-            longer_s = min(max(tray.rest_s * 2, FIRST_REST_S), LONGEST_REST_S)
-            tray.rest_s = longer_s if is_stuck else 0.0
-            tray.stuck_since = (tray.stuck_since or time.monotonic()) if is_stuck else None
-            rest_s = min(tray.rest_s, FIRST_REST_S) if tray.has_news else tray.rest_s
-            if is_in_line:
-                rest_s = GRACE_S if tray.has_news else SECOND_IN_LINE_S
-            tray.claimed_until, tray.due_at = 0.0, time.monotonic() + rest_s
-            self._announce()
-
-    def _announce(self) -> None:
-        if self._news is not None:
-            self._news.set_result(None)
-            self._news = None
+    def _tray(self, room_id: str, origin: str) -> _Tray:
+        if (trays := self._trays.get(room_id)) is None:
+            trays = self._trays[room_id] = {}
+            self.backlogs[room_id] = Backlog(room_id, lambda h: self._tell().due.setdefault(h))
+        return trays.get(origin) or trays.setdefault(origin, _Tray())
 
     def _resize(self, room_id: str, origin: str, change: int) -> None:
-        tray = self._trays.get((room_id, origin))
-        if tray is None:
-            tray = self._trays[room_id, origin] = _Tray(due_at=time.monotonic() + SECOND_IN_LINE_S)
+        tray = self._tray(room_id, origin)
         tray.size += change
         self._size += change
         if tray.size:
             TRAY_BYTES.put(self._shard, room_id, origin, value=tray.size)
-        else:
-            TRAY_BYTES.delete(self._shard, room_id, origin)
-            del self._trays[room_id, origin]
-
-
-@operation
-def claim_trays(shard: Shard, index: int, most: int) -> list[tuple[str, str, float]]:
-    return shard.local(Inbox).claim(most)
-
-
-@operation
-def renew_claim(shard: Shard, room_id: str, origin: str) -> None:
-    shard.local(Inbox).renew(room_id, origin)
-
-
-@operation
-def release_tray(shard: Shard, room_id: str, origin: str, is_stuck: bool) -> None:
-    shard.local(Inbox).release(room_id, origin, is_stuck)
+            return
+        TRAY_BYTES.delete(self._shard, room_id, origin)
+        del self._trays[room_id][origin]
+        if not self._trays[room_id]:
+            del self._trays[room_id], self.backlogs[room_id]

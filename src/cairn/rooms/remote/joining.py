@@ -7,10 +7,11 @@ from cairn.protocol.events import Event
 from cairn.protocol.versions import room_version
 from cairn.rooms.model import Missing, Verdict
 from cairn.rooms.registry import open_room, require_room, room_for_import
-from cairn.rooms.remote.gaps import ARRIVALS, Arrival, unplaced
+from cairn.rooms.remote.gaps import unplaced
 from cairn.rooms.remote.inbox import Inbox
 from cairn.rooms.remote.intents import end_join, join_under_way
 from cairn.rooms.remote.receiving import hold
+from cairn.rooms.remote.releasing import ARRIVALS, Arrival, release_children
 
 
 @operation
@@ -50,7 +51,7 @@ def finish_import(shard: Shard, room_id: str, version: str, join: Event) -> None
         parent_states = {join.prev_events[0]: state or 0} if is_known else {}
         ARRIVALS.put(shard, room_id, value=Arrival(join.depth, parent_states))
         end_join(shard, room_id, join.event_id)
-    shard.local(Inbox).call_for_work(room_id)
+    shard.local(Inbox).ask_to_sort(room_id)
 
 
 @operation
@@ -63,8 +64,9 @@ def add_own_join(shard: Shard, room_id: str, join: Event, resident: str) -> bool
     with room.writing():
         outcome = room.receive(join)
         if isinstance(outcome, Missing):
-            hold(shard.local(Inbox), resident, join, outcome.parents)
+            hold(room, resident, join, outcome)
             return False
+        release_children(room, join.event_id)
     if outcome.verdict is not Verdict.ACCEPTED:
         raise forbidden(outcome.reason or "The room does not allow the join")
     return True

@@ -2,26 +2,31 @@
 
 import time
 from collections import deque
-from collections.abc import Mapping
 from contextlib import nullcontext
 from itertools import islice
 
 from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.cluster.tables import parts_of
-from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
-from cairn.rooms.model import Missing, Received, StateVersion, Verdict
+from cairn.rooms.model import Missing
 from cairn.rooms.registry import open_room
-from cairn.rooms.remote.inbox import GRACE_S, SECOND_IN_LINE_S, UNVERIFIED, Inbox, held_as
+from cairn.rooms.remote.inbox import UNVERIFIED, Inbox
 from cairn.rooms.remote.intents import join_under_way
+from cairn.rooms.remote.releasing import (
+    absent_parents,
+    first_needs,
+    release,
+    release_children,
+    sort_event,
+    verdict_on,
+)
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
 
 NOT_IN_ROOM = "This server is not in the room"
 SHUT_OUT = "The room's server ACL shuts this server out"
 LONGEST_TURN_S = 0.025
-MAX_RELEASED = 1000
 UNVERIFIED_PAGE = 50
 
 
@@ -61,7 +66,6 @@ def hold_unverified(shard: Shard, room_id: str, origin: str, event_id: str, json
     inbox = shard.local(Inbox)
     inbox.require_space(room_id, origin)
     inbox.add_unverified(room_id, origin, event_id, json)
-    inbox.call_for_work(room_id, origin)
     return ""
 
 
@@ -76,10 +80,14 @@ def settle_unverified(
     shard: Shard, room_id: str, origin: str, outcomes: dict[str, Event | None]
 ) -> None:
     """None stands for an event that proved to be forged."""
-    inbox = shard.local(Inbox)
+    room, inbox = open_room(shard, room_id), shard.local(Inbox)
     for event_id, event in outcomes.items():
         if event is not None:
-            inbox.add(origin, event)
+            inbox.store(origin, event)
+            if room and room.is_joined:
+                sort_event(room, origin, event)
+            else:
+                inbox.ask_to_sort(room_id)
         inbox.remove_unverified(room_id, origin, event_id)
 
 
@@ -102,57 +110,30 @@ def _receive(shard: Shard, room: Room | None, origin: str, event: Event) -> str 
     if room is None or not room.is_joined:
         if not join_under_way(shard, event.room_id):
             return NOT_IN_ROOM
-        hold(inbox, origin, event, [])
+        inbox.require_space(event.room_id, origin)
+        inbox.store(origin, event)
+        inbox.ask_to_sort(event.room_id)
         return None
     if not is_allowed(room, origin):
         return SHUT_OUT
+    backlog = inbox.backlogs.get(room.room_id)
+    if backlog and not backlog.waiters.keys().isdisjoint(event.prev_events):
+        hold(room, origin, event, Missing(absent_parents(room, event), []))
+        return None
     outcome = verdict_on(room, event)
     if isinstance(outcome, Missing):
-        hold(inbox, origin, event, outcome.parents)
+        hold(room, origin, event, outcome)
         return None
-    if event.event_id in inbox.awaited:
-        release_children(room, inbox, event.event_id)
+    release_children(room, event.event_id)
     return None if outcome.number else outcome.reason
 
 
-def verdict_on(
-    room: Room, event: Event, parent_states: Mapping[str, StateVersion] | None = None
-) -> Received | Missing:
-    """Like `room.receive`, but an event that is refused outright disturbs no other."""
-    try:
-        return room.receive_in_turn(event, parent_states or {})
-    except MatrixError as refusal:
-        if is_passing(refusal):
-            raise
-        return Received(Verdict.REJECTED, 0, refusal.message)
-
-
-def is_passing(refusal: MatrixError) -> bool:
-    """Whether it says nothing about the event, so that the sender must be made to try again."""
-    return refusal.status == 429 or refusal.status >= 500
-
-
-def hold(inbox: Inbox, origin: str, event: Event, missing_parents: list[str]) -> None:
-    inbox.require_space(event.room_id, origin)
-    inbox.add(origin, event)
-    is_second = inbox.note_waiting(held_as(origin, event), missing_parents)
-    inbox.call_for_work(event.room_id, origin, SECOND_IN_LINE_S if is_second else GRACE_S)
-
-
-def release_children(room: Room, inbox: Inbox, event_id: str) -> None:
-    """Judge what was waiting only for this event. A long queue is left to a drain."""
-    waiting = inbox.awaited.pop(event_id)
-    inbox.note_judged(event_id)
-    for _ in range(MAX_RELEASED):
-        if not waiting:
-            return
-        held = waiting.pop()
-        room.shard.pause()
-        child = inbox.get(held) if held.room_id == room.room_id else None
-        # One that has another parent in the inbox comes up again when that is released.
-        if child is None or any(map(inbox.is_seen_to, child.prev_events)):
-            continue
-        if not isinstance(verdict_on(room, child), Missing):
-            inbox.remove(held)
-            waiting += inbox.awaited.pop(child.event_id, [])
-    inbox.call_for_work(room.room_id)
+def hold(room: Room, origin: str, event: Event, missing: Missing) -> None:
+    """Keep an event that a server has sent us. Needs `writing()`."""
+    inbox = room.shard.local(Inbox)
+    inbox.require_space(room.room_id, origin)
+    waiter = inbox.add(origin, event)
+    inbox.backlogs[room.room_id].note(waiter, first_needs(missing), origin)
+    inbox.note_heard(room.room_id, origin)
+    if not waiter.lacks:
+        release(room, [waiter])

@@ -25,10 +25,10 @@ from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.remote.receiving import (
     NOT_IN_ROOM,
     hold_unverified,
-    is_passing,
     receive_events,
     version_of,
 )
+from cairn.rooms.remote.releasing import is_passing
 from cairn.services.federation.edus import EDU_HANDLERS
 from cairn.services.federation.verifier import KeysUnavailable, Verifier
 from cairn.services.front import Front

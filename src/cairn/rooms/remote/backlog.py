@@ -1,0 +1,107 @@
+"""Which of a room's waiting events lacks what. It is held in memory, and does no I/O.
+
+Each link is made once and undone once, so the work follows what arrives and what is released,
+never how much is waiting. All of it is a hint: only judging an event says what it really lacks.
+"""
+
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+FIRST_STRIDE = 20
+
+
+@dataclass(slots=True, eq=False)
+class Waiter:
+    """An event in the inbox. It is ready to be judged when it lacks nothing."""
+
+    event_id: str
+    copies: list[tuple[str, int]]
+    """The origin and depth under which each copy is stored."""
+    lacks: list[str]
+
+
+@dataclass(slots=True, eq=False)
+class Hole:
+    """An event that some waiter needs, and that is neither in the room nor in the inbox."""
+
+    room_id: str
+    event_id: str
+    origin: str
+    """The server that sent the first event to need it."""
+    stride: int = FIRST_STRIDE
+    """How many events to ask for. It grows along a walk."""
+    is_stock: bool = False
+    """The origin gives more events for `/backfill` than for `/get_missing_events`."""
+    since: float = field(default_factory=time.monotonic)
+    is_pursued: bool = False
+    due_at: float | None = None
+    """When the origin is asked next. None while it is being asked, or is about to be."""
+    rest_s: float = 0.0
+    others_asked: tuple[str, ...] = ()
+    is_behind: bool = False
+    """At the last try its children had other parents waiting, so none could be taken across."""
+
+
+class Backlog:
+    def __init__(self, room_id: str, on_due: Callable[[Hole], None]) -> None:
+        """`on_due` is called for a new hole, and for one that is no longer behind."""
+        self.room_id = room_id
+        self.waiters: dict[str, Waiter] = {}
+        self.children: dict[str, list[Waiter]] = {}
+        self.holes: dict[str, Hole] = {}
+        """Oldest first."""
+        self.links = 0
+        self._on_due = on_due
+
+    def add(self, event_id: str, origin: str, depth: int) -> Waiter:
+        if (waiter := self.waiters.get(event_id)) is None:
+            waiter = self.waiters[event_id] = Waiter(event_id, [], [])
+            self.holes.pop(event_id, None)
+        if (origin, depth) not in waiter.copies:
+            waiter.copies.append((origin, depth))
+        return waiter
+
+    def note(self, waiter: Waiter, lacks: Iterable[str], origin: str) -> list[Hole]:
+        """Say all that a waiter lacks. Gives the holes that this opens."""
+        stale, waiter.lacks = waiter.lacks, list(dict.fromkeys(lacks))
+        self.links += len(waiter.lacks) - len(stale)
+        opened = []
+        for event_id in waiter.lacks:
+            if event_id not in stale:
+                self.children.setdefault(event_id, []).append(waiter)
+            if event_id not in self.waiters and event_id not in self.holes:
+                opened.append(self.holes.setdefault(event_id, Hole(self.room_id, event_id, origin)))
+                self._on_due(opened[-1])
+        for event_id in stale:
+            if event_id not in waiter.lacks:
+                self._unlink(waiter, event_id)
+        return opened
+
+    def remove(self, waiter: Waiter) -> None:
+        self.note(waiter, (), "")
+        waiter.copies = []
+        del self.waiters[waiter.event_id]
+
+    def fill(self, event_id: str) -> list[Waiter]:
+        """Nobody need wait for this event any more. Gives those that now lack nothing."""
+        self.holes.pop(event_id, None)
+        children = self.children.pop(event_id, [])
+        self.links -= len(children)
+        for child in children:
+            child.lacks.remove(event_id)
+            for other in child.lacks:
+                if (hole := self.holes.get(other)) and hole.is_behind and self.is_first(child):
+                    hole.is_behind = False
+                    self._on_due(hole)
+        return [child for child in children if not child.lacks]
+
+    def is_first(self, waiter: Waiter) -> bool:
+        """Whether it waits for no other waiter."""
+        return self.waiters.keys().isdisjoint(waiter.lacks)
+
+    def _unlink(self, waiter: Waiter, event_id: str) -> None:
+        self.children[event_id].remove(waiter)
+        if not self.children[event_id]:
+            del self.children[event_id]
+            self.holes.pop(event_id, None)
