@@ -20,6 +20,7 @@ from sim.workloads.world import Health, is_online, steward_of
 
 _DELAY_SECONDS = {Health.SLOW: 5.0, Health.HANGING: 3600.0}
 _AUDITED_ROOMS = 20
+_CASTING_SECONDS = 0.5
 _NO_STAGE = Stage(number=-1, rate=0, seconds=0, start=0)
 
 
@@ -65,6 +66,7 @@ class Generator:
         self._traffic = [
             Traffic(self._spec, stage, rooms, tally, self._spawn) for rooms in by_cell if rooms
         ]
+        await asyncio.sleep(stage.start - _CASTING_SECONDS - time.time())
         self._cast_servers()
         await asyncio.sleep(stage.start - time.time())
         cpu_before = time.process_time()
@@ -117,7 +119,7 @@ class Generator:
                 tally.wrong.record("wrong state", detail)
 
     def _cast_servers(self) -> None:
-        """Servers fall ill only now, as the set-up needs their keys."""
+        """Servers fall ill only now, as the set-up needs their keys, on other machines too."""
         population = self._population
         for number, server in population.servers.items():
             health = population.world.health[number]
