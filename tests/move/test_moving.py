@@ -1,11 +1,16 @@
 """Moves between running clusters, with traffic to both."""
 
 import asyncio
+import copy
 import os
+import shutil
 import time
 
 import pytest
 
+from sim.clients import Client
+from sim.moving.chatter import same_device
+from sim.target import Target
 from tests.move.moving_rig import (
     chatting,
     files_holding,
@@ -57,3 +62,23 @@ async def test_no_request_fails_and_the_old_cluster_can_be_erased(start_cairn, o
             while not chatter.federation.commons.requests["query"]:
                 await asyncio.sleep(0.1)
     assert tracebacks(old, new) == []
+
+
+async def test_moving_on_from_a_copy_of_the_directory_in_which_no_node_ran(start_cairn, tmp_path):
+    """Such a copy still has the placeholders that its cluster was created with."""
+    (first, second), third = await asyncio.gather(
+        start_pair(start_cairn, {"shards": 3}), in_thread(start_cairn, standby=True)
+    )
+    alice = await Client(Target.of(first)).register("alice")
+    laptop = copy.copy(second)
+    laptop.data = tmp_path / "laptop"
+    shutil.copytree(second.data, laptop.data, ignore=shutil.ignore_patterns("nodes", "run"))
+    await move(first, "start", "--to", second.data)
+    await move(first, "cutover")
+    await in_thread(first.stop)
+
+    assert (await move(laptop, "start", "--to", third.data))["shards"] == 3
+    await move(laptop, "cutover")
+    moved = same_device(alice, target_of(third, first))
+    assert (await moved.call("GET", "account", "whoami"))["user_id"] == alice.user_id
+    assert (await in_thread(third.status))["server_name"] == first.server_name

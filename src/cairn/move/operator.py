@@ -67,6 +67,7 @@ class Operator:
         if self._access.charter.is_standby and (standing.is_arriving or not standing.arrival):
             raise Refused("This cluster is a standby. Give the old cluster as --dir.")
         cutover.start(standing.departure, invitation.cluster_id)
+        await _persist(lambda: pairing.adopt_terms(self._access))
         terms, size = await self._terms(bytes_per_s), await _persist(self._measure)
         try:
             peer = self._peer(invitation)
@@ -119,6 +120,7 @@ class Operator:
             return Status("standing by" if self._access.charter.is_standby else "none")
         if departure.phase is Phase.ABORTED:
             return Status(departure.phase.value)
+        await _persist(lambda: pairing.adopt_terms(self._access))
         problems = [departure.failure] if departure.failure else []
         progress, size = CopyProgress(), Size(0, 0)
         try:

@@ -152,17 +152,32 @@ async def accept(access: Access, terms: Terms, size: Size) -> None:
         await accept(access, terms, size)
 
 
+async def adopt_terms(access: Access) -> bool:
+    """Whether this copy of the directory now has the server's name and number of shards.
+
+    A standby is created with placeholders. A copy in which no node runs keeps them after the move.
+    """
+    await access.refresh()
+    if not access.charter.is_standby or access.charter.is_adopted:
+        return True
+    if (terms := await stored_terms(access.log)) is None:
+        return False
+    try:
+        access.home.adopt(terms.server_name, terms.shard_count)
+    except BlockingIOError as error:
+        raise Unavailable("Another process is writing to the directory") from error
+    await access.refresh()
+    return True
+
+
 async def await_pairing(access: Access, on_waiting: Callable[[], None]) -> None:
     """A standby cluster has no name and no shards until it is told those of the old one."""
-    home = access.home
-    if not access.charter.is_standby or access.charter.is_adopted or home.farewell_file.exists():
+    charter = access.charter
+    if not charter.is_standby or charter.is_adopted or access.home.farewell_file.exists():
         return
     on_waiting()
     while True:
-        with contextlib.suppress(Unavailable, BlockingIOError):
-            await access.refresh()
-            if terms := await stored_terms(access.log):
-                home.adopt(terms.server_name, terms.shard_count)
-                await access.refresh()
+        with contextlib.suppress(Unavailable):
+            if await adopt_terms(access):
                 return
         await asyncio.sleep(PAIRING_POLL_S)

@@ -1,6 +1,7 @@
 """`cairn status`."""
 
 import asyncio
+import contextlib
 import time
 from http import HTTPStatus
 from pathlib import Path
@@ -21,10 +22,12 @@ from cairn.cluster.health import Health, examine
 from cairn.cluster.home import Home, SetupError
 from cairn.cluster.roster import NodeEntry
 from cairn.move.cutover import Phase
+from cairn.move.pairing import adopt_terms
 from cairn.move.state import Standing
 from cairn.node.directories import NodeDirectory
 from cairn.node.disk import measure_parts
 from cairn.node.ports import is_loopback
+from cairn.storage.errors import Unavailable
 
 PATIENCE_S = 2.5
 UNKNOWN = "not known just now"
@@ -44,7 +47,11 @@ def command(directory: Path, as_json: bool) -> None:
 
 
 async def _status(access: Access) -> dict[str, Any]:
-    health, charter = await examine(access), access.charter
+    health = await examine(access)
+    if health.view and health.view.arrival:
+        with contextlib.suppress(Unavailable):
+            await adopt_terms(access)
+    charter = access.charter
     nodes = [_node(access.home, health, node) for node in health.roster.nodes]
     # A sealed cluster holds or forwards requests.
     is_open = health.view is not None and health.view.is_settled() and not health.view.seal
