@@ -1,7 +1,9 @@
 """Calling an operation on whichever worker owns its shard."""
 
 import asyncio
+import math
 import os
+import random
 import time
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Concatenate, ParamSpec, TypeVar
@@ -21,7 +23,7 @@ Sender = Callable[[int, str, Raw], Awaitable[Raw]]
 
 CALL_PATIENCE_S = 50.0
 """Peers wait 60 s for a held request, but back off for long after a refused one."""
-FIRST_RETRY_S, LAST_RETRY_S = 0.02, 0.2
+FIRST_RETRY_S, LAST_RETRY_S = 0.02, 0.1
 
 
 class Moved(Unavailable):
@@ -38,6 +40,8 @@ class Cluster:
         """When the view was last renewed."""
         self._successor: Sender | None = None
         self._addresses = [""] * shard_count
+        self._failed_at = -math.inf
+        dialer.detour_to = self._detour_to
 
     def adopt(self, view: View) -> None:
         self._hang_up(self.view.workers.keys() - view.workers.keys())
@@ -53,8 +57,21 @@ class Cluster:
     def _hang_up(self, workers: Iterable[str]) -> None:
         """A removed worker may still answer pings, but it will never finish the calls it holds."""
         for name in workers:
-            if connection := self.dialer.connections.get(self.address_of(name)):
-                connection.close()
+            self.dialer.hang_up(self.address_of(name))
+
+    def _detour_to(self, address: str) -> str | None:
+        """A worker on a third node, if the one at `address` still has its heartbeat."""
+        workers = self.view.workers.values()
+        if not (nodes := {worker.node for worker in workers if worker.address == address}):
+            return None
+        others = [worker.address for worker in workers if worker.node not in {*nodes, self.node}]
+        return random.choice(others) if others else None
+
+    def expects_failover(self) -> bool:
+        """Whether calls are failing or going unanswered, so that a new view is wanted soon."""
+        if time.monotonic() < self._failed_at + 2 * LAST_RETRY_S:
+            return True
+        return any(connection.is_silent for connection in self.dialer.connections.values())
 
     def address_of(self, worker_name: str) -> str:
         worker = self.view.workers.get(worker_name)
@@ -94,6 +111,7 @@ class Cluster:
             except Unavailable:
                 if self._successor is not None:
                     return await self._successor(index, name, body)
+                self._failed_at = time.monotonic()
                 await asyncio.sleep(rest_s)
                 # After the rest: a process that was paused in it may have outlived its receipt.
                 if elapsed_s() > deadline:

@@ -45,6 +45,17 @@ _decode_frame = msgspec.msgpack.Decoder(list[tuple[int, int, str, Raw]]).decode
 _decode_refusal = msgspec.msgpack.Decoder(tuple[int, str, str, dict[str, Any]]).decode
 
 
+def _is_worth_logging(record: logging.LogRecord) -> bool:
+    """When connecting is given up just as the handshake ends, uvloop still writes its last
+    message to the closed socket, and calls that fatal. The caller has its error already."""
+    error = record.exc_info[1] if record.exc_info else None
+    is_late_write = isinstance(error, RuntimeError) and str(error).endswith("handler is closed")
+    return not (is_late_write and str(record.msg).startswith("Fatal error on SSL protocol"))
+
+
+logging.getLogger("asyncio").addFilter(_is_worth_logging)
+
+
 def pack(value: object) -> Raw:
     return Raw(_encode(value))
 
@@ -72,6 +83,12 @@ class Connection(asyncio.Protocol):
         self._last_call = 0
         self._silent_pings = 0
         self._is_watching = False
+        self._onward: Connection | None = None
+
+    @property
+    def is_silent(self) -> bool:
+        """Whether the peer has left a ping unanswered for a whole interval."""
+        return self.is_open and self._silent_pings > 1
 
     def call(self, name: str, body: Raw) -> asyncio.Future[Raw]:
         """The reply, or `Unavailable` if the peer goes away or silent first."""
@@ -106,6 +123,17 @@ class Connection(asyncio.Protocol):
         fields = (error.status, error.errcode, error.message, error.extra)
         self._send(_REFUSAL, number, "", pack(fields))
 
+    def splice(self, number: int, other: "Connection") -> None:
+        """Answer a call, and from then on pass all bytes to and from an unused connection."""
+        self.reply(number, NOTHING)
+        self._flush()
+        self._onward, other._onward = other, self
+        self.on_close.append(lambda _: other.close())
+        other.on_close.append(lambda _: self.close())
+        other._write(bytes(self._received))
+        if not self.is_open:
+            other.close()
+
     def close(self) -> None:
         if self.is_open:
             self._transport.abort()
@@ -127,6 +155,9 @@ class Connection(asyncio.Protocol):
             callback(self)
 
     def data_received(self, data: bytes) -> None:
+        if self._onward is not None:
+            self._onward._write(data)
+            return
         self._silent_pings = 0
         received = self._received
         received += data
@@ -189,10 +220,14 @@ class Connection(asyncio.Protocol):
     def _flush(self) -> None:
         self._is_hurrying = False
         messages, self._unsent, self._unsent_bytes = self._unsent, [], 0
-        if not messages or not self.is_open or self._transport.is_closing():
+        if messages:
+            frame, self._flushed_at = _encode(messages), time.monotonic()
+            self._write(_HEADER.pack(WIRE_VERSION, len(frame)) + frame)
+
+    def _write(self, data: bytes) -> None:
+        if not self.is_open or self._transport.is_closing():
             return
-        frame, self._flushed_at = _encode(messages), time.monotonic()
-        self._transport.write(_HEADER.pack(WIRE_VERSION, len(frame)) + frame)
+        self._transport.write(data)
         if self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             self._loop.call_soon(self.close)
 

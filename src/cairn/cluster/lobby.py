@@ -20,6 +20,8 @@ from cairn.protocol.errors import retry_later
 
 LEAST_WEIGHT = 1024
 """A call weighs its size in bytes, which follows the number of its events, and at least this."""
+TURN_WEIGHT = 32 << 10
+"""What one line may send in before the next has its turn."""
 MAX_WAITING_WEIGHT = 32 << 20
 STALL_S = 0.1
 """If no call has ended in this time, those inside wait for something other than the processor."""
@@ -60,7 +62,7 @@ class Lobby:
         self._room = kind.window
         self._inside: dict[_Visitor, float] = {}
         self._lines: dict[tuple[str, int], deque[_Visitor]] = {}
-        self._waiting_weight = 0
+        self._waiting_weight = self._turn_weight = 0
         self._moved_at = 0.0
         self._is_admitting = self._is_watching = False
 
@@ -104,10 +106,14 @@ class Lobby:
 
     def _admit_waiting(self) -> None:
         while self._lines and self._room > 0:
-            line = self._lines.pop(key := next(iter(self._lines)))
+            line = self._lines[key := next(iter(self._lines))]
             visitor = line.popleft()
-            if line:
-                self._lines[key] = line
+            self._turn_weight += visitor.weight
+            if not line or self._turn_weight >= TURN_WEIGHT:
+                self._turn_weight = 0
+                del self._lines[key]
+                if line:
+                    self._lines[key] = line
             self._waiting_weight -= visitor.weight
             if visitor.caller.is_open:
                 self._admit(visitor)

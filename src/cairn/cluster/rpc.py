@@ -10,6 +10,8 @@ An address is `host:port` or `unix:PATH`.
 """
 
 import asyncio
+import contextlib
+import logging
 import ssl
 from collections.abc import Awaitable, Callable
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
@@ -19,13 +21,18 @@ from msgspec import Raw
 from cairn.cluster.connection import Connection, Handler, pack
 from cairn.cluster.signature import Signature
 from cairn.cluster.tasks import Tasks
+from cairn.protocol.errors import MatrixError
 from cairn.storage.errors import Unavailable
+
+logger = logging.getLogger(__name__)
 
 P = ParamSpec("P")
 R = TypeVar("R")
 S = TypeVar("S")
 
 CONNECT_TIMEOUT_S = 2.0
+DETOUR_CHECK_S = 10.0
+RELAY = "relay"
 _UNIX = "unix:"
 
 
@@ -92,6 +99,8 @@ class Dialer:
         self.handlers: dict[str, Handler] = {}
         """What the far end may call in return."""
         self.connections: dict[str, Connection] = {}
+        self.detour_to: Callable[[str], str | None] = lambda address: None
+        """Names a worker through which to try an address that does not answer."""
         self._dialing: dict[str, asyncio.Task[Connection]] = {}
         self._tasks = Tasks()
 
@@ -107,16 +116,27 @@ class Dialer:
         connection = self.connections.get(address)
         if connection is not None and connection.is_open:
             return connection
-        if address not in self._dialing:
-            self._dialing[address] = self._tasks.spawn(self._dial(address))
-        return await asyncio.shield(self._dialing[address])
+        if (dialing := self._dialing.get(address)) is None or dialing.done():
+            dialing = self._dialing[address] = self._tasks.spawn(self._dial(address))
+        await asyncio.wait([dialing])
+        if dialing.cancelled():
+            raise Unavailable(f"{address} was given up")
+        return dialing.result()
+
+    def hang_up(self, address: str) -> None:
+        """Fail at once every call that is open to this address, or that waits to reach it."""
+        if dialing := self._dialing.pop(address, None):
+            dialing.cancel()
+        if connection := self.connections.get(address):
+            connection.close()
 
     def close(self) -> None:
         self._tasks.cancel()
         for connection in self.connections.values():
             connection.close()
 
-    async def _dial(self, address: str) -> Connection:
+    async def open(self, address: str) -> Connection:
+        """A direct connection of the caller's own."""
         loop = asyncio.get_running_loop()
         connection = Connection(self.handlers)
         try:
@@ -129,10 +149,39 @@ class Dialer:
                     )
         except OSError as error:
             raise Unavailable(f"Cannot reach {address}: {error!r}") from error
-        finally:
-            del self._dialing[address]
+        return connection
+
+    async def _dial(self, address: str) -> Connection:
+        try:
+            connection = await self.open(address)
+        except Unavailable as error:
+            # A refusal shows that the link works, and that nothing listens.
+            is_refused = isinstance(error.__cause__, ConnectionRefusedError)
+            if is_refused or not (detour := self.detour_to(address)):
+                raise
+            connection = await self._open_through(detour, address)
+            self._tasks.spawn(self._end_detour(address, connection))
         self.connections[address] = connection
         return connection
+
+    async def _open_through(self, detour: str, address: str) -> Connection:
+        connection = await self.open(detour)
+        try:
+            await connection.call(RELAY, pack(address))
+        except BaseException as error:
+            connection.close()
+            if isinstance(error, MatrixError):
+                raise Unavailable(f"{detour} does not relay") from error
+            raise
+        logger.warning("%s cannot be reached directly, so calls go through %s", address, detour)
+        return connection
+
+    async def _end_detour(self, address: str, relayed: Connection) -> None:
+        while relayed.is_open:
+            await asyncio.sleep(DETOUR_CHECK_S)
+            with contextlib.suppress(Unavailable):
+                (await self.open(address)).close()
+                relayed.close()
 
 
 def split_address(address: str) -> tuple[str, int]:

@@ -10,7 +10,7 @@ from cairn.cluster.directory import View
 from cairn.cluster.rpc import remote
 from cairn.storage.errors import Unavailable
 
-POLL_INTERVAL_S = 0.3
+POLL_INTERVAL_S, HURRIED_POLL_S = 0.3, 0.06
 ANSWER_TIMEOUT_S = 1.0
 FRONT_TIMEOUT_S = 3.0
 
@@ -39,7 +39,7 @@ async def current_view(viewpoint: Viewpoint, front: str) -> View:
 
 
 class ViewFollower:
-    """The front's side. Repeat `refresh` every `POLL_INTERVAL_S`.
+    """The front's side. Repeat `keep_up` every `POLL_INTERVAL_S`.
 
     `seeds` are shard workers' addresses, nearest first. With an empty `name`, the caller looks
     without being listed as a front.
@@ -57,6 +57,13 @@ class ViewFollower:
         except (Unavailable, TimeoutError):
             known = {*self._seeds, *(w.address for w in self._cluster.view.workers.values())}
             await self._find_home(random.sample(sorted(known), len(known)))
+
+    async def keep_up(self) -> None:
+        """Refresh, and go on doing so quickly for as long as calls wait for a new owner."""
+        await self.refresh()
+        while self._cluster.expects_failover():
+            await asyncio.sleep(HURRIED_POLL_S)
+            await self.refresh()
 
     async def _ask(self, address: str) -> str:
         async with asyncio.timeout(ANSWER_TIMEOUT_S):

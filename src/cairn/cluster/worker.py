@@ -22,7 +22,8 @@ from cairn.cluster.keeper import Keeper
 from cairn.cluster.lobby import HELD, INGEST, READS, Lobby
 from cairn.cluster.operations import OPERATIONS, Operation
 from cairn.cluster.receipts import run_once
-from cairn.cluster.rpc import Dialer, Server
+from cairn.cluster.relay import Relay
+from cairn.cluster.rpc import RELAY, Dialer, Server
 from cairn.cluster.settings import Seconds, Section, Settings
 from cairn.cluster.shard import Call, Shard
 from cairn.cluster.tasks import Tasks
@@ -107,6 +108,7 @@ class Worker:
             handler = self._on_held_call if name in HELD else self._on_call
             server.handlers[name] = partial(handler, operation)
         server.handlers[RENEW] = self._on_renew
+        server.handlers[RELAY] = Relay(self.cluster, self._tasks).handle
         server.provide(self._viewpoint, current_view)
         self._tasks.repeat(self._committer.run, 0)
         self._tasks.repeat(self.beat, BEAT_INTERVAL_S)

@@ -62,7 +62,7 @@ async def serve(assignment: Assignment) -> None:
             await follower.refresh()
         await asyncio.sleep(FIRST_VIEW_RETRY_S)
     stopping, tasks = Stopping(), Tasks()
-    tasks.repeat(follower.refresh, POLL_INTERVAL_S)
+    tasks.repeat(follower.keep_up, POLL_INTERVAL_S)
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
     tasks.repeat(partial(_post_activity, front, access, usher), POST_INTERVAL_S)
     usher.attend(front)
