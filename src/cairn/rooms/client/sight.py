@@ -105,7 +105,9 @@ class Sight:
     def _at(self, state: StateVersion) -> tuple[str, str | None]:
         if state not in self._circumstances:
             membership = self.room.membership(self.viewer.user_id, state)
-            self._circumstances[state] = (visibility_at(self.room, state), membership)
+            # A member sees what happens whatever the setting, which may lie in a cold pack.
+            setting = "joined" if membership == "join" else visibility_at(self.room, state)
+            self._circumstances[state] = (setting, membership)
         return self._circumstances[state]
 
     def _left_after(self, gone: Compacted) -> bool:

@@ -17,11 +17,12 @@ from cairn.cluster.shard import Shard
 from cairn.cluster.tables import Keep, Records, Retention
 from cairn.protocol import names
 from cairn.protocol.client_format import client_event
-from cairn.rooms.client.alerts import alert_of, has_stock_rules, may_highlight, occasion_of
+from cairn.rooms.client.alerts import has_stock_rules, may_highlight, occasion_of
 from cairn.rooms.client.news import MAX_UNREAD, Unread, Viewer
 from cairn.rooms.client.push_rules import HIGHLIGHT, SILENT, Actions, level_of, rules_of
 from cairn.rooms.client.receipts import own_receipts
-from cairn.rooms.client.sight import Sight, is_withheld
+from cairn.rooms.client.recent import alerts_after
+from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.summary import NAME, setting
 from cairn.rooms.client.updates import Alert
 from cairn.rooms.model import Entry
@@ -207,14 +208,8 @@ def _recent(room: Room, after: int) -> list[Alert]:
     if known is None or (after < known.after and len(known.alerts) < MAX_SCANNED):
         known = _Recent(after, after, [])
     if known.through < room.position:
-        through, end, redactions = room.position, room.end, cache.redactions
-        stop = room.cursor_at(known.through)
-        entries = room.timeline(end, MAX_SCANNED, backwards=True, stop=stop).entries
-        fresh = [
-            alert_of(room, entry)
-            for entry in reversed(entries)
-            if not (entry.redacted_by or is_withheld(room, entry))
-        ]
+        through, redactions = room.position, cache.redactions
+        fresh = alerts_after(room, known.through, MAX_SCANNED)
         known = _Recent(known.after, through, (known.alerts + fresh)[-MAX_SCANNED:])
         if redactions == cache.redactions:
             cache.rooms[room.room_id] = known

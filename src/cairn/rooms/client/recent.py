@@ -1,0 +1,36 @@
+"""The alerts of a room's newest events, read at little cost even when nothing is cached."""
+
+from cairn.protocol import names
+from cairn.rooms.client.alerts import alert_of
+from cairn.rooms.client.push_rules import SILENT
+from cairn.rooms.client.sight import is_withheld
+from cairn.rooms.client.updates import Alert
+from cairn.rooms.model import START, Cursor, Verdict
+from cairn.rooms.record import AUTH, DISPLACED, KIND, REDACTED
+from cairn.rooms.room import Room
+
+
+def alerts_after(room: Room, position: int, limit: int) -> list[Alert]:
+    """Of the timeline's last `limit` places as they are now, oldest first."""
+    end = room.end
+    # Finding a position far back in a long room would read a block for each doubling.
+    far = room.events.record(room.last_number - limit) if room.last_number > limit else None
+    stop = START if far and far.position > position else room.cursor_at(position)
+    rows = room.order.rows(max(stop, room.cut), end, limit, backwards=True)
+    alerts = (_alert_at(room, cursor, number) for cursor, number in reversed(rows) if number)
+    return [alert for alert in alerts if alert and alert.position > position]
+
+
+def _alert_at(room: Room, cursor: Cursor, number: int) -> Alert | None:
+    record = room.events.record(number)
+    if record is None or record.verdict is not Verdict.ACCEPTED:
+        return None
+    if record.flags & (KIND | DISPLACED | REDACTED) == AUTH:
+        # Most of a huge room is people coming and going, which needs no pack to be opened.
+        node = room.graph.node(number)
+        if node.key[0] == names.MEMBER and node.membership != "invite" and not node.is_power:
+            return Alert(record.position, number, node.key[1], SILENT, room.member_count("join"))
+    entry = room.entry(number)
+    if entry is None or entry.cursor != cursor or entry.redacted_by or is_withheld(room, entry):
+        return None
+    return alert_of(room, entry)

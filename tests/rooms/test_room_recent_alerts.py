@@ -1,0 +1,28 @@
+"""The short way to a room's alerts gives what reading every event would."""
+
+from cairn.rooms.client.alerts import alert_of
+from cairn.rooms.client.recent import alerts_after
+from tests.rooms.room_rig import ADA, Branch, new_room, receive, whole_timeline
+
+
+def test_alerts_are_the_same_without_the_bodies_of_joins_and_leaves(on_shard):
+    def work(shard):
+        room = new_room(shard)
+        branch, plain = Branch(room), set()
+        for number in range(20):
+            user = f"@u{number}:b.test"
+            receive(room, branch.member(user, "invite", ADA), branch.say())
+            receive(room, branch.member(user))
+            plain.add(room.state_number(("m.room.member", user)))
+            receive(
+                room, branch.say(user), branch.member(user, "leave", ADA if number % 2 else user)
+            )
+        expected = [alert_of(room, entry) for entry in whole_timeline(room, limit=200)[0]]
+        read, entry = set(), room.entry
+        room.entry = lambda number: read.add(number) or entry(number)
+        for after in (0, expected[-31].position, expected[-30].position, expected[-4].position):
+            later = [alert for alert in expected if alert.position > after]
+            assert alerts_after(room, after, 30) == later[-30:]
+        assert read.isdisjoint(plain)
+
+    on_shard(work)
