@@ -15,9 +15,11 @@ def older(tmp_path_factory, authority):
     settings = {
         "rooms.default_version": "11",
         "directory.public": "true",
+        "media.previews": "true",
         "client.base_url": "https://chat.test",
         "federation.delegate_to": "chat.test:443",
     }
+    settings["processes.fronts"] = "1"
     with running_cairn(tmp_path_factory.mktemp("older"), authority, settings=settings) as server:
         yield server
 

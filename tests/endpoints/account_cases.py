@@ -75,6 +75,10 @@ async def new_identity(w):
     return {"by": who, "body": {"master_key": key.published("master")}}
 
 
+async def new_link(w):
+    return {"url": f"https://{w.peer.name}/_matrix/federation/v1/version?{w.values()['n']}"}
+
+
 async def reserved_media(w):
     reply = (await w.ada.ask("POST", "/_matrix/media/v1/create")).ok()
     return {"id": reply["content_uri"].rpartition("/")[2], "body": w.file}
@@ -181,6 +185,7 @@ CASES = [
     v3(f"PUT {KEYS}/{{room}}/{{n}}?version={{backup}}", BACKED_UP_KEY),
     v3("POST room_keys/version", BACKUP, pushed),
     v1("GET media/config"),
+    v1("GET media/preview_url?url={url}", prepare=new_link),
     media("POST v3/upload", lambda w, v: w.file, grows="bytes"),
     media("POST v1/create", prepare=newcomer),
     media("PUT v3/upload/{server}/{id}", prepare=reserved_media, grows="bytes"),

@@ -24,6 +24,7 @@ CASES = [*room_cases.CASES, *federation_cases.CASES, *account_cases.CASES]
 SETTINGS = {
     "processes.fronts": "1",
     "processes.shard_workers": "1",
+    "media.previews": "true",
     "directory.public": "true",
     "client.base_url": "https://127.0.0.1",
     "federation.delegate_to": "127.0.0.1:1",

@@ -20,3 +20,5 @@ class MediaSettings(Section, frozen=True):
     """How long such a file is kept after its last use."""
     unauthenticated: bool = False
     """Also serve files to anyone, at the paths that clients used before Matrix 1.11."""
+    previews: bool = False
+    """Fetch the pages that members' clients ask to preview. Their hosts see this server ask."""

@@ -11,6 +11,7 @@ from cairn.api.media import disposition, requested_file, requested_thumbnail
 from cairn.protocol.errors import MatrixError, not_found
 from cairn.services.accounts.limits import UPLOAD
 from cairn.services.media.names import Medium, medium_named, new_medium
+from cairn.services.media.previews import Previews
 from cairn.services.media.transfer import check_size, described, read, store
 
 CURRENT, LEGACY = "/_matrix/client/v1/media", "/_matrix/media/v3"
@@ -74,6 +75,15 @@ async def get_thumbnail(request: Request, server: str, media_id: str) -> Reply:
     caller = await _caller(request)
     medium = medium_named(request.front, server, media_id)
     return _response(request, await requested_thumbnail(request, medium, caller))
+
+
+@route("GET", CURRENT + "/preview_url")
+@route("GET", LEGACY + "/preview_url")
+async def get_preview(request: Request) -> Reply:
+    who = await authenticate(request)
+    if not request.front.settings.of(MediaSettings).previews:
+        raise MatrixError(404, "M_UNRECOGNIZED", "The setting media.previews is off")
+    return await request.front.service(Previews).of(request.required("url"), who.user_id)
 
 
 async def _caller(request: Request) -> str | None:

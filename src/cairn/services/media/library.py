@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator
 
 from cairn.accounts.media.files import ORIGINAL, Absent, File, find_file
 from cairn.accounts.media.settings import MediaSettings
@@ -14,7 +13,7 @@ from cairn.services.front import Front
 from cairn.services.media.names import Medium
 from cairn.services.media.remote import fetch
 from cairn.services.media.thumbnails import Shape, make_thumbnail, not_an_image
-from cairn.services.media.transfer import read, store
+from cairn.services.media.transfer import once, read, store
 
 DEFAULT_WAIT_MS, MAX_WAIT_MS = 20_000, 50_000
 POLL_S = 0.25
@@ -77,8 +76,4 @@ class Library:
                 lambda: make_thumbnail(b"".join(chunks), shape, max_pixels)
             )
         file = File(content_type, f"thumbnail.{content_type.partition('/')[2]}")
-        return await store(self._front, medium, shape.variant, file, _once(data))
-
-
-async def _once(data: bytes) -> AsyncIterator[bytes]:
-    yield data
+        return await store(self._front, medium, shape.variant, file, once(data))

@@ -10,6 +10,7 @@ from cairn.protocol.errors import MatrixError, too_large
 FORMATS = ("PNG", "JPEG", "GIF", "WEBP")
 """Pillow reads dozens more, with decoders that have seen far less hostile input."""
 JPEG_QUALITY = 85
+_UNREADABLE = (OSError, ValueError, SyntaxError, EOFError)
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,6 +40,17 @@ def shape_for(width: int, height: int, method: str) -> Shape:
     return next((s for s in shapes if s.width >= width and s.height >= height), shapes[-1])
 
 
+def identify(data: bytes) -> tuple[str, int, int] | None:
+    """An image's content type, width and height. Only its header is read."""
+    try:
+        with Image.open(io.BytesIO(data), formats=FORMATS) as image:
+            return Image.MIME[str(image.format)], image.width, image.height
+    except _UNREADABLE:
+        return None
+    except Image.DecompressionBombError:
+        return None
+
+
 def make_thumbnail(data: bytes, shape: Shape, max_pixels: int) -> tuple[bytes, str]:
     """The thumbnail and its content type. It is never larger than the image."""
     try:
@@ -49,7 +61,7 @@ def make_thumbnail(data: bytes, shape: Shape, max_pixels: int) -> tuple[bytes, s
             small = _shrunk(image, shape)
     except Image.DecompressionBombError:
         raise too_large(f"Images of over {max_pixels} pixels get no thumbnails") from None
-    except (OSError, ValueError, SyntaxError, EOFError):
+    except _UNREADABLE:
         raise not_an_image() from None
     encoded = io.BytesIO()
     small.save(encoded, "JPEG" if is_photo else "PNG", quality=JPEG_QUALITY)

@@ -54,6 +54,10 @@ async def store(
         raise
 
 
+async def once(data: bytes) -> AsyncIterator[bytes]:
+    yield data
+
+
 async def read(front: Front, file: File, span: range | None = None) -> AsyncIterator[bytes]:
     """Straight from the vault, so that a download costs the shard's owner nothing."""
     vault = front.service(Site).access.vault

@@ -1,0 +1,109 @@
+"""Previews of links. Pages are fetched behind the same address guard as everything else."""
+
+import asyncio
+import contextlib
+import time
+
+import aiohttp
+from lru import LRU
+from yarl import URL
+
+from cairn.accounts.media.files import ORIGINAL, File
+from cairn.federation.errors import Unreachable
+from cairn.federation.shared_work import SharedWork
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import MatrixError, invalid_param, retry_later
+from cairn.services.accounts.limits import Rate, limit_rate
+from cairn.services.accounts.threads import Threads
+from cairn.services.federation.outside import web
+from cairn.services.front import Front
+from cairn.services.media.names import new_medium
+from cairn.services.media.open_graph import properties_of
+from cairn.services.media.thumbnails import identify
+from cairn.services.media.transfer import once, store
+
+MAX_URL_LENGTH = 2048
+MAX_PAGE_BYTES, MAX_IMAGE_BYTES = 512 << 10, 5 << 20
+MAX_FETCHES = 16
+MAX_REMEMBERED = 1024
+LIFETIME_S = 3600.0
+PATIENCE_S = 15.0
+PREVIEW = Rate(1, 60)
+
+_THREADS = Threads("previews", 1, max_waiting=MAX_FETCHES)
+
+
+class Previews:
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        self._shared: SharedWork[JsonObject] = SharedWork()
+        self._known: LRU[URL, tuple[float, JsonObject]] = LRU(MAX_REMEMBERED)
+        self._fetches = asyncio.Semaphore(MAX_FETCHES)
+
+    async def of(self, address: str, user_id: str) -> JsonObject:
+        url = _web_url(address)
+        if (known := self._known.get(url)) and time.monotonic() < known[0]:
+            return known[1]
+        limit_rate(self._front, PREVIEW, user_id)
+        return await self._shared.run(url, lambda: self._make(url))
+
+    async def _make(self, url: URL) -> JsonObject:
+        if self._fetches.locked():
+            raise retry_later("Too many previews are being made", 1000)
+        try:
+            async with self._fetches, asyncio.timeout(PATIENCE_S):
+                preview = await self._describe(url)
+        except TimeoutError:
+            raise Unreachable(url.host or "", "The page took too long") from None
+        self._known[url] = (time.monotonic() + LIFETIME_S, preview)
+        return preview
+
+    async def _describe(self, url: URL) -> JsonObject:
+        url, kind, data = await self._fetch(url)
+        if kind.startswith("image/"):
+            return await self._keep_image(url, data)
+        if kind not in ("text/html", "application/xhtml+xml"):
+            return {}
+        preview: JsonObject = {**properties_of(data.decode("utf-8", "replace"))}
+        if image := preview.pop("og:image", None):
+            with contextlib.suppress(MatrixError):
+                url, _, data = await self._fetch(_web_url(image, url))
+                preview |= await self._keep_image(url, data)
+        return preview
+
+    async def _fetch(self, url: URL) -> tuple[URL, str, bytes]:
+        """Where it was found, its type, and as much of its start as could be used."""
+        async with web(self._front).stream("GET", url, follow_redirects=True) as response:
+            if response.status != 200:
+                raise Unreachable(url.host or "", f"It answered {response.status}")
+            is_image = response.content_type.startswith("image/")
+            data = await _start_of(response, MAX_IMAGE_BYTES + 1 if is_image else MAX_PAGE_BYTES)
+            return response.url, response.content_type, data
+
+    async def _keep_image(self, url: URL, data: bytes) -> JsonObject:
+        """With no uploader it is a cached file, which goes when the cache needs room."""
+        if (
+            len(data) > MAX_IMAGE_BYTES
+            or (found := await _THREADS.run(lambda: identify(data))) is None
+        ):
+            return {}
+        kind, width, height = found
+        medium = new_medium(self._front, str(url))
+        await store(self._front, medium, ORIGINAL, File(kind), once(data))
+        sizes = {"og:image:width": width, "og:image:height": height, "matrix:image:size": len(data)}
+        return {"og:image": medium.uri, "og:image:type": kind, **sizes}
+
+
+def _web_url(address: str, base: URL | None = None) -> URL:
+    with contextlib.suppress(ValueError):
+        url = URL(address) if base is None else base.join(URL(address))
+        if url.scheme in ("http", "https") and url.host and len(address) <= MAX_URL_LENGTH:
+            return url.with_fragment(None)
+    raise invalid_param(f"url must be an HTTP address of at most {MAX_URL_LENGTH} characters")
+
+
+async def _start_of(response: aiohttp.ClientResponse, size: int) -> bytes:
+    try:
+        return await response.content.readexactly(size)
+    except asyncio.IncompleteReadError as shorter:
+        return shorter.partial
