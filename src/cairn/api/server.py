@@ -119,6 +119,7 @@ class HttpServer:
             else:
                 # Cut off, so that it cannot pass for whole.
                 connection.transport.abort()
+                connection.requests.clear()  # They refer to it, and cycles are collected late.
 
 
 @lru_cache(maxsize=64)

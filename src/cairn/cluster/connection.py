@@ -2,7 +2,8 @@
 
 A frame is a version byte, a 4-byte length and a MessagePack list of messages. Everything sent in
 one turn of the event loop shares a frame, and messages arrive in the order they were sent.
-Notices and unhurried calls wait a moment for company, as a frame costs more than what it carries.
+Notices and unhurried calls wait for company: see `gathering`. Such a call has a negative number,
+which lets its reply wait too.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ from typing import Any, cast
 import msgspec
 from msgspec import Raw
 
+from cairn.cluster.gathering import gatherer
 from cairn.protocol.errors import MatrixError
 from cairn.storage.errors import Unavailable
 
@@ -25,10 +27,9 @@ MAX_FRAME_BYTES = 256 << 20
 MAX_UNSENT_BYTES = 512 << 20
 FRAME_TARGET_BYTES = 1 << 20
 PING_INTERVAL_S = 0.5
-GATHER_S = 0.05
-"""How long after a frame the next one waits, if nothing in it is in a hurry."""
-SILENT_PINGS = 6
-"""Unanswered pings that end a connection. Counted, so that our own stall blames no peer."""
+PING_AFTER, SILENT_PINGS = 2, 6
+"""Intervals without input after which a peer is pinged, and after which its connection is ended.
+Counted, so that our own stall blames no peer."""
 
 _CALL, _REPLY, _REFUSAL, _UNAVAILABLE, _PING, _PONG = range(6)
 _HEADER = struct.Struct(">BI")
@@ -78,7 +79,7 @@ class Connection(asyncio.Protocol):
         self._unsent_bytes = 0
         self._is_hurrying = self._is_gathering = False
         self._flushed_at = 0.0
-        self._unhurried_calls: set[int] = set()
+        self._gatherer = gatherer(self._loop)
         self._calls: dict[int, asyncio.Future[Raw]] = {}
         self._last_call = 0
         self._silent_pings = 0
@@ -88,17 +89,18 @@ class Connection(asyncio.Protocol):
     @property
     def is_silent(self) -> bool:
         """Whether the peer has left a ping unanswered for a whole interval."""
-        return self.is_open and self._silent_pings > 1
+        return self.is_open and self._silent_pings > PING_AFTER
 
-    def call(self, name: str, body: Raw) -> asyncio.Future[Raw]:
+    def call(self, name: str, body: Raw, can_wait: bool = False) -> asyncio.Future[Raw]:
         """The reply, or `Unavailable` if the peer goes away or silent first."""
         reply: asyncio.Future[Raw] = self._loop.create_future()
         if not self.is_open:
             reply.set_exception(Unavailable("The connection is closed"))
             return reply
         self._last_call += 1
-        self._calls[self._last_call] = reply
-        self._send(_CALL, self._last_call, name, body, name in UNHURRIED)
+        number = -self._last_call if can_wait or name in UNHURRIED else self._last_call
+        self._calls[number] = reply
+        self._send(_CALL, number, name, body, number < 0)
         if not self._is_watching:
             self._is_watching, self._silent_pings = True, 0
             self._loop.call_later(PING_INTERVAL_S, self._watch_peer)
@@ -108,12 +110,10 @@ class Connection(asyncio.Protocol):
         self._send(_CALL, 0, name, body, can_wait=True)
 
     def reply(self, number: int, body: Raw) -> None:
-        can_wait = number in self._unhurried_calls
-        self._unhurried_calls.discard(number)
-        self._send(_REPLY, number, "", body, can_wait)
+        if number:
+            self._send(_REPLY, number, "", body, number < 0)
 
     def refuse(self, number: int, error: BaseException) -> None:
-        self._unhurried_calls.discard(number)
         if isinstance(error, Unavailable):
             self._send(_UNAVAILABLE, number, str(error), NOTHING)
             return
@@ -183,8 +183,6 @@ class Connection(asyncio.Protocol):
 
     def _dispatch(self, kind: int, number: int, name: str, body: Raw) -> None:
         if kind == _CALL:
-            if name in UNHURRIED:
-                self._unhurried_calls.add(number)
             try:
                 self._handlers[name](self, number, body)
             except Exception as error:
@@ -200,12 +198,12 @@ class Connection(asyncio.Protocol):
                 reply.set_exception(Unavailable(name))
 
     def _send(self, kind: int, number: int, name: str, body: Raw, can_wait: bool = False) -> None:
-        if self._is_hurrying or (can_wait and self._is_gathering):
-            pass
-        elif can_wait and (early_s := self._flushed_at + GATHER_S - time.monotonic()) > 0:
-            self._is_gathering = True
-            self._loop.call_later(early_s, self._end_gathering)
-        else:
+        if can_wait:
+            self._gatherer.messages += 1
+            if not (self._is_gathering or self._is_hurrying):
+                self._is_gathering = True
+                self._gatherer.schedule(self._end_gathering, self._flushed_at)
+        elif not self._is_hurrying:
             self._is_hurrying = True
             self._loop.call_soon(self._flush)
         self._unsent.append((kind, number, name, body))
@@ -238,5 +236,6 @@ class Connection(asyncio.Protocol):
             self.close()
         else:
             self._silent_pings += 1
-            self._send(_PING, 0, "", NOTHING)
+            if self._silent_pings >= PING_AFTER:
+                self._send(_PING, 0, "", NOTHING)
             self._loop.call_later(PING_INTERVAL_S, self._watch_peer)

@@ -17,7 +17,8 @@ from cairn.storage.errors import Unavailable
 
 T = TypeVar("T")
 
-RENEW_INTERVAL_S = FRONT_LEASE_S / 3
+AMPLE_LEASE_S = 0.6 * FRONT_LEASE_S
+"""With this much left, a renewal and its reply can each wait for a frame to share."""
 LEASE_POLL_S = 0.05
 
 _decode_push = msgspec.msgpack.Decoder(tuple[int, int, int, list[Update]]).decode
@@ -114,9 +115,10 @@ class Feeds:
     async def _keep_lease(self, source: _Source) -> None:
         while True:
             asked = elapsed_s()
-            seconds = msgspec.msgpack.decode(await source.connection.call(RENEW, NOTHING))
+            can_wait = source.lease_end - asked > AMPLE_LEASE_S
+            seconds = msgspec.msgpack.decode(await source.connection.call(RENEW, NOTHING, can_wait))
             source.lease_end = asked + seconds
-            await asyncio.sleep(max(LEASE_POLL_S, min(RENEW_INTERVAL_S, seconds / 3)))
+            await asyncio.sleep(max(LEASE_POLL_S, asked + seconds / 3 - elapsed_s()))
 
 
 class Feed(Generic[T]):

@@ -1,4 +1,4 @@
-"""Collecting a shard worker's garbage by the clock, so that no collection is long.
+"""Collecting a worker's garbage by the clock, so that no collection is long.
 
 Python collects when allocations outnumber frees. Caches that are full free as much as they take,
 so the young generation grows unnoticed to their whole size, and is then walked in one step.

@@ -13,6 +13,8 @@ from cairn.cluster.settings import Seconds, Section
 from cairn.services.credit import Credit
 
 TICK_S = 0.02
+MOST_IN_A_TURN = 32
+"""An event in a large room wakes thousands, and other requests must get in between them."""
 
 
 class SyncSettings(Section, frozen=True):
@@ -20,7 +22,7 @@ class SyncSettings(Section, frozen=True):
 
     prompt_replies_per_second: int = 200
     """How many long-polls a front worker answers each second without holding them."""
-    longest_hold: Seconds = Seconds(0.5)
+    longest_hold: Seconds = Seconds(0.45)
     home: Literal["none", "member", "issuer"] = "none"
 
 
@@ -48,9 +50,10 @@ class Pacer:
     def _tick(self) -> None:
         now, held = time.monotonic(), self._held
         # Overdue replies use up credit too, or a front at its busiest would add early ones.
-        while held and (self._credit.spend() or held[0][0] <= now):
-            waiter = held.popleft()[1]
+        left = MOST_IN_A_TURN
+        while held and left and (self._credit.spend() or held[0][0] <= now):
+            waiter, left = held.popleft()[1], left - 1
             if not waiter.done():
                 waiter.set_result(None)
         if held:
-            asyncio.get_running_loop().call_later(TICK_S, self._tick)
+            asyncio.get_running_loop().call_later(TICK_S if left else 0, self._tick)

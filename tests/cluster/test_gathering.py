@@ -1,0 +1,55 @@
+import asyncio
+
+from cairn.cluster import gathering
+from cairn.cluster.connection import NOTHING, Connection, pack
+
+
+class Wire:
+    """Hands each frame straight to the far end, and counts them."""
+
+    def __init__(self, far):
+        self.far, self.frames = far, 0
+
+    def write(self, data):
+        self.frames += 1
+        asyncio.get_running_loop().call_soon(self.far.data_received, data)
+
+    def is_closing(self):
+        return False
+
+    def get_write_buffer_size(self):
+        return 0
+
+
+def joined(handlers):
+    near, far = Connection({}), Connection(handlers)
+    near.connection_made(wire := Wire(far))
+    far.connection_made(Wire(near))
+    return near, wire
+
+
+async def test_a_busy_process_sends_on_the_beat_unless_something_is_urgent(monkeypatch):
+    heard = []
+
+    def hear(connection, number, body):
+        heard.append(bytes(body))
+        connection.reply(number, body)
+
+    peers = [joined({"hear": hear}) for _ in range(gathering.BUSY_PEERS)]
+    first, wire = peers[0]
+    for _ in range(gathering.BUSY_MESSAGES):
+        for near, _ in peers:
+            near.notify("hear", NOTHING)
+    assert await first.call("hear", pack(1), can_wait=True) == pack(1)
+    await asyncio.sleep(1.05)
+
+    monkeypatch.setattr(gathering, "BEAT_S", 1e12)
+    heard.clear()
+    frames = wire.frames
+    for number in range(3):
+        first.notify("hear", pack(number))
+        await asyncio.sleep(gathering.GATHER_S)
+    assert not heard
+    await first.call("hear", pack(3))
+    assert heard == [bytes(pack(number)) for number in range(4)]
+    assert wire.frames == frames + 1
