@@ -72,6 +72,12 @@ class AuthGraph:
         for key, data in NODES.under(self._shard, self._prefix, start):
             yield int.from_bytes(key[-8:]), _decode(data)
 
+    def window(self, start: int, stop: int) -> Callable[[int], Node]:
+        """Like `node` for a range of numbers, fetched in one read that fills no cache."""
+        first, end = (self._prefix + number.to_bytes(8) for number in (start, stop))
+        prefix, rows = self._prefix, dict(NODES.scan(self._shard, first, end, stop - start))
+        return lambda number: _decode(rows[prefix + number.to_bytes(8)])
+
     def count(self, number: int) -> int:
         count = _counts.get(self._owner + number)
         if count is None:

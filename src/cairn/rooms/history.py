@@ -172,6 +172,10 @@ class StateHistory:
             distance += version & _PLACE
         return distance
 
+    def base(self, version: StateVersion) -> StateVersion:
+        """Where its ancestry leaves the trunk."""
+        return self._ancestry(version)[0]
+
     def towards(self, start: StateVersion, goal: StateVersion, stride: int) -> StateVersion:
         """A version on the way. Only the trunk is taken in strides."""
         here, there = self._ancestry(start)[0], self._ancestry(goal)[0]

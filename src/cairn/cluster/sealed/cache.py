@@ -51,8 +51,8 @@ class Blob:
         return len(self.data)
 
 
-NEW_BLOBS = Cache[Blob](64 << 20)
+NEW_BLOBS = Cache[Blob](16 << 20)
 """What this process has lately written. Ingest reads recent rows, and should not wait for them."""
-BLOCKS = Cache[Block](128 << 20)
+BLOCKS = Cache[Block](32 << 20)
 INDEXES = Cache[Index](384 << 20)
 """Apart from blocks, so that a long scan cannot push out the filters that ingest relies on."""

@@ -1,6 +1,7 @@
 """One state, held as its difference from the room's current state."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from itertools import chain
 from typing import TypeVar
 
 from cairn.protocol.names import StateKey
@@ -17,12 +18,15 @@ class Fork:
         self.values: dict[StateKey, int] = {}
         self.counts: dict[int, int] = {}
         """Auth chain counts (see `auth_graph`). Like `values`, only those that differ."""
+        self.is_away = False
+        """If so, it holds bystanders' later values in place of its own (see `bystanders`)."""
         self._graph = graph
         self._history = history
 
     def copy(self) -> "Fork":
         fork = Fork(self._graph, self._history)
         fork.version, fork.values, fork.counts = self.version, {**self.values}, {**self.counts}
+        fork.is_away = self.is_away
         return fork
 
     def get(self, key: StateKey) -> int:
@@ -33,27 +37,42 @@ class Fork:
         count = self.counts.get(number)
         return self._graph.count(number) if count is None else count
 
-    def move(self, version: StateVersion, tick: Callable[[], None]) -> tuple[Difference, list[int]]:
-        """Become another state. Gives what changed, and what entered or left the auth chain."""
+    def move(self, version: StateVersion, tick: Callable[[], None]) -> None:
+        self.apply(self._history.difference(self.version, version, tick), version, tick)
+
+    def apply(
+        self,
+        difference: Difference,
+        version: StateVersion,
+        tick: Callable[[], None],
+        uncited: Iterable[int] = (),
+    ) -> list[int]:
+        """Become another state. Gives what entered or left the auth chain."""
         history, graph = self._history, self._graph
-        difference = history.difference(self.version, version, tick)
         for key, (_, new) in difference.items():
             tick()
             note(self.values, key, new, history.newest(key).number)
         crossed = []
-        for number, (old, new) in graph.recount(difference.values(), self.count, tick).items():
+        swaps = chain(difference.values(), ((number, 0) for number in uncited))
+        for number, (old, new) in graph.recount(swaps, self.count, tick).items():
             tick()
             note(self.counts, number, new, graph.count(number))
             if not (old and new):
                 crossed.append(number)
         self.version = version
-        return difference, crossed
+        return crossed
+
+    def take_back(self, key: StateKey, value: int, later_events: list[int]) -> None:
+        """Hold a bystander's own value. What the later events cite was never counted."""
+        note(self.values, key, value, self._history.newest(key).number)
+        for number in later_events:
+            note(self.counts, number, 0, self._graph.count(number))
 
     def follow_current(self, difference: Difference, counts: Mapping[int, tuple[int, int]]) -> None:
         """Stay the same state while the current one changes."""
         rebase(self.values, difference)
         rebase(self.counts, counts)
-        if not self.values:
+        if not self.values and not self.is_away:
             self.version = self._history.current
 
 

@@ -15,7 +15,7 @@ from cairn.rooms.cache import Cache, new_owner
 from cairn.rooms.event_store import EventStore
 from cairn.rooms.history import Difference, StateHistory
 from cairn.rooms.model import StateVersion
-from cairn.rooms.resolution.resolver import LARGE, Resolver
+from cairn.rooms.resolution.resolver import LARGE, Resolver, long_absence
 
 T = TypeVar("T")
 
@@ -91,7 +91,8 @@ class Resolvers:
             difference = self._history.difference(self._history.current, min(states))
             return {key: new for key, (_, new) in difference.items()}, list(states)
         resolver = self._updated(states, is_for_tips=True)
-        equal = [fork.version for fork in resolver.forks if fork.values == resolver.result]
+        forks = (fork for fork in resolver.forks if not fork.is_away)
+        equal = [fork.version for fork in forks if fork.values == resolver.result]
         return dict(resolver.result), equal
 
     def follow_current(self, difference: Difference, counts: Mapping[int, tuple[int, int]]) -> None:
@@ -105,7 +106,7 @@ class Resolvers:
     def note_cited(self, keys: list[StateKey]) -> None:
         for key in keys:
             for resolver in (*self._resolvers, *self._aside):
-                resolver.subgraph.note_cited(key)
+                resolver.note_cited(key)
 
     def forget_if_idle(self) -> None:
         if not self._was_used:
@@ -122,7 +123,7 @@ class Resolvers:
             return self._history.current
         if len(resolver.result) <= 2 * len(resolver.conflicted):
             return self._history.derive(self._history.current, resolver.result)
-        fork = max(resolver.forks, key=lambda each: each.version)
+        fork = max(resolver.forks, key=lambda each: (not each.is_away, each.version))
         return self._history.derive(fork.version, resolver.changes_from(fork))
 
     def _updated(self, states: set[StateVersion], is_for_tips: bool) -> Resolver:
@@ -130,23 +131,26 @@ class Resolvers:
         resolver = self._nearest_large(states)
         if self._aside and self._patient is self._shard.call:
             self._wait_if_far(resolver.cost(states) if resolver else self._cost_afresh(states))
-        if resolver is None and is_for_tips:
+        base = None if resolver else long_absence(self._history, states)
+        if resolver is None and is_for_tips and base is None:
             resolver = next((each for each in self._resolvers if not each.is_large), None)
         # It is out of the pool while it changes, so that a failed read cannot leave half of one.
         if resolver is None:
             resolver = Resolver(self._events, self._graph, self._history, self._tick)
         else:
             self._resolvers = [each for each in self._resolvers if each is not resolver]
-        self._update(resolver, states)
+        self._update(resolver, states, base)
         if is_for_tips or resolver.is_large:
             self._keep(resolver)
         return resolver
 
-    def _update(self, resolver: Resolver, states: set[StateVersion]) -> None:
+    def _update(self, resolver: Resolver, states: set[StateVersion], base: int | None) -> None:
         shard = self._shard
         if self._patient is shard.call:
             self._updating = shard.call, resolver, self._ticks + LONG_TICKS
         try:
+            if base is not None:
+                resolver.leap(base)
             resolver.update(states)
             if resolver in self._aside:
                 shard.call.is_background = False

@@ -50,6 +50,8 @@ class Replay:
         self.steps: dict[int, Step] = {}
         self.changed_keys: set[StateKey] = set()
         """Those whose last value may have changed. The caller empties it."""
+        self.borrowed_keys: set[StateKey] = set()
+        """Those that events under other keys have begun to read. The caller empties it."""
         self._events = events
         self._graph = graph
         self._base = base
@@ -62,6 +64,11 @@ class Replay:
         writers = self._writers.get(key)
         place = bisect_left(writers, rank, key=_rank) if writers else 0
         return writers[place - 1].number if writers and place else 0
+
+    def values_of(self, key: StateKey) -> list[int]:
+        """All that an event can be shown under a key, apart from its own auth event."""
+        written = [step.number for step in self._writers.get(key, ())]
+        return [*written, base] if (base := self._base(key)) else written
 
     def put(self, number: int, rank: Rank) -> None:
         self.remove(number)
@@ -149,6 +156,8 @@ class Replay:
                 _unlist(self._readers, key, step)
             for key in reads:
                 _list(self._readers, key, step)
+                if key is not step.key:
+                    self.borrowed_keys.add(key)
             step.reads = reads
 
     def _set_allowed(self, step: Step, is_allowed: bool) -> None:

@@ -4,7 +4,7 @@ The work of each change follows the change, and not the size of the conflict. Se
 `cairn.protocol.resolution` for the algorithm done in full, which the tests compare this with.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 from cairn.protocol.names import POWER_LEVELS_KEY, StateKey
 from cairn.protocol.resolution import EventSource, resolve
@@ -13,6 +13,7 @@ from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.event_store import EventStore
 from cairn.rooms.history import Difference, StateHistory
 from cairn.rooms.model import StateVersion
+from cairn.rooms.resolution.bystanders import Bystanders
 from cairn.rooms.resolution.fork import Fork, note, rebase
 from cairn.rooms.resolution.ranking import MainlineOrder, PowerOrder
 from cairn.rooms.resolution.replay import AFTER_POWER, FIRST, LAST, Replay
@@ -22,6 +23,15 @@ LARGE = 200
 MAX_SPARE_FORKS = 2
 WORTH_SPARING = 1000
 """A fork this large is kept as a duplicate, which changes no result, rather than copied again."""
+LONG_ABSENCE = 500
+"""For a state that left the trunk this many versions ago, bystanders are worth finding."""
+
+
+def long_absence(history: StateHistory, states: set[StateVersion]) -> StateVersion | None:
+    """Where some of the states left the trunk, if that was long ago and others are recent."""
+    bases, current = sorted(map(history.base, states)), history.current
+    absence = current - bases[0]
+    return bases[0] if absence > LONG_ABSENCE and 2 * (current - bases[-1]) < absence else None
 
 
 class Resolver:
@@ -45,7 +55,13 @@ class Resolver:
         self._conflicted_events: set[int] = set()
         self._auth_difference: set[int] = set()
         self._full_set: set[int] = set()
-        self.subgraph = Subgraph(graph, self._conflicted_events, tick)
+        self._subgraph = Subgraph(graph, self._conflicted_events, tick)
+        self._bystanders = Bystanders(events, graph, history, tick)
+        self._absence = 0
+        self._newly_cited: list[StateKey] = []
+        self._keys: set[StateKey] = set()
+        self._crossed: set[int] = set()
+        """With `_keys`: what has changed in some fork, and has yet to be resolved."""
         self._replay = Replay(events, graph, self._base, tick)
         self._power = PowerOrder(self._source, events, graph, self._replay)
         self._rest = MainlineOrder(events, graph, self._replay, tick)
@@ -60,29 +76,27 @@ class Resolver:
         arriving = sum(min(distance(old, new) for old in held) for new in states - held)
         return arriving + sum(min(distance(old, new) for new in states) for old in held - states)
 
+    def leap(self, base: StateVersion) -> None:
+        """Before the first update, make a fork for states that left the trunk long ago."""
+        if self._kind is not Resolution.V1:
+            self.forks.append(fork := self.forks[0].copy())
+            fork.is_away, self._absence = True, fork.version - base
+            difference, citations = self._bystanders.choose(base, fork.version)
+            self._keys.update(difference)
+            self._crossed.update(fork.apply(difference, base, self._tick, citations.elements()))
+
     def update(self, states: set[StateVersion]) -> None:
         self.idle_changes = 0
-        keys, crossed = self._move_forks(states)
-        changed = self._find_conflicts(keys)
-        self.size = len(self.conflicted) + len(self.forks[0].values)
-        if self._kind is Resolution.V1:
-            self._resolve_in_full(keys)
-            return
-        if self._kind is Resolution.V2_1:
-            changed |= self.subgraph.update(changed)
-        for number in crossed:
-            self._tick()
-            if len({fork.count(number) > 0 for fork in self.forks}) > 1:
-                self._auth_difference.add(number)
-            else:
-                self._auth_difference.discard(number)
-        self._reorder(self._update_full_set(changed | crossed))
-        keys |= self._replay.changed_keys
-        self._replay.changed_keys = set()
-        for key in keys:
-            self._tick()
-            number = self._unconflicted(key) or self._replay.written_before(key, LAST)
-            note(self.result, key, number, self._current(key))
+        cited, self._newly_cited = self._newly_cited, []
+        self._wake(self._bystanders.among(cited))
+        self._move_forks(states)
+        self._wake(self._resolve_changes())
+        while self._keys:
+            self._wake(self._resolve_changes())
+        if not self._bystanders.forked:
+            for fork in self.forks:
+                fork.is_away = False
+        self.size = len(self.conflicted) + len(self.forks[0].values) + self._absence
 
     def changes_from(self, fork: Fork) -> dict[StateKey, int]:
         """What turns one of the states into the result. Only the full set's keys can differ."""
@@ -94,22 +108,76 @@ class Resolver:
                 changes[key] = number
         return changes
 
+    def note_cited(self, key: StateKey) -> None:
+        self._subgraph.note_cited(key)
+        if self._absence:
+            self._newly_cited.append(key)
+
     def follow_current(self, difference: Difference, counts: Mapping[int, tuple[int, int]]) -> None:
         self.idle_changes += len(difference)
         rebase(self.result, difference)
         for fork in self.forks:
             fork.follow_current(difference, counts)
 
-    def _move_forks(self, states: set[StateVersion]) -> tuple[set[StateKey], set[int]]:
-        keys: set[StateKey] = set()
-        crossed: set[int] = set()
+    def _resolve_changes(self) -> list[int]:
+        """Gives the bystanders for whom the result cannot be trusted."""
+        keys, crossed, self._keys, self._crossed = self._keys, self._crossed, set(), set()
+        changed = self._find_conflicts(keys)
+        if self._kind is Resolution.V1:
+            self._resolve_in_full(keys)
+            return []
+        if self._kind is Resolution.V2_1:
+            changed |= self._update_subgraph(changed)
+        for number in crossed:
+            self._tick()
+            if len({fork.count(number) > 0 for fork in self.forks}) > 1:
+                self._auth_difference.add(number)
+            else:
+                self._auth_difference.discard(number)
+        self._reorder(changed := self._update_full_set(changed | crossed))
+        keys |= self._replay.changed_keys
+        self._replay.changed_keys = set()
+        for key in keys:
+            self._tick()
+            number = self._unconflicted(key) or self._replay.written_before(key, LAST)
+            note(self.result, key, number, self._current(key))
+        return self._doubted(keys, changed)
+
+    def _update_subgraph(self, changed: set[int]) -> set[int]:
+        subgraph, bystanders = self._subgraph, self._bystanders
+        subgraph.lower_floors(changed)
+        # Those whom this wakes are resolved in the next round.
+        self._wake(bystanders.read_down_to(subgraph.floor))
+        for citation in bystanders.changed_roots():
+            subgraph.toggle_root(*citation)
+        return subgraph.update(changed)
+
+    def _doubted(self, keys: set[StateKey], changed: set[int]) -> list[int]:
+        bystanders, replay = self._bystanders, self._replay
+        borrowed, replay.borrowed_keys = replay.borrowed_keys, set()
+        if not bystanders.forked:
+            return []
+        keys.update(self._graph.node(number).key for number in changed)
+        return bystanders.among(borrowed) + bystanders.in_doubt(replay, keys, self._full_set)
+
+    def _wake(self, bystanders: Iterable[int]) -> None:
+        for number in sorted(set(bystanders)):
+            key, value, later_events = self._bystanders.release(number)
+            for fork in self.forks:
+                if fork.is_away:
+                    fork.take_back(key, value, later_events)
+            self._keys.add(key)
+            self._crossed.update(later_events)
+
+    def _move_forks(self, states: set[StateVersion]) -> None:
         distance = self._history.distance
 
         def move(fork: Fork, version: StateVersion) -> None:
             if fork.version != version:
-                difference, numbers = fork.move(version, self._tick)
-                keys.update(difference)
-                crossed.update(numbers)
+                difference = self._history.difference(fork.version, version, self._tick)
+                self._wake(self._bystanders.among(difference))
+                self._keys.update(difference)
+                self._crossed.update(fork.apply(difference, version, self._tick))
 
         taken = {fork.version: fork for fork in self.forks if fork.version in states}
         spare = [fork for fork in self.forks if taken.get(fork.version) is not fork]
@@ -127,7 +195,6 @@ class Resolver:
             move(fork, min(states, key=lambda state: distance(fork.version, state)))
         large = [fork for fork in spare if len(fork.values) > WORTH_SPARING]
         self.forks = [*taken.values(), *large[:MAX_SPARE_FORKS]]
-        return keys, crossed
 
     def _find_conflicts(self, keys: set[StateKey]) -> set[int]:
         """Gives the events that became or ceased to be conflicted."""
@@ -147,7 +214,7 @@ class Resolver:
         return changed
 
     def _update_full_set(self, candidates: set[int]) -> set[int]:
-        parts = self._conflicted_events, self._auth_difference, self.subgraph.members
+        parts = self._conflicted_events, self._auth_difference, self._subgraph.members
         wanted = set().union(*(candidates & part for part in parts))
         changed = wanted ^ (candidates & self._full_set)
         self._full_set ^= changed

@@ -19,8 +19,9 @@ from cairn.storage.engines.directory import EngineDirectory
 
 logger = logging.getLogger(__name__)
 
-MAX_MEMTABLE_BYTES = 32 << 20
-BLOCK_CACHE_BYTES = 128 << 20
+MAX_MEMTABLE_BYTES = 16 << 20
+BLOCK_CACHE_BYTES = 32 << 20
+"""The system's page cache is behind it, so a miss costs only decompression."""
 FEW_ROWS = 64
 """Up to this many rows are cleared one by one, because each range tombstone slows every read."""
 FLUSH_INTERVAL_S = 30.0

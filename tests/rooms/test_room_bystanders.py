@@ -1,0 +1,131 @@
+"""Members that a long fork leaves out of its resolver must end as a full resolution has them."""
+
+import random
+from collections import Counter
+
+import pytest
+
+from cairn.rooms.resolution import resolver
+from cairn.rooms.resolution.bystanders import Bystanders
+from tests.rooms.room_benchmark import churn
+from tests.rooms.room_rig import ADA, BEN, Branch, full_resolution, new_room, receive, state_ids
+
+SEEDS = 12
+CY = "@cy:cairn.test"
+USERS = [f"@user{number}:server{number % 3}.test" for number in range(25)]
+LEVELS, RULES = "m.room.power_levels", "m.room.join_rules"
+
+
+class Script:
+    """One branch of a room with two moderators. It goes on only from what the room accepts."""
+
+    def __init__(self, room, chance, users, upheaval):
+        self.room, self.chance, self.users, self.upheaval = room, chance, users, upheaval
+        self.branch = Branch(room)
+
+    def step(self):
+        branch, room = self.branch, self.room
+        state, parents = dict(branch.state), branch.parents
+        event = self._upset() if self.chance.random() < self.upheaval else self._ordinary()
+        if receive(room, event)[0].verdict.name == "REJECTED":
+            branch.state, branch.parents = state, parents
+
+    def _ordinary(self):
+        branch, chance = self.branch, self.chance
+        user, roll = chance.choice(self.users), chance.random()
+        if roll < 0.15:
+            return branch.member(user, chance.choice(["ban", "leave"]), chance.choice([BEN, CY]))
+        return branch.member(user, "join" if roll < 0.7 else "leave", n=branch.depth)
+
+    def _upset(self):
+        branch, chance = self.branch, self.chance
+        user, moderator = chance.choice(USERS), chance.choice([BEN, CY])
+        match chance.randrange(9):
+            case 0 | 1:
+                users = {BEN: chance.choice([0, 50, 60]), CY: 50, user: chance.choice([0, 55])}
+                return branch.event(ADA, LEVELS, levels(self.room, users), "")
+            case 2:
+                rule = chance.choice(["public", "public", "invite", "restricted"])
+                return branch.event(ADA, RULES, {"join_rule": rule, "n": branch.depth}, "")
+            case 3 | 4:
+                return branch.member(moderator, chance.choice(["join", "join", "leave"]), n=user)
+            case 5:
+                return branch.member(chance.choice(USERS), "invite", user)
+            case 6:
+                return branch.event(user, "m.room.topic", {"topic": str(branch.depth)}, "")
+            case 7:
+                return branch.member(moderator, chance.choice(["ban", "leave"]), ADA)
+        branch.clock += chance.randint(-200, 200)
+        return self._ordinary()
+
+
+def levels(room, users):
+    creator = {} if room.version.privileged_creators else {ADA: 100}
+    return {"users": users | creator, "state_default": 0}
+
+
+def play(shard, version, seed):
+    chance = random.Random(seed)
+    room = new_room(shard, version, f"room{seed}")
+    start = Branch(room)
+    start.clock += 10_000
+    moderators = start.event(ADA, LEVELS, levels(room, {BEN: 50, CY: 50}), "")
+    receive(room, moderators, start.member(BEN), start.member(CY))
+    main = Script(room, chance, USERS, chance.choice([0, 0.03, 0.1]))
+    for _ in range(80):
+        main.step()
+    late = [Script(room, chance, USERS[:4], 0.5) for _ in range(chance.choice([1, 1, 2]))]
+    for _ in range(60):
+        main.step()
+    for _ in range(25):
+        chance.choice([main, *late, *late]).step()
+        if chance.random() < 0.1:
+            receive(room, Branch(room).say(also=room.extremities[:-1]))
+        assert state_ids(room) == full_resolution(room)
+
+
+@pytest.fixture(autouse=True)
+def short_absences(monkeypatch):
+    monkeypatch.setattr(resolver, "LONG_ABSENCE", 5)
+    monkeypatch.setattr(resolver, "LARGE", 5)
+
+
+@pytest.mark.parametrize("version", ["6", "10", "12"])
+def test_every_state_is_that_of_a_full_resolution(on_shard, monkeypatch, version):
+    counts, choose, release = Counter(), Bystanders.choose, Bystanders.release
+
+    def choosing(self, *versions):
+        found = choose(self, *versions)
+        counts["chosen"] += len(self.forked)
+        return found
+
+    monkeypatch.setattr(Bystanders, "choose", choosing)
+    monkeypatch.setattr(Bystanders, "release", lambda *a: counts.update(["woken"]) or release(*a))
+    on_shard(lambda shard: [play(shard, version, seed) for seed in range(SEEDS)])
+    assert counts["chosen"] > counts["woken"] > SEEDS
+
+
+@pytest.mark.parametrize(
+    ("owner", "name"), [(Bystanders, "in_doubt"), (Bystanders, "read_down_to")]
+)
+def test_never_waking_anyone_is_caught(on_shard, monkeypatch, owner, name):
+    monkeypatch.setattr(owner, name, lambda *_: [])
+    with pytest.raises(AssertionError):
+        on_shard(lambda shard: [play(shard, "12", seed) for seed in range(200)])
+
+
+@pytest.mark.parametrize("version", ["10", "12"])
+def test_a_late_change_of_power_levels_replays_no_bystander(on_shard, version):
+    def work(shard):
+        room, chance = new_room(shard, version), random.Random(1)
+        main = Branch(room)
+        live = churn(main, chance, 0, 200, bans=0.1)
+        receive(room, *(next(live) for _ in range(600)))
+        late = Branch(room)
+        receive(room, *(next(live) for _ in range(600)))
+        receive(room, late.member(BEN), late.event(ADA, LEVELS, levels(room, {BEN: 50}), ""))
+        assert state_ids(room) == full_resolution(room)
+        (kept,) = room.resolvers._resolvers
+        assert len(kept._replay.steps) < 20
+
+    on_shard(work)
