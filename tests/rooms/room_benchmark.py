@@ -4,6 +4,7 @@
     python -m tests.rooms.room_benchmark forks
     python -m tests.rooms.room_benchmark members --events 2000000
     python -m tests.rooms.room_benchmark late --events 50000 --changes 100000
+    python -m tests.rooms.room_benchmark stalls --events 100000
 
 Events are made beforehand and carry no signatures, since fronts parse and verify them. Times are
 the CPU time of the event loop's thread, so they include commits and leave out packing.
@@ -23,6 +24,7 @@ import psutil
 
 from cairn.cluster.sealed import settle, usage
 from cairn.node.assignment import GC_THRESHOLDS
+from cairn.node.garbage import collect_garbage
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room
@@ -31,6 +33,7 @@ from tests.rooms.room_rig import ADA, Branch, full_resolution, new_room, receive
 
 CHUNK, TRANSACTION, IN_FLIGHT = 10_000, 50, 10
 MAX_LAG = 4
+STEADY_RATE, STEADY_BATCH = 2000, 5
 
 
 def user(number):
@@ -157,8 +160,36 @@ async def late(bench, options):
     report("one full resolution", {"agrees": is_exact, "cpu_s": round(time.thread_time() - start)})
 
 
+async def stalls(bench, options):
+    """How long each turn of the loop is at 2,000 events/s, while rows are sealed and merged."""
+    branch, turns, sending = await bench.start(), [], []
+    changes = churn(branch, bench.chance, 0, options.events // 10)
+    events = [branch.say() if n % 4 else next(changes) for n in range(options.events)]
+    gc.freeze()
+
+    async def watch():
+        while True:
+            started = time.monotonic()
+            await asyncio.sleep(0.001)
+            turns.append((time.monotonic() - started) * 1000 - 1)
+
+    tasks = [asyncio.create_task(work) for work in (watch(), collect_garbage())]
+    started, replies = time.monotonic(), []
+    for at in range(0, len(events), STEADY_BATCH):
+        await asyncio.sleep((due := started + at / STEADY_RATE) - time.monotonic())
+        sending.append(asyncio.ensure_future(bench._receive(events[at : at + STEADY_BATCH])))
+        sending[-1].add_done_callback(lambda _, due=due: replies.append(time.monotonic() - due))
+    await asyncio.gather(*sending)
+    for task in tasks:
+        task.cancel()
+    figures = {f"over_{ms}_ms": sum(turn > ms for turn in turns) for ms in (5, 10, 20, 50)}
+    figures["longest_ms"] = round(max(turns), 1)
+    figures["reply_p99_ms"] = round(sorted(replies)[len(replies) * 99 // 100] * 1000, 1)
+    report("stalls", figures)
+
+
 async def main():
-    scenarios = {"messages": messages, "forks": forks, "members": members, "late": late}
+    scenarios = {each.__name__: each for each in (messages, forks, members, late, stalls)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=scenarios)
     parser.add_argument("--events", type=int, default=50_000)
