@@ -39,9 +39,9 @@ _BODIES = {MESSAGE: schema.MESSAGES, AUTH: schema.AUTH_EVENTS, OTHER: schema.OTH
 _AUTH_TYPES = AUTH_TYPES | {HISTORY_VISIBILITY}
 
 
-_events: Cache[int, Event] = Cache(64 << 20, lambda event: len(event.json) + 900)
-_records: Cache[int, Record] = Cache(80_000)
-_numbers: Cache[tuple[int, str], int] = Cache(60_000)
+_events: Cache[int, Event] = Cache(24 << 20, lambda event: len(event.json) + 900)
+_records: Cache[int, Record] = Cache(40_000)
+_numbers: Cache[tuple[int, str], int] = Cache(30_000)
 
 
 class MissingEventError(RuntimeError):
@@ -163,7 +163,8 @@ class EventStore:
     def read(self, number: int) -> tuple[str, bytes]:
         """The ID and JSON of an event that must be there, from disk."""
         body = schema.AUTH_EVENTS.get(self._shard, self.key(number))
-        if body is None and (body := self.stored_body(self.kept_record(number))) is None:
+        body = body or self.stored_body(self.kept_record(number))
+        if body is None and (body := schema.LAPSED.get(self._shard, self.key(number))) is None:
             raise MissingEventError(f"{self._head.room_id} lacks the body of event {number}")
         return _split(body)
 
@@ -190,6 +191,8 @@ class EventStore:
         if record is None:
             return None
         is_held = number > self._head.cut or record.flags & KEPT
+        if number <= self._head.horizon and record.flags & KIND == OTHER:
+            is_held = False
         event = _events.get(self._owner + number) if is_held else None
         if event is None:
             if (body := self.stored_body(record)) is None:
@@ -261,6 +264,10 @@ class EventStore:
         else:
             schema.PINNED.put(self._shard, key, self._body(event))
         _events.put(self._owner + record.number, event)
+
+    def keep_lapsed(self, number: int, redacted: Event) -> None:
+        schema.LAPSED.put(self._shard, self.key(number), self._body(redacted))
+        _events.put(self._owner + number, redacted)
 
     def discard_message(self, record: Record) -> None:
         """Forget an outlier that is being stored again under a new number."""

@@ -119,7 +119,7 @@ class StateHistory:
     def items(
         self, version: StateVersion, type: str | None, skip_members: bool, after: StateKey | None
     ) -> Iterator[tuple[StateKey, int]]:
-        trunk = self._ancestry(version)[0]
+        trunk = self.ancestry(version)[0]
         rows = self._trunk_items(trunk, type, skip_members, after)
         if trunk != version:
             own = sorted(
@@ -172,13 +172,9 @@ class StateHistory:
             distance += version & _PLACE
         return distance
 
-    def base(self, version: StateVersion) -> StateVersion:
-        """Where its ancestry leaves the trunk."""
-        return self._ancestry(version)[0]
-
     def towards(self, start: StateVersion, goal: StateVersion, stride: int) -> StateVersion:
         """A version on the way. Only the trunk is taken in strides."""
-        here, there = self._ancestry(start)[0], self._ancestry(goal)[0]
+        here, there = self.ancestry(start)[0], self.ancestry(goal)[0]
         if abs(there - here) <= stride:
             return goal
         return here + stride if there > here else here - stride
@@ -214,7 +210,7 @@ class StateHistory:
             return parent
         version = parent
         if not self._is_end(parent):
-            ancestry = self._ancestry(parent)
+            ancestry = self.ancestry(parent)
             if len(ancestry) > MAX_DEPTH:
                 inherited = self.difference(ancestry[0], parent)
                 changes = {**{key: new for key, (_, new) in inherited.items()}, **changes}
@@ -229,7 +225,7 @@ class StateHistory:
         return version
 
     def can_extend(self, parent: StateVersion) -> bool:
-        return len(self._ancestry(parent)) <= MAX_DEPTH
+        return len(self.ancestry(parent)) <= MAX_DEPTH
 
     def extend(self, parent: StateVersion, numbers: list[int]) -> StateVersion:
         """Like `derive`, given old and new event numbers in turn. It never pauses."""
@@ -259,7 +255,7 @@ class StateHistory:
         line = self._head.lines
         LINES.put(self._shard, self._key(line), parent.to_bytes(8))
         save_head(self._shard, self._prefix, self._head)
-        _lines.put(self._owner + line, _Line(self._ancestry(parent), line << LINE_SHIFT))
+        _lines.put(self._owner + line, _Line(self.ancestry(parent), line << LINE_SHIFT))
         return line << LINE_SHIFT
 
     # The trunk.
@@ -303,7 +299,7 @@ class StateHistory:
             parent = LINES.get(self._shard, self._key(number))
             if parent is None:
                 raise ValueError(f"{self._head.room_id} has no state version {version}")
-            line = _Line(self._ancestry(int.from_bytes(parent)), number << LINE_SHIFT)
+            line = _Line(self.ancestry(int.from_bytes(parent)), number << LINE_SHIFT)
             _lines.put(self._owner + number, line)
         return line
 
@@ -339,7 +335,12 @@ class StateHistory:
                 after = int.from_bytes(key[-8:])
                 yield after, unpack_numbers(data)
 
-    def _ancestry(self, version: StateVersion) -> tuple[StateVersion, ...]:
+    def side_changes(self, start: StateVersion) -> Iterator[tuple[int, list[int]]]:
+        """Like `changes`, for a side line and all that began later."""
+        for key, data in CHANGES.under(self._shard, self._prefix, self._key(start)):
+            yield int.from_bytes(key[-8:]), unpack_numbers(data)
+
+    def ancestry(self, version: StateVersion) -> tuple[StateVersion, ...]:
         """The last version on each line from the trunk to this one."""
         if version <= LAST_TRUNK_VERSION:
             return (version,)
@@ -349,7 +350,7 @@ class StateHistory:
         self, one: StateVersion, other: StateVersion
     ) -> tuple[tuple[StateVersion, ...], tuple[StateVersion, ...]]:
         """Both ancestries, from the last line that they share."""
-        left, right = self._ancestry(one), self._ancestry(other)
+        left, right = self.ancestry(one), self.ancestry(other)
         while left[1:] and right[1:] and left[1] >> LINE_SHIFT == right[1] >> LINE_SHIFT:
             left, right = left[1:], right[1:]
         return left, right

@@ -213,7 +213,7 @@ class Room:
         return self.events.entry(number)
 
     def event(self, number: int) -> Event:
-        """An event that some state or auth chain names. These are never compacted."""
+        """An event that some state or auth chain names. One that has lapsed comes redacted."""
         return self.events.event(number)
 
     def event_id(self, number: int) -> str:

@@ -2,7 +2,7 @@
 
 from cairn.cluster.shard import now_ms
 from cairn.rooms import schema
-from cairn.rooms.compaction import pins
+from cairn.rooms.compaction import lapsing, pins
 from cairn.rooms.head import save_head
 from cairn.rooms.horizon import HORIZONS
 from cairn.rooms.redactions import decode_claims
@@ -38,3 +38,4 @@ def expire(room: Room, horizon: int) -> None:
             room.head.waiting_redactions -= 1
             save_head(shard, prefix, room.head)
         shard.pause()
+    lapsing.lapse(room)

@@ -29,7 +29,7 @@ LONG_ABSENCE = 500
 
 def long_absence(history: StateHistory, states: set[StateVersion]) -> StateVersion | None:
     """Where some of the states left the trunk, if that was long ago and others are recent."""
-    bases, current = sorted(map(history.base, states)), history.current
+    bases, current = sorted(history.ancestry(state)[0] for state in states), history.current
     absence = current - bases[0]
     return bases[0] if absence > LONG_ABSENCE and 2 * (current - bases[-1]) < absence else None
 
