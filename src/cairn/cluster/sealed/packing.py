@@ -1,9 +1,11 @@
 """Making the blob of one part from rows or from other parts' blocks. Pure, and heavy on CPU."""
 
 from bisect import bisect_left
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import chain, groupby
+
+import msgspec
 
 from cairn.cluster.sealed.blocks import Block, Codec, Entry, encode_block
 from cairn.cluster.sealed.bloom import build_filter
@@ -48,7 +50,12 @@ class Packed:
     last: bytes
 
 
-def pack_rows(recipe: Recipe, entries: Sequence[Entry]) -> Packed | None:
+def pack_pages(recipe: Recipe, pages: Sequence[bytes]) -> Packed | None:
+    """Each page is a list of entries in MessagePack."""
+    return pack_rows(recipe, chain.from_iterable(map(msgspec.msgpack.decode, pages)))
+
+
+def pack_rows(recipe: Recipe, entries: Iterable[Entry]) -> Packed | None:
     """None if no row survives."""
     builder = _Builder(recipe)
     for key, value in entries:

@@ -14,23 +14,33 @@ from functools import partial
 from itertools import groupby
 from operator import attrgetter
 
+from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from cairn.cluster.blobs import store_blob
-from cairn.cluster.sealed.blocks import Entry
 from cairn.cluster.sealed.manifest import Part, Run
 from cairn.cluster.sealed.packer import PACKER
-from cairn.cluster.sealed.packing import Packed, Recipe, Source, merge_sources, pack_rows
+from cairn.cluster.sealed.packing import Packed, Recipe, Source, merge_sources, pack_pages
 from cairn.cluster.sealed.policy import MAX_PART_ROWS, Limits, runs_to_merge
 from cairn.cluster.sealed.tree import Sealing, Tree
 from cairn.cluster.shard import Shard
 from cairn.cluster.tables import PAGE_ROWS
 
-MAX_SEAL_BYTES = 16 << 20
+MAX_SEAL_BYTES = 8 << 20
 MAX_UNMERGED_RUNS = 16
 """Past this, sealing waits for merging: every run slows every read."""
 BOTTOM_FILTER_BITS, UPPER_FILTER_BITS = 12, 18
 """Upper runs are many and small, so a rare false hit is cheaper to buy there."""
+LEAST_REMOVALS = 512
+"""Of sealed rows in one commit, which the engine applies in one step. A busy shard makes more."""
+
+
+@dataclass(frozen=True, slots=True)
+class _Page:
+    """Hot rows, encoded. As objects, a part's worth would stall the loop to pickle and to free."""
+
+    entries: bytes
+    keys: bytes
 
 
 def limits_of(shard: Shard) -> Limits:
@@ -40,8 +50,7 @@ def limits_of(shard: Shard) -> Limits:
 def seal(tree: Tree) -> None:
     """Move the hot rows to the vault. Rows written meanwhile may stay hot."""
     shard = tree.shard
-    shard.pause()
-    with shard.lock((tree, "sealing")):
+    with shard.in_background(), shard.lock((tree, "sealing")):
         start: bytes | None = b""
         sealed_bytes = tree.hot_bytes
         while start is not None:
@@ -49,9 +58,9 @@ def seal(tree: Tree) -> None:
                 merge_due_runs(tree)
             tree.sealing = sealing = Sealing(tree.manifest.counter, set())
             try:
-                entries, start = _gather(tree, start)
-                if entries:
-                    _seal_entries(tree, sealing, entries)
+                pages, start = _gather(tree, start)
+                if pages:
+                    _seal_pages(tree, sealing, pages)
             finally:
                 tree.sealing = None
         tree.hot_bytes = max(tree.hot_bytes - sealed_bytes, 0)
@@ -87,30 +96,42 @@ def merge(tree: Tree, runs: list[Run]) -> None:
         tree.shard.pause()
 
 
-def _gather(tree: Tree, start: bytes) -> tuple[list[Entry], bytes | None]:
+def _gather(tree: Tree, start: bytes) -> tuple[list[_Page], bytes | None]:
     """One part's worth of hot rows, and where the next would start."""
     most_bytes = min(4 * limits_of(tree.shard).part_bytes, MAX_SEAL_BYTES)
-    entries: list[Entry] = []
+    pages: list[_Page] = []
     size = 0
-    for page in tree.hot_pages(start, None):
-        entries += page
-        size += sum(len(key) + len(value or b"") for key, value in page)
+    for entries in tree.hot_pages(start, None):
+        pages.append(_Page(encode(entries), encode([key for key, _ in entries])))
+        size += len(pages[-1].entries)
         tree.shard.pause()
-        if size >= most_bytes or len(entries) >= MAX_PART_ROWS:
-            return entries, page[-1][0] + b"\0"
-    return entries, None
+        if size >= most_bytes or len(pages) * PAGE_ROWS >= MAX_PART_ROWS:
+            return pages, entries[-1][0] + b"\0"
+    return pages, None
 
 
-def _seal_entries(tree: Tree, sealing: Sealing, entries: list[Entry]) -> None:
-    work = partial(pack_rows, _recipe(tree, is_bottom=not tree.manifest.runs), entries)
+def _seal_pages(tree: Tree, sealing: Sealing, pages: list[_Page]) -> None:
+    recipe = _recipe(tree, is_bottom=not tree.manifest.runs)
+    work = partial(pack_pages, recipe, [page.entries for page in pages])
     tree.change_parts(_store(tree, work, tree.manifest.tick(), sealing.gathered), [])
     tree.unmerged_runs += 1
     # Until it is removed, a hot row only repeats what the new part says.
-    for start in range(0, len(entries), PAGE_ROWS):
-        for key, _ in entries[start : start + PAGE_ROWS]:
+    allowance = LEAST_REMOVALS
+    for page in pages:
+        if allowance <= 0:
+            allowance = max(LEAST_REMOVALS, 2 * _wait_for_commit(tree.shard))
+        for key in decode(page.keys):
             if key not in sealing.rewritten:
                 tree.remove_hot_row(key)
+        allowance -= PAGE_ROWS
         tree.shard.pause()
+
+
+def _wait_for_commit(shard: Shard) -> int:
+    """Gives how many rows were written meanwhile."""
+    before = shard.store.write_count
+    shard.wait(shard.run(lambda: None))
+    return shard.store.write_count - before
 
 
 def _recipe(tree: Tree, is_bottom: bool) -> Recipe:
