@@ -30,6 +30,8 @@ def receive(
         return arrival
     if arrival.before != room.head.current:
         check_state(room, arrival, _state_for_soft_failure(room, arrival), Verdict.SOFT_FAILED)
+        if arrival.lag is None:
+            room.resolvers.note_state_before(arrival.before)
     if arrival.children:
         _take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
     record = admit(room, arrival, is_own=is_own)

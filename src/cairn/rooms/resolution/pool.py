@@ -58,6 +58,9 @@ class Resolvers:
 
     def letting_others_write(self, attempt: Callable[[], T]) -> T:
         """`attempt` must be harmless to abandon at any resolution, and to begin again."""
+        if self._shard.call.is_background:
+            self._shard.release(self._lock)
+            self._shard.acquire(self._lock)
         for _ in range(MAX_RESTARTS):
             call = self._patient = self._shard.call
             try:
@@ -68,6 +71,12 @@ class Resolvers:
                 if self._patient is call:
                     self._patient = None
         return attempt()
+
+    def note_state_before(self, state: StateVersion) -> None:
+        """Live events outrank a queue from long ago, for the loop and, event by event, the lock."""
+        history, call = self._history, self._shard.call
+        if call is self._patient and history.current - history.ancestry(state)[0] > FAR_VERSIONS:
+            call.is_background = True
 
     def resolve(self, states: set[StateVersion]) -> StateVersion:
         key = (self._owner, frozenset(states))
