@@ -1,6 +1,7 @@
 """Scripted servers in processes of their own, down to one process each."""
 
 import asyncio
+import gc
 import multiprocessing
 import traceback
 from collections.abc import Awaitable, Callable, Sequence
@@ -30,15 +31,16 @@ def scatter(
     *,
     per_process: int = 1,
     seed: int = 0,
+    preload: Sequence[str] = (),
 ) -> list[_Result]:
     """Run `script` for each named server, and return the results in the order of `names`.
 
     Scripts start together, once every server listens, and all go on listening until the last script
-    has ended. `script` and its results must pickle. The call blocks.
+    has ended. `script` and its results must pickle. Name its module in `preload`. The call blocks.
     """
     # Forking from one preloaded process shares the imports, so thousands fit in memory.
     context = multiprocessing.get_context("forkserver")
-    context.set_forkserver_preload([__name__])
+    context.set_forkserver_preload([__name__, *preload])
     pipes, children = [], []
     try:
         for start in range(0, len(names), per_process):
@@ -83,6 +85,7 @@ def _host(
             pipe.send(await asyncio.gather(*(script(federation, server) for server in servers)))
             await asyncio.to_thread(pipe.poll, None)
 
+    gc.freeze()  # A collection would write to every page that is shared with the parent.
     try:
         uvloop.run(serve())
     except Exception:

@@ -38,6 +38,8 @@ class Size:
     per_process: int
     rate: float
     calm_seconds: float
+    onlookers: int = 0
+    """More servers in the room, which listen and ask nothing."""
 
 
 SIZES = {
@@ -54,6 +56,7 @@ class _Plan:
     """No event from this place in the ledger on may be compacted."""
     notary: Notary
     signals: rig.Signals
+    onlookers: frozenset[str]
 
 
 @dataclass(slots=True)
@@ -69,13 +72,20 @@ async def run(setting: Setting, size: Size) -> Outcome:
     outcome = Outcome()
     async with copy_of(setting, size.room) as copy:
         target, total = Target.of(copy.server), len(copy.ledger)
-        names, kept = await _admit(copy, size.askers), int(total * KEPT_SHARE)
+        names, kept = await _admit(copy, size.askers + size.onlookers), int(total * KEPT_SHARE)
         signals, notary = rig.Signals(copy.server.directory / "signals"), await Notary.of(target)
-        plan = _Plan(copy.seed.line.room_id, copy.ledger, total - kept // 2, notary, signals)
+        safe_from, onlookers = total - kept // 2, frozenset(names[size.askers :])
+        plan = _Plan(copy.seed.line.room_id, copy.ledger, safe_from, notary, signals, onlookers)
         script, identity = functools.partial(_ask, plan), copy.server.authority.issue()
         asking = asyncio.create_task(
             asyncio.to_thread(
-                scatter, script, names, identity, target, per_process=size.per_process
+                scatter,
+                script,
+                names,
+                identity,
+                target,
+                per_process=size.per_process,
+                preload=[__name__],
             )
         )
         await asyncio.wait(
@@ -87,7 +97,7 @@ async def run(setting: Setting, size: Size) -> Outcome:
             started = time.monotonic()
             signals.give("compacting")
             await rig.compact(
-                copy.server, plan.room_id, kept + size.askers + _live_events(size, calm)
+                copy.server, plan.room_id, kept + len(names) + _live_events(size, calm)
             )
             compacted = time.monotonic()
             signals.give("compacted")
@@ -138,6 +148,8 @@ async def _ask(plan: _Plan, federation: Federation, server: RemoteServer) -> _As
     asked, link, rng = _Asked(), federation.link(server), random.Random(server.name)
     link.patience_seconds = 0
     plan.signals.give("ready")
+    if server.name in plan.onlookers:
+        return asked
     for signal in ("compacting", "compacted"):
         await plan.signals.wait(signal)
         sides = [(HISTORY_EVENTS, plan.safe_from), (plan.safe_from, len(plan.ledger))]

@@ -11,10 +11,10 @@ from cairn.cluster.directory import BUDGET_KEY
 from cairn.cluster.home import SetupError
 from cairn.cluster.shard import now_ms
 from cairn.protocol.errors import invalid_param
-from cairn.rooms.compaction.auditing import free_space_now, rooms_on
-from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.compaction.auditing import rooms_on
 from cairn.rooms.compaction.retention import RoomRule, list_rules, set_rule
 from cairn.rooms.compaction.settings import HistorySettings
+from cairn.services.budget.by_hand import ByHand
 from cairn.services.budget.report import budget_report
 from cairn.services.budget.verifying import check_fragments, check_room
 from cairn.services.site import Site
@@ -85,15 +85,13 @@ async def compact(request: Request, room_id: str) -> Reply:
     if age_ms is None and wish.keep_newest is None:
         age_ms = int(front.settings.of(HistorySettings).min_age * 1000)
     before_ms = max(1000, now_ms() - age_ms) if age_ms else None
-    return await front.cluster.call(
-        compact_room, room_id, wish.keep_newest, before_ms, wish.dry_run
-    )
+    return await front.service(ByHand).compact(room_id, wish.keep_newest, before_ms, wish.dry_run)
 
 
 @route("POST", ADMIN + "/reclaim")
 async def reclaim(request: Request) -> Reply:
     await require_admin(request)
-    await request.front.cluster.call_all(free_space_now)
+    await request.front.service(ByHand).reclaim()
     return {}
 
 

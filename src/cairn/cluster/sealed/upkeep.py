@@ -39,10 +39,14 @@ def usage(shard: Shard) -> dict[str, Usage]:
     return found
 
 
-def settle(shard: Shard) -> None:
-    """Seal every hot row and give back all the space of dropped ones, now. It pauses."""
+def settle(shard: Shard, least_bytes: int = 0) -> None:
+    """Seal every hot row and give back all the space of dropped ones, now. It pauses.
+
+    A table with fewer than `least_bytes` hot keeps them.
+    """
     for tree in _trees(shard):
-        seal(tree)
+        if tree.hot_bytes >= least_bytes or not tree.is_measured:
+            seal(tree)
         _reclaim(tree, is_thorough=True)
         merge_due_runs(tree)
     shard.wants_snapshot = True

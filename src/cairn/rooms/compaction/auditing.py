@@ -4,11 +4,12 @@ from msgspec import Struct
 
 from cairn.cluster.operations import operation
 from cairn.cluster.sealed import settle
+from cairn.cluster.sealed.upkeep import LEAST_QUIET_BYTES
 from cairn.cluster.shard import Shard
 from cairn.protocol.errors import forbidden
 from cairn.rooms.compaction.digest import digest_of
 from cairn.rooms.model import Found, Unknown
-from cairn.rooms.registry import open_room, require_room, room_ids
+from cairn.rooms.registry import open_room, peek_head, require_room, room_ids
 from cairn.rooms.remote.servers import shared_room
 
 
@@ -49,13 +50,15 @@ def states_at_cut(shard: Shard, room_id: str, server: str) -> list[StateBefore] 
 @operation
 def rooms_on(shard: Shard, index: int) -> list[str]:
     found = []
-    for room_id in room_ids(shard):
-        if open_room(shard, room_id) is not None:
-            found.append(room_id)
-        shard.pause()
+    with shard.in_background():
+        for room_id in room_ids(shard):
+            if (head := peek_head(shard, room_id)) is not None and head.tips:
+                found.append(room_id)
+            shard.pause()
     return found
 
 
 @operation
 def free_space_now(shard: Shard, index: int) -> None:
-    settle(shard)
+    with shard.in_background():
+        settle(shard, LEAST_QUIET_BYTES)

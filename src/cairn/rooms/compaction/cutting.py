@@ -6,6 +6,9 @@
 4. Delete. The head says how far this has got, so whoever owns the shard next finishes it.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 from cairn.cluster.shard import now_ms
 from cairn.cluster.tables import Keep, Retention, Table
 from cairn.rooms import checkpoints, schema
@@ -24,7 +27,7 @@ UNSWEPT = Table(51, "unfinished cuts", Retention(Keep.QUEUE, "Until the cut's ro
 
 def choose_cut(room: Room, keep_newest: int | None, before_ms: int | None) -> int:
     """The latest cut that meets both limits. The present cut if there is no later one."""
-    with room.writing():
+    with _holding(room):
         cut = room.head.last
         if cut and not _can_end_at(room, cut):
             cut -= 1
@@ -50,7 +53,11 @@ def make_cut(room: Room, cut: int) -> Checkpoint:
     previous, state = room.checkpoint, room.events.kept_record(cut).current
     extremities = _extremities_at(room, cut, previous)
     digest, size = _digest(room, state, previous)
-    with room.writing():
+    # Once before the room is held, so that the blocks which this reads are at hand by then.
+    for number in sorted(pins.needed(room, cut, extremities)):
+        room.entry(number)
+        room.shard.pause()
+    with _holding(room):
         checkpoint = Checkpoint(
             room_id=room.room_id,
             number=room.head.checkpoints + 1,
@@ -92,6 +99,18 @@ def sweep(room: Room) -> None:
     head.swept = cut
     UNSWEPT.delete(shard, prefix)
     save_head(shard, prefix, head)
+
+
+@contextmanager
+def _holding(room: Room) -> Iterator[None]:
+    """The room's writers wait for this, so it must not queue behind other background work."""
+    call = room.shard.call
+    was_background, call.is_background = call.is_background, False
+    try:
+        with room.writing():
+            yield
+    finally:
+        call.is_background = was_background
 
 
 def _past(cut: int) -> Cursor:

@@ -54,7 +54,7 @@ def compact_room(
     if keep_newest is not None and keep_newest < 0:
         raise invalid_param("The number of events to keep cannot be negative")
     room = require_room(shard, room_id)
-    with _compacting(room):
+    with _compacting(room), shard.in_background():
         cutting.sweep(room)
         cut = cutting.choose_cut(room, keep_newest, before_ms)
         report = Compaction(room_id, cut - room.head.cut, cutting.freed_bytes(room, cut), None)

@@ -61,7 +61,8 @@ def stored_layers(shard: Shard, index: int) -> dict[str, Stored]:
 
 @operation
 def message_ages(shard: Shard, index: int) -> list[Ages]:
-    return [_ages(room) for room in _rooms(shard)]
+    with shard.in_background():
+        return [_ages(room) for room in _rooms(shard)]
 
 
 def _rooms(shard: Shard) -> Iterator[Room]:

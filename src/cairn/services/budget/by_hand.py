@@ -1,0 +1,42 @@
+"""`cairn compact`. Nothing is short of space, so it is spread out and live traffic goes first."""
+
+import asyncio
+from weakref import WeakValueDictionary
+
+from cairn.rooms.compaction.auditing import free_space_now
+from cairn.rooms.compaction.operations import Compaction, compact_room
+from cairn.services.front import Front
+
+LONGEST_TURN_S = 1.0
+"""A large room's cut is mostly a background read, and other rooms need not wait for its end."""
+WORKERS_PER_RECLAIM = 16
+
+
+class ByHand:
+    def __init__(self, front: Front) -> None:
+        self._cluster = front.cluster
+        self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+
+    async def compact(
+        self, room_id: str, keep_newest: int | None, before_ms: int | None, dry_run: bool
+    ) -> Compaction:
+        """One room at a time on each worker, which so has a rest while each cut is committed."""
+        cluster, plan = self._cluster, self._cluster.view.plan
+        owner = plan[cluster.shard_of(room_id)].owner if plan else ""
+        async with self._turns.setdefault(owner, asyncio.Lock()):
+            cutting = asyncio.create_task(
+                cluster.call(compact_room, room_id, keep_newest, before_ms, dry_run)
+            )
+            await asyncio.wait([cutting], timeout=LONGEST_TURN_S)
+        return await cutting
+
+    async def reclaim(self) -> None:
+        """A few shards at a time, as each writes to every node's disk, beside the log."""
+        waiting = iter(range(self._cluster.shard_count))
+
+        async def work_through() -> None:
+            for index in waiting:
+                await self._cluster.call(free_space_now, index)
+
+        at_once = 1 + len(self._cluster.view.workers) // WORKERS_PER_RECLAIM
+        await asyncio.gather(*(work_through() for _ in range(at_once)))
