@@ -2,6 +2,7 @@
 
     python -m tests.rooms.room_benchmark messages
     python -m tests.rooms.room_benchmark forks
+    python -m tests.rooms.room_benchmark busy --events 400000
     python -m tests.rooms.room_benchmark members --events 2000000
     python -m tests.rooms.room_benchmark late --events 50000 --changes 100000
     python -m tests.rooms.room_benchmark stalls --events 100000
@@ -20,14 +21,21 @@ import time
 from collections import deque
 from itertools import cycle, islice
 
+import msgspec
 import psutil
 
 from cairn.cluster.sealed import settle, usage
+from cairn.cluster.topics import Audience
 from cairn.node.assignment import GC_THRESHOLDS
 from cairn.node.garbage import collect_garbage
+from cairn.node.modules import import_everything
+from cairn.protocol.events import Event
+from cairn.rooms.actions.sending import send_message
+from cairn.rooms.client.updates import ROOM
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room
+from cairn.rooms.remote.receiving import receive_events
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, Branch, full_resolution, new_room, receive, say, state_ids
 
@@ -124,6 +132,74 @@ async def forks(bench, options):
     report("forks", await bench.feed(racing(await bench.start(), bench.chance), options.events))
 
 
+class Listener:
+    """Stands for a front that follows the room."""
+
+    is_open = True
+
+    def notify(self, name, body):
+        pass
+
+    def call(self, name, body):
+        return asyncio.get_running_loop().create_future()
+
+
+def crowd(branch, chance, servers=8):
+    """Like the simulator's `bulk`: each server's transaction misses the one before it."""
+    present = [[] for _ in range(servers)]
+    tips, last, guests = set(branch.parents), [], 0
+    while True:
+        for server, users in enumerate(present):
+            branch.parents = parents = sorted(tips)
+            for _ in range(TRANSACTION):
+                dice = chance.random()
+                if dice < 0.125 or len(users) < 2:
+                    users.append(f"@guest{(guests := guests + 1)}:server{server}.test")
+                    yield branch.member(users[-1], displayname=f"Guest {guests}")
+                elif dice < 0.21:
+                    yield branch.member(users.pop(chance.randrange(len(users))), "leave")
+                elif dice < 0.25:
+                    yield branch.member(chance.choice(users), displayname=f"Name {dice:.6f}")
+                else:
+                    yield branch.say(chance.choice(users), "Some words of the usual length. " * 3)
+            if last:
+                tips = tips - set(last[0]) | set(last[1])
+            last = parents, branch.parents
+
+
+async def busy(bench, options):
+    """With every observer, and a front to push to. Speakers are drawn from all who have joined."""
+    import_everything()
+    events, shard = crowd(await bench.start(), bench.chance), await bench.local.shard(0)
+    shard.local(Audience).add(Listener(), (ROOM.name, bench.room_id))
+    decode = msgspec.msgpack.Decoder(list[Event]).decode
+    for tenth in range(1, 11):
+        batches = range(options.events // 10 // TRANSACTION)
+        calls = [msgspec.msgpack.encode(list(islice(events, TRANSACTION))) for _ in batches]
+        cpu_s, wall_s = time.thread_time(), time.monotonic()
+        for call in calls:
+            await shard.run(lambda call=call: receive_events(shard, 0, "peer.test", decode(call)))
+        report(f"{tenth}/10", spent(cpu_s, wall_s, len(calls) * TRANSACTION))
+    content = b'{"msgtype":"m.text","body":"hi"}'
+
+    def send_some(first):
+        for n in range(first, first + 10):
+            send_message(shard, bench.room_id, ADA, "D", "", str(n), "m.room.message", content)
+
+    cpu_s, wall_s = time.thread_time(), time.monotonic()
+    for first in range(0, 5000, 10):
+        await shard.run(lambda first=first: send_some(first))
+    report("local", spent(cpu_s, wall_s, 5000))
+
+
+def spent(cpu_s, wall_s, events):
+    return {
+        "cpu_us_per_event": round((time.thread_time() - cpu_s) / events * 1e6, 1),
+        "wall_us_per_event": round((time.monotonic() - wall_s) / events * 1e6, 1),
+        "rss_mb": psutil.Process().memory_info().rss >> 20,
+    }
+
+
 async def members(bench, options):
     branch = await bench.start()
     events = churn(branch, bench.chance, 0, options.events // 10)
@@ -189,7 +265,7 @@ async def stalls(bench, options):
 
 
 async def main():
-    scenarios = {each.__name__: each for each in (messages, forks, members, late, stalls)}
+    scenarios = {each.__name__: each for each in (messages, forks, busy, members, late, stalls)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=scenarios)
     parser.add_argument("--events", type=int, default=50_000)
