@@ -170,7 +170,9 @@ def crowd(branch, chance, servers=8):
 async def busy(bench, options):
     """With every observer, and a front to push to. Speakers are drawn from all who have joined."""
     import_everything()
-    events, shard = crowd(await bench.start(), bench.chance), await bench.local.shard(0)
+    branch, shard = await bench.start(), await bench.local.shard(0)
+    await bench.feed(iter([branch.event(ADA, "m.room.name", {"name": "Busy"}, "")]), 1)
+    events = crowd(branch, bench.chance)
     shard.local(Audience).add(Listener(), (ROOM.name, bench.room_id))
     decode = msgspec.msgpack.Decoder(list[Event]).decode
     for tenth in range(1, 11):

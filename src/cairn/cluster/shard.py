@@ -105,6 +105,8 @@ class Shard:
         self.is_open = True
         self.wants_snapshot = False
         """Set this after deleting much, to have the vault's copy shrink soon."""
+        self.busy_s = 0.0
+        """Time spent in its operations."""
         self._loop = asyncio.get_running_loop()
         self._locals: dict[Callable[[Shard], Any], Any] = {}
         self._in_flight: Batch | None = None
@@ -311,13 +313,15 @@ class Shard:
     def _switch_to(self, entrant: greenlet | Call, slice_s: float = SLICE_S) -> None:
         if entrant is not self._alone:
             self._step_writes = self.store.write_count
-        self._slice_end = time.monotonic() + slice_s
+        started = time.monotonic()
+        self._slice_end = started + slice_s
         if not isinstance(entrant, Call):
             entrant.switch()
         elif self.is_open:
             (_idle_fibers.pop() if _idle_fibers else greenlet(_serve)).switch(self, entrant)
         else:
             entrant.done(None, Unavailable("The shard closed"))
+        self.busy_s += time.monotonic() - started
 
     def _wake_queued(self) -> None:
         if self._queued or self._resuming:

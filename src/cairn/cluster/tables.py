@@ -41,12 +41,12 @@ TABLES: dict[int, "Table"] = {}
 
 def key_of(*parts: Part) -> bytes:
     """An order-preserving key of strings and non-negative integers. Prefixes nest."""
-    return b"".join(
-        [
+    key = b""
+    for part in parts:
+        key += (
             part.encode().translate(_SHIFT) + b"\0" if isinstance(part, str) else part.to_bytes(8)
-            for part in parts
-        ]
-    )
+        )
+    return key
 
 
 def parts_of(key: bytes, *kinds: type[Part]) -> tuple[Any, ...]:
@@ -90,16 +90,18 @@ class Table:
         rows = shard.store.scan(self.prefix + start, stop, limit, reverse)
         return [(key[1:], value) for key, value in rows]
 
-    def under(self, shard: Shard, prefix: bytes = b"", start: bytes = b"") -> Iterator[Row]:
+    def under(
+        self, shard: Shard, prefix: bytes = b"", start: bytes = b"", page_rows: int = PAGE_ROWS
+    ) -> Iterator[Row]:
         """Every row whose key has the prefix, from the key `start` on, read a page at a time."""
         end = prefix_end(prefix) if prefix.rstrip(b"\xff") else None
         start = max(prefix, start)
         while True:
-            rows = self.scan(shard, start, end, PAGE_ROWS)
+            rows = self.scan(shard, start, end, page_rows)
             yield from rows
-            if len(rows) < PAGE_ROWS:
+            if len(rows) < page_rows:
                 return
-            start = rows[-1][0] + b"\0"
+            start, page_rows = rows[-1][0] + b"\0", min(4 * page_rows, PAGE_ROWS)
 
 
 class Records(Generic[T]):

@@ -6,6 +6,7 @@ lease run out. A renewal travels behind earlier pushes, so it cannot revive a st
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable
 from functools import cache
 from itertools import count
@@ -55,41 +56,47 @@ class Topic(Generic[T]):
             audience.queue(followers, (self.name, key, False, pack(value)), urgent)
 
 
+Fronts = frozenset[Connection]
+
+
 class _Round:
-    """The updates of one commit. Each front gets its share as one message."""
+    """The updates of one commit. Each front gets its share, in order, as one message."""
 
     def __init__(self, batch: Batch) -> None:
         self.batch = batch
-        self.updates: dict[Connection, list[Update]] = {}
+        self.runs: list[tuple[Fronts, list[Update]]] = []
+        """Updates in a row for the same fronts, so that a busy room's are shared out only once."""
         self.urgent: dict[Connection, asyncio.Future[None]] = {}
 
 
 class Audience:
     def __init__(self, shard: Shard) -> None:
-        self.followers: dict[tuple[str, str], set[Connection]] = {}
+        self.followers: dict[tuple[str, str], Fronts] = {}
         self.followed: dict[Connection, set[tuple[str, str]]] = {}
         self._shard = shard
         self._round: _Round | None = None
 
     def add(self, front: Connection, subject: tuple[str, str]) -> None:
-        self.followers.setdefault(subject, set()).add(front)
+        self.followers[subject] = self.followers.get(subject, frozenset()) | {front}
         self.followed.setdefault(front, set()).add(subject)
 
     def remove(self, front: Connection, subject: tuple[str, str]) -> None:
         if subject in self.followed.get(front, ()):
             self.followed[front].remove(subject)
-            self.followers[subject].remove(front)
-            if not self.followers[subject]:
-                del self.followers[subject]
+            if rest := self.followers.pop(subject) - {front}:
+                self.followers[subject] = rest
 
-    def queue(self, fronts: set[Connection], update: Update, urgent: bool) -> None:
+    def queue(self, fronts: Fronts, update: Update, urgent: bool) -> None:
         shard, current = self._shard, self._round
         if current is None or current.batch is not shard.batch:
             current = self._round = fresh = _Round(shard.batch)
             shard.after_commit(lambda: self._send(fresh))
-        for front in fronts:
-            current.updates.setdefault(front, []).append(update)
-            if urgent:
+        if current.runs and current.runs[-1][0] is fronts:
+            current.runs[-1][1].append(update)
+        else:
+            current.runs.append((fronts, [update]))
+        if urgent:
+            for front in fronts:
                 if front not in current.urgent:
                     current.urgent[front] = asyncio.get_running_loop().create_future()
                     shard.add_effect(current.urgent[front])
@@ -101,7 +108,11 @@ class Audience:
         return asyncio.gather(*[_make_known(front, LOST, body) for front in self.followed])
 
     def _send(self, sent: _Round) -> None:
-        for front, updates in sent.updates.items():
+        shares: defaultdict[Connection, list[Update]] = defaultdict(list)
+        for fronts, updates in sent.runs:
+            for front in fronts:
+                shares[front] += updates
+        for front, updates in shares.items():
             body = pack((self._shard.index, self._shard.epoch, sent.batch.position, updates))
             if front in sent.urgent:
                 _make_known(front, PUSH, body, sent.urgent[front])
@@ -151,7 +162,7 @@ def follow(shard: Shard, index: int, topic: str, keys: list[str]) -> None:
     for key in keys:
         first = pack(TOPICS[topic].first(shard, key))
         audience.add(front, (topic, key))
-        audience.queue({front}, (topic, key, True, first), urgent=False)
+        audience.queue(frozenset([front]), (topic, key, True, first), urgent=False)
         shard.pause()
 
 

@@ -16,6 +16,7 @@ from cairn.protocol.power import MalformedLevelsError, PowerLevels, check_new_le
 from cairn.protocol.versions import ROOM_VERSIONS, EventIds, RoomVersion
 
 _NO_CONTENT: JsonObject = {}
+_NO_STATE: StateLookup = dict[StateKey, Event]().get
 
 
 def select_auth_keys(
@@ -54,10 +55,8 @@ def check_against_auth_events(
 
     A create event is judged alone. The caller must refuse a second one for a room it has.
     """
-    if not version.strict_byte_limits and not _identifiers_fit(event):
-        return "An identifier is longer than 255 bytes"
-    if event.type == names.CREATE:
-        return _check_create(event, version)
+    if event.type == names.CREATE or not _identifiers_fit(event, version):
+        return check_against_selection(event, version, _NO_STATE)
     expected = auth_keys(event, version)
     cited: dict[StateKey, Event] = {}
     for event_id in event.auth_events:
@@ -73,6 +72,16 @@ def check_against_auth_events(
             return f"Auth event {event_id} was rejected"
         cited[key] = auth_event
     return check_against_state(event, version, cited.get)
+
+
+def check_against_selection(event: Event, version: RoomVersion, cited: StateLookup) -> str | None:
+    """The same check, of an event that is known to cite one accepted event of its room for each
+    of some of its `auth_keys`, and nothing else."""
+    if not _identifiers_fit(event, version):
+        return "An identifier is longer than 255 bytes"
+    if event.type == names.CREATE:
+        return _check_create(event, version)
+    return check_against_state(event, version, cited)
 
 
 def check_against_state(event: Event, version: RoomVersion, state: StateLookup) -> str | None:
@@ -96,7 +105,9 @@ def check_against_state(event: Event, version: RoomVersion, state: StateLookup) 
         return error.message
 
 
-def _identifiers_fit(event: Event) -> bool:
+def _identifiers_fit(event: Event, version: RoomVersion) -> bool:
+    if version.strict_byte_limits:
+        return True
     texts = (event.type, event.sender, event.room_id, event.event_id, event.state_key or "")
     # Characters were counted at the boundary, so only wide ones can be over.
     return "".join(texts).isascii() or all(map(fits_identifier, texts))

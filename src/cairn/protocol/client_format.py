@@ -6,6 +6,7 @@ import msgspec
 
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.events import Event
+from cairn.protocol.names import StateKey
 
 
 class _RawContent(msgspec.Struct, gc=False):
@@ -24,6 +25,15 @@ class _ClientEvent(msgspec.Struct, omit_defaults=True, gc=False):
     unsigned: JsonObject | None = None
 
 
+class Gist(msgspec.Struct, array_like=True, gc=False):
+    """All that clients see of a state event, apart from its key."""
+
+    event_id: str
+    sender: str
+    origin_server_ts: int
+    content: bytes
+
+
 _decode_raw_content = msgspec.json.Decoder(_RawContent).decode
 _encode = msgspec.json.Encoder().encode
 
@@ -34,6 +44,17 @@ def client_json(
     """The client form as JSON, with the content copied unparsed. `unsigned` may hold `Raw`s."""
     content = event.content if event.redacts else _decode_raw_content(event.json).content
     return _encode(_client_form(event, content, unsigned, with_room_id))
+
+
+def gist_of(event: Event) -> Gist:
+    content = bytes(_decode_raw_content(event.json).content)
+    return Gist(event.event_id, event.sender, event.origin_server_ts, content)
+
+
+def gist_json(gist: Gist, key: StateKey) -> bytes:
+    """The client form, with no room ID."""
+    content, ts = msgspec.Raw(gist.content), gist.origin_server_ts
+    return _encode(_ClientEvent(content, gist.event_id, ts, gist.sender, key[0], None, key[1]))
 
 
 def client_event(

@@ -5,9 +5,15 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
-from cairn.protocol.auth import auth_keys, check_against_auth_events, check_against_state
+from cairn.protocol.auth import (
+    auth_keys,
+    check_against_auth_events,
+    check_against_selection,
+    check_against_state,
+)
 from cairn.protocol.events import Event, StateLookup
 from cairn.protocol.names import CREATE, MEMBER, StateKey
+from cairn.rooms.ground import GROUND_KEYS
 from cairn.rooms.model import Cursor, StateVersion, Verdict
 from cairn.rooms.outline import outline
 from cairn.rooms.record import AUTH, KIND, PLACED, Record
@@ -81,10 +87,30 @@ def _state_after(room: "Room", record: Record) -> StateVersion:
 
 def check_auth_events(room: "Room", arrival: Arrival) -> list[str]:
     """Judge the event by what it cites. Gives the auth events that are missing, if any are."""
-    event = arrival.event
-    cited = _cited_from_current(room, arrival)
+    event, cited = arrival.event, _cited_from_current(room, arrival)
+    if arrival.cites_current:
+        reason = check_against_selection(event, room.version, cited.get)
+    elif isinstance(outcome := _check_other_citations(room, arrival, cited), list):
+        return outcome
+    else:
+        reason = outcome
+    if arrival.record is not None:
+        is_rejected = arrival.record.verdict is Verdict.REJECTED
+        reason = "Its auth events do not allow it" if is_rejected else None
+    elif event.type == CREATE and (room.head.create_id or event.state_key != ""):
+        reason = "A room has only one create event"
+    if reason is not None:
+        arrival.refuse(Verdict.REJECTED, reason)
+    return []
+
+
+def _check_other_citations(
+    room: "Room", arrival: Arrival, current: dict[StateKey, Event]
+) -> list[str] | str | None:
+    """The auth events that are missing, or else the reason for rejecting the event."""
+    event, cited = arrival.event, {each.event_id: each for each in current.values()}
     missing, unfit = [], None
-    for event_id in () if arrival.cites_current else event.auth_events:
+    for event_id in event.auth_events:
         if event_id in cited:
             continue
         if (record := room.events.find(event_id)) is None:
@@ -95,33 +121,27 @@ def check_auth_events(room: "Room", arrival: Arrival) -> list[str]:
         else:
             # Decided by the record, so that the verdict is the same once the body is compacted.
             unfit = f"Auth event {event_id} was rejected, or can authorise nothing"
-    if missing:
-        return missing
-    if arrival.record is not None:
-        if arrival.record.verdict is Verdict.REJECTED:
-            arrival.refuse(Verdict.REJECTED, "Its auth events do not allow it")
-    elif event.type == CREATE and (room.head.create_id or event.state_key != ""):
-        arrival.refuse(Verdict.REJECTED, "A room has only one create event")
-    elif reason := unfit or check_against_auth_events(
-        event, room.version, cited.__getitem__, _never
-    ):
-        arrival.refuse(Verdict.REJECTED, reason)
-    return missing
+    if missing or unfit:
+        return missing or unfit
+    return check_against_auth_events(event, room.version, cited.__getitem__, _never)
 
 
-def _cited_from_current(room: "Room", arrival: Arrival) -> dict[str, Event]:
+def _cited_from_current(room: "Room", arrival: Arrival) -> dict[StateKey, Event]:
     """Nearly every event cites the current state, which takes no anchor or record to recognise."""
-    event, cited, is_all = arrival.event, {}, True
+    event, auth, cited, is_all = arrival.event, arrival.auth, {}, True
     for key in auth_keys(event, room.version):
-        newest = room.history.newest(key)
-        if newest.number and newest.event_id in event.auth_events:
-            arrival.auth[key] = newest.number
-            cited[newest.event_id] = (
-                outline(room.room_id, key[1], newest.membership)
-                if key[0] == MEMBER
-                else room.events.event(newest.number)
-            )
-        elif newest.number:
+        if key in GROUND_KEYS:
+            held = room.ground[key]
+            number, found = held.number, held.event
+        elif not (number := (newest := room.history.newest(key)).number):
+            continue
+        elif key[0] == MEMBER:
+            found = outline(room.room_id, key[1], newest.membership, newest.event_id)
+        else:
+            found = room.events.event(number)
+        if found is not None and found.event_id in event.auth_events:
+            auth[key], cited[key] = number, found
+        elif number:
             is_all = False
     arrival.cites_current = is_all and len(cited) == len(event.auth_events)
     return cited
@@ -151,7 +171,7 @@ def authorities(room: "Room", state: StateVersion) -> StateLookup:
     """A state as authorisation needs it, with outlines for members."""
 
     def lookup(key: StateKey) -> Event | None:
-        number = room.history.get(state, key)
+        number = room.lags.get(state, key)
         return _authority(room, key, number) if number else None
 
     return lookup

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING
 
 from cairn.protocol.names import StateKey
+from cairn.rooms.ground import GROUND_KEYS
 from cairn.rooms.model import StateChange, StateVersion
 from cairn.rooms.observers import on_state_change
 
@@ -19,6 +20,8 @@ def apply(
 ) -> list[StateChange]:
     """Move the trunk and its indexes. The caller saves the head, and then calls `announce`."""
     applied = room.history.advance(changes, event_id)
+    if not GROUND_KEYS.isdisjoint(changes):
+        room.ground.forget()
     difference = {change.key: (change.old, change.new) for change in applied}
     counts = room.graph.follow_current(difference.values())
     room.resolvers.follow_current(difference, counts)

@@ -168,6 +168,9 @@ class EventStore:
             raise MissingEventError(f"{self._head.room_id} lacks the body of event {number}")
         return _split(body)
 
+    def cached(self, number: int) -> Event | None:
+        return _events.get(self._owner + number)
+
     def json(self, number: int) -> bytes:
         event = _events.get(self._owner + number)
         return self.read(number)[1] if event is None else event.json

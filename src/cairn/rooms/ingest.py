@@ -23,6 +23,7 @@ States = Mapping[str, StateVersion]
 def receive(
     room: "Room", event: Event, supplied: States, is_own: bool = False
 ) -> Received | Missing:
+    """An event of our own that is refused is not stored."""
     if room.head.target is not None:
         settle(room)
     arrival = _judge(room, event, supplied)
@@ -32,6 +33,8 @@ def receive(
         check_state(room, arrival, _state_for_soft_failure(room, arrival), Verdict.SOFT_FAILED)
         if arrival.lag is None:
             room.resolvers.note_state_before(arrival.before)
+    if is_own and arrival.verdict is not Verdict.ACCEPTED:
+        return Received(arrival.verdict, 0, arrival.reason)
     if arrival.children:
         _take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
     record = admit(room, arrival, is_own=is_own)

@@ -13,7 +13,7 @@ from cairn.protocol.names import CREATE, CREATE_KEY, StateKey
 from cairn.rooms import ingest
 from cairn.rooms.arrival import authorities, check_auth_events, identify
 from cairn.rooms.head import Head, Tip
-from cairn.rooms.model import Entry, Received, Verdict
+from cairn.rooms.model import Entry, Received, StateVersion, Verdict
 from cairn.rooms.settling import settle
 
 if TYPE_CHECKING:
@@ -35,6 +35,22 @@ def build(
     state_key: str | None,
     origin_server_ts: int | None,
 ) -> Event:
+    event, before = _draft(room, sender, type, content, state_key, origin_server_ts)
+    for state in {before, room.current}:
+        if reason := check_against_state(event, room.version, authorities(room, state)):
+            raise forbidden(reason)
+    return event
+
+
+def _draft(
+    room: "Room",
+    sender: str,
+    type: str,
+    content: JsonObject,
+    state_key: str | None,
+    origin_server_ts: int | None,
+) -> tuple[Event, StateVersion]:
+    """An event that has yet to be authorised, and the state before it."""
     if type == CREATE:
         raise forbidden("A room has only one create event")
     settle(room)
@@ -42,7 +58,8 @@ def build(
     before = ingest.state_before(room, {tip.state for tip in parents})
 
     def state_id(key: StateKey) -> str | None:
-        number, newest = room.history.get(before, key), room.history.newest(key)
+        newest = room.history.newest(key)
+        number = newest.number if before == room.head.current else room.lags.get(before, key)
         if not number:
             return None
         return newest.event_id if number == newest.number else room.event_id(number)
@@ -60,10 +77,7 @@ def build(
         state_id=state_id,
     )
     check_local_event(event, room.version, room.state_event(CREATE_KEY))
-    for state in {before, room.current}:
-        if reason := check_against_state(event, room.version, authorities(room, state)):
-            raise forbidden(reason)
-    return event
+    return event, before
 
 
 def send(
@@ -74,7 +88,7 @@ def send(
     state_key: str | None,
     origin_server_ts: int | None,
 ) -> Entry:
-    event = build(room, sender, type, content, state_key, origin_server_ts)
+    event, _ = _draft(room, sender, type, content, state_key, origin_server_ts)
     outcome = ingest.receive(room, event, {}, is_own=True)
     if not isinstance(outcome, Received):
         raise RuntimeError(f"Our own event in {room.room_id} lacks {outcome}")

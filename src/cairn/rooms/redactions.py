@@ -61,6 +61,7 @@ def take_waiting(room: "Room", event: Event, fingerprint: bytes) -> int:
 def redact(room: "Room", record: Record, event: Event, by: int) -> None:
     """The caller saves the record and the head."""
     room.events.replace_body(record, redact_event(event, room.version))
+    room.ground.forget()
     record.flags |= REDACTED
     REDACTED_BY.put(room.shard, room.events.key(record.number), by.to_bytes(NUMBER_BYTES))
     if record.flags & KIND == AUTH and not _is_plain_member_event(event):

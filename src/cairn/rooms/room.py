@@ -22,6 +22,7 @@ from cairn.rooms import checkpoints, importing, ingest, local_events
 from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.compaction import pins
 from cairn.rooms.event_store import EventStore
+from cairn.rooms.ground import GROUND_KEYS, Ground
 from cairn.rooms.head import Head
 from cairn.rooms.history import StateHistory
 from cairn.rooms.model import (
@@ -63,6 +64,7 @@ class Room:
         self.events = EventStore(shard, prefix, head)
         self.graph = AuthGraph(shard, prefix)
         self.history = StateHistory(shard, prefix, head, self.graph)
+        self.ground = Ground(self.events, self.history)
         self.order = Timeline(shard, prefix, head, self.events)
         self.roster = Roster(shard, prefix, head)
         self.chains = Chains(shard, self.graph, self.history)
@@ -266,10 +268,12 @@ class Room:
 
     def state_number(self, key: StateKey, state: StateVersion | None = None) -> int:
         """The number of the event under a key, or 0."""
-        return self.history.get(self._or_current(state), key)
+        return self.history.newest(key).number if state is None else self.lags.get(state, key)
 
     def state_event(self, key: StateKey, state: StateVersion | None = None) -> Event | None:
-        number = self.history.get(self.head.current if state is None else state, key)
+        if state is None and key in GROUND_KEYS:
+            return self.ground[key].event
+        number = self.state_number(key, state)
         return self.events.event(number) if number else None
 
     def state_lookup(self, state: StateVersion | None = None) -> StateLookup:
@@ -313,7 +317,9 @@ class Room:
 
     def membership(self, user_id: str, state: StateVersion | None = None) -> str | None:
         key = (MEMBER, user_id)
-        return self.history.membership(key, self.state_number(key, state))
+        if state is None:
+            return self.history.newest(key).membership
+        return self.history.membership(key, self.lags.get(state, key))
 
     def members(
         self, membership: str, server: str | None = None, after: str | None = None

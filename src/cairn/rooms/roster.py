@@ -10,6 +10,8 @@ from cairn.rooms.head import Head
 from cairn.rooms.model import StateChange
 from cairn.rooms.schema import MEMBERS, NUMBER_BYTES, SERVERS
 
+FIRST_PAGE_ROWS = 8
+"""Most readers want only a few members, such as those that a room is named after."""
 _INDEXED = {"join": b"j", "invite": b"i", "knock": b"k", "ban": b"b"}
 
 
@@ -30,7 +32,7 @@ class Roster:
         stem = self._prefix + _INDEXED[membership]
         start = b"" if after is None else self._key(membership, after) + b"\0"
         prefix = stem if server is None else stem + key_of(server)
-        for key, number in MEMBERS.under(self._shard, prefix, start):
+        for key, number in MEMBERS.under(self._shard, prefix, start, FIRST_PAGE_ROWS):
             host, name = parts_of(key[len(stem) :], str, str)
             yield f"{name}:{host}", int.from_bytes(number)
 

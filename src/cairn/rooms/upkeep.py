@@ -50,6 +50,7 @@ def release_resolvers(shard: Shard) -> None:
     for room in list(shard.local(OpenRooms).recent.values()):
         room.resolvers.forget_if_idle()
         room.chains.forget_if_idle()
+        room.ground.forget()
 
 
 @job(3600.0)

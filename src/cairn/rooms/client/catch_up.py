@@ -93,7 +93,7 @@ def _joined(
             stretch.add_heroes(news.summary)
     if (typing := typists.since(room.room_id, since)) is not None:
         news.typing = [user_id for user_id in typing if user_id not in viewer.ignored]
-    news.receipts = receipts_for(room, viewer, since, through)
+    news.receipts = receipts_for(room, viewer, since)
     news.devices = _devices(sight, question, want, through)
     known_to = None if question.since is None else since or 0
     news.presence = presence_in(room.shard, room.room_id, known_to)

@@ -6,11 +6,19 @@ pushed as a fresh start instead. That sends each reader to the shard.
 
 from cairn.cluster.shard import now_ms
 from cairn.protocol import names
+from cairn.protocol.client_format import gist_of
 from cairn.protocol.names import StateKey
-from cairn.rooms.client.alerts import alert_of
+from cairn.rooms.client.alerts import alert_of, may_highlight
 from cairn.rooms.client.cards import card_of
+from cairn.rooms.client.gists import keep_gist
 from cairn.rooms.client.own_events import Transaction, claim_transaction
-from cairn.rooms.client.rendering import StateEvent, has_url, render_entry, render_state
+from cairn.rooms.client.rendering import (
+    StateEvent,
+    has_url,
+    render_entry,
+    render_member,
+    render_state,
+)
 from cairn.rooms.client.sight import is_withheld, visibility_at
 from cairn.rooms.client.summary import SUMMARY_TYPES, summary_of
 from cairn.rooms.client.unread import remember_mentions
@@ -54,34 +62,41 @@ def _correct(room: Room, key: StateKey, number: int) -> None:
 
 @on_event
 def _publish_event(room: Room, entry: Entry) -> None:
+    shard, event = room.shard, entry.event
     transaction = claim_transaction(room, entry)
-    is_followed = ROOM.is_followed(room.shard, room.room_id)
-    if not is_followed and b'"m.mentions":{"' not in entry.event.json:
+    if not ROOM.is_followed(shard, room.room_id) and b'"m.mentions":{"' not in event.json:
         return
-    remember_mentions(room, alert := alert_of(room, entry))
+    if may_highlight(alert := alert_of(room, entry)):
+        remember_mentions(room, alert)
     if not _is_plain(room, entry):
-        ROOM.publish(room.shard, room.room_id, Start(entry.position, card_of(room)))
+        ROOM.publish(shard, room.room_id, Start(entry.position, card_of(room)))
     elif not is_withheld(room, entry):
-        ROOM.publish(room.shard, room.room_id, _line(room, entry, transaction, alert))
-        is_state = entry.event.state_key is not None
-        if is_state and (winner := room.state_number(entry.event.key)) != entry.number:
-            _correct(room, entry.event.key, winner)
+        ROOM.publish(shard, room.room_id, _line(room, entry, transaction, alert))
+        if event.state_key is None:
+            return
+        if (winner := room.history.newest(event.key).number) != entry.number:
+            _correct(room, event.key, winner)
+        elif event.type == names.MEMBER:
+            keep_gist(room, event.state_key, winner, gist_of(event))
 
 
 def _is_plain(room: Room, entry: Entry) -> bool:
-    if room.head.gaps and GAPS.get(room.shard, room.prefix + (entry.cursor or b"")) is not None:
+    head, before = room.head, entry.state_before
+    if head.gaps and GAPS.get(room.shard, room.prefix + (entry.cursor or b"")) is not None:
         return False
     return (
-        entry.state_after == room.current
-        or visibility_at(room, entry.state_before) in ("shared", "world_readable")
-        or entry.state_before == room.state_at(entry.position - 1)
+        entry.state_after == head.current
+        or visibility_at(room, before) in ("shared", "world_readable")
+        or before == room.state_at(entry.position - 1)
     )
 
 
 def _line(room: Room, entry: Entry, transaction: Transaction | None, alert: Alert) -> Line:
     event = entry.event
-    number = room.state_number((names.MEMBER, event.sender))
-    member = render_state(room, number) if number and number != entry.number else None
+    number = room.history.newest((names.MEMBER, event.sender)).number
+    member = None
+    if number and number != entry.number:
+        member = render_member(room, event.sender, number, may_write=True)
     changes_summary = event.state_key is not None and event.type in SUMMARY_TYPES
     return Line(
         entry.position,

@@ -43,10 +43,14 @@ class _Growth:
         """Remote receipts in each room since it was last trimmed."""
 
 
-def receipts_for(room: Room, viewer: Viewer, since: int | None, through: int) -> list[Receipt]:
-    """The newest receipts after `since`, and all of the viewer's own."""
+def receipts_for(room: Room, viewer: Viewer, since: int | None) -> list[Receipt]:
+    """The newest receipts after `since`, and all of the viewer's own.
+
+    They may be later than the reader's new token, and then come again. One that was within it may
+    have been replaced since, and the reader is owed one of the two.
+    """
     limit = MAX_IN_SNAPSHOT if since is None else MAX_KEPT
-    found = RECEIPTS.newest(room, since or 0, through, limit)
+    found = RECEIPTS.newest(room, since or 0, room.shard.position, limit)
     if len(found) == limit:
         own = own_receipts(room, viewer.user_id)
         found = [r for r in own if (since or 0) < r.position < found[0].position] + found

@@ -7,13 +7,16 @@ from lru import LRU
 
 from cairn.cluster.shard import Shard
 from cairn.protocol.canonical import JsonObject
-from cairn.protocol.client_format import client_json
+from cairn.protocol.client_format import Gist, client_json, gist_json
 from cairn.protocol.events import Event
+from cairn.protocol.names import MEMBER, StateKey
+from cairn.rooms.client.gists import gist_at
 from cairn.rooms.model import Entry
 from cairn.rooms.observers import Hook, on_redaction
 from cairn.rooms.room import Room
 
 MAX_CACHED_EVENTS = 4096
+MAX_REPLACED = 4096
 MAX_CACHED_EVENT_BYTES = 2048
 _OPENING = b'{"unsigned":{'
 
@@ -39,6 +42,8 @@ class StateEvent(msgspec.Struct, gc=False):
 class _Cache:
     def __init__(self, shard: Shard) -> None:
         self.events: LRU[tuple[bytes, int], StateEvent] = LRU(MAX_CACHED_EVENTS)
+        self.replaced: LRU[tuple[bytes, int], Gist] = LRU(MAX_REPLACED)
+        """For a reader who is a little behind, and so pages through what was lately pushed."""
 
 
 def render_state(room: Room, number: int) -> StateEvent:
@@ -52,20 +57,42 @@ def render_state(room: Room, number: int) -> StateEvent:
     return rendered
 
 
+def render_member(room: Room, user_id: str, number: int, may_write: bool = False) -> StateEvent:
+    """Like `render_state`, and seldom reads the vault. See `gist_at`."""
+    cache, place = room.shard.local(_Cache).events, (room.prefix, number)
+    if (rendered := cache.get(place)) is None:
+        gist = gist_at(room, key := (MEMBER, user_id), number, may_write)
+        rendered = StateEvent(gist.event_id, gist.sender, gist_json(gist, key))
+        if len(rendered.json) <= MAX_CACHED_EVENT_BYTES:
+            cache[place] = rendered
+    return rendered
+
+
+def _replaced(room: Room, key: StateKey, number: int) -> Gist:
+    cache, place = room.shard.local(_Cache).replaced, (room.prefix, number)
+    if (gist := cache.get(place)) is None:
+        gist = gist_at(room, key, number)
+        if len(gist.content) <= MAX_CACHED_EVENT_BYTES:
+            cache[place] = gist
+    return gist
+
+
 @on_redaction
 def _forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
-    room.shard.local(_Cache).events.pop((room.prefix, target.number), None)
+    cache = room.shard.local(_Cache)
+    cache.events.pop((room.prefix, target.number), None)
+    cache.replaced.pop((room.prefix, target.number), None)
 
 
 def render_entry(room: Room, entry: Entry, unsigned: JsonObject, *, with_room_id: bool) -> bytes:
     """A timeline event. `unsigned` must not be empty, and gains what every reader sees in it."""
     event = entry.event
-    if event.state_key is not None and entry.state_before is not None:
-        replaced = room.state_event(event.key, entry.state_before)
-        if replaced is not None:
-            unsigned["replaces_state"] = replaced.event_id
-            unsigned["prev_sender"] = replaced.sender
-            unsigned["prev_content"] = raw_content(replaced)
+    is_state = event.state_key is not None and entry.state_before is not None
+    if is_state and (number := room.state_number(key := event.key, entry.state_before)):
+        replaced = _replaced(room, key, number)
+        unsigned["replaces_state"] = replaced.event_id
+        unsigned["prev_sender"] = replaced.sender
+        unsigned["prev_content"] = msgspec.Raw(replaced.content)
     if entry.redacted_by and (redaction := room.entry(entry.redacted_by)):
         unsigned["redacted_because"] = msgspec.Raw(client_json(redaction.event))
     body = client_json(event, with_room_id=with_room_id)

@@ -26,6 +26,7 @@ class Typists:
         self._shard = shard
         self._rooms: dict[str, _Room] = {}
         self._active: set[str] = set()
+        self._changed: dict[str, _Room] = {}
         self._opened_at = shard.next_position()
         """Whoever has not read this far may have been told of typists by an earlier owner."""
 
@@ -38,7 +39,10 @@ class Typists:
         return users if position < (room.position if room else self._opened_at) else None
 
     def set(self, room_id: str, user_id: str, timeout_ms: int) -> bool:
-        """Start, prolong or (with no timeout) stop. Returns whether the user was typing."""
+        """Start, prolong or (with no timeout) stop. Returns whether the user was typing.
+
+        Call `publish` before the next pause.
+        """
         room = self._rooms.get(room_id) or _Room()
         was_typing = user_id in room.deadlines
         if not timeout_ms:
@@ -48,8 +52,14 @@ class Typists:
         if was_typing != (user_id in room.deadlines):
             self._rooms[room_id] = room
             self._active.add(room_id)
-            self._publish(room_id, room)
+            self._changed[room_id] = room
         return was_typing
+
+    def publish(self) -> None:
+        """One update for each room, however many of its typists have changed."""
+        for room_id, room in self._changed.items():
+            self._publish(room_id, room)
+        self._changed.clear()
 
     def expire(self) -> list[tuple[str, str]]:
         now = time.monotonic()
@@ -74,17 +84,25 @@ class Typists:
 def set_typing(shard: Shard, room_id: str, user_id: str, timeout_ms: int) -> None:
     """For a local user. A timeout of 0 stops it."""
     require_speaker(shard, room_id, user_id)
-    if shard.local(Typists).set(room_id, user_id, timeout_ms) or timeout_ms:
+    typists = shard.local(Typists)
+    was_typing = typists.set(room_id, user_id, timeout_ms)
+    typists.publish()
+    if was_typing or timeout_ms:
         _tell_servers(shard, room_id, user_id, is_typing=bool(timeout_ms))
 
 
 @unhurried
 @operation
 def receive_typing(shard: Shard, index: int, notices: list[tuple[str, str, bool]]) -> None:
-    for room_id, user_id, is_typing in notices:
-        if room_of_speaker(shard, room_id, user_id):
-            shard.local(Typists).set(room_id, user_id, REMOTE_TIMEOUT_MS if is_typing else 0)
+    allowed = []
+    for notice in notices:
+        if room_of_speaker(shard, notice[0], notice[1]):
+            allowed.append(notice)
         shard.pause()
+    typists = shard.local(Typists)
+    for room_id, user_id, is_typing in allowed:
+        typists.set(room_id, user_id, REMOTE_TIMEOUT_MS if is_typing else 0)
+    typists.publish()
 
 
 @job(1.0)

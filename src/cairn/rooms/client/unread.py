@@ -17,7 +17,7 @@ from cairn.cluster.shard import Shard
 from cairn.cluster.tables import Keep, Records, Retention
 from cairn.protocol import names
 from cairn.protocol.client_format import client_event
-from cairn.rooms.client.alerts import has_stock_rules, may_highlight, occasion_of
+from cairn.rooms.client.alerts import has_stock_rules, occasion_of
 from cairn.rooms.client.news import MAX_UNREAD, Unread, Viewer
 from cairn.rooms.client.push_rules import HIGHLIGHT, SILENT, Actions, level_of, rules_of
 from cairn.rooms.client.receipts import own_receipts
@@ -77,8 +77,7 @@ class _Cache:
 
 
 def remember_mentions(room: Room, alert: Alert) -> None:
-    if not may_highlight(alert):
-        return
+    """For an alert that `may_highlight`."""
     for user_id in [EVERYONE] if alert.level == HIGHLIGHT else set(alert.mentions):
         if user_id == EVERYONE or room.membership(user_id) == "join":
             kept = MENTIONS.get(room.shard, room.room_id, user_id) or []

@@ -42,7 +42,7 @@ def has_step(lag: Lag, version: StateVersion) -> bool:
 
 
 class Lags:
-    """Everything here needs the room's lock. Only `after_step` never pauses."""
+    """Everything here but `get` needs the room's lock. Only it and `after_step` never pause."""
 
     def __init__(
         self, shard: Shard, version: RoomVersion, graph: AuthGraph, history: StateHistory
@@ -54,6 +54,16 @@ class Lags:
         self._owner = new_owner()
         self._low = self._high = 0
         """Every trunk version after the first, up to the second, is known to be a step."""
+
+    def get(self, state: StateVersion, key: StateKey) -> int:
+        """As `StateHistory.get`, but a state that lags is mostly read without indexing its line."""
+        if state > LAST_TRUNK_VERSION and (lag := _lags.get(self._owner + state)) and lag[0] >= 0:
+            newest = self._history.newest(key)
+            if has_step(lag, newest.since):
+                return newest.number
+            if has_step(lag, newest.previous_since):
+                return newest.previous
+        return self._history.get(state, key)
 
     def union(self, states: Iterable[StateVersion], start: Lag | None = None) -> Lag | None:
         """The resolution of the states and `start`, or None if one of them does not just lag."""

@@ -1,0 +1,53 @@
+"""The few current state events that every event in a room is judged and shown by."""
+
+from typing import Final
+
+from msgspec import Struct
+
+from cairn.protocol import names
+from cairn.protocol.events import Event
+from cairn.protocol.names import StateKey
+from cairn.rooms.event_store import EventStore
+from cairn.rooms.history import StateHistory
+
+GROUND_KEYS: Final = frozenset(
+    {
+        names.CREATE_KEY,
+        names.POWER_LEVELS_KEY,
+        names.JOIN_RULES_KEY,
+        names.SERVER_ACL_KEY,
+        names.HISTORY_VISIBILITY_KEY,
+        ("m.room.name", ""),
+        ("m.room.avatar", ""),
+        ("m.room.canonical_alias", ""),
+    }
+)
+
+
+class Held(Struct, gc=False):
+    number: int
+    event: Event | None
+
+
+class Ground(dict[StateKey, Held]):
+    """Index it with one of `GROUND_KEYS`. A miss may suspend, and is current when it returns.
+
+    Whatever changes one of those keys, or redacts an event, calls `forget` in the same step.
+    """
+
+    def __init__(self, events: EventStore, history: StateHistory) -> None:
+        self._events = events
+        self._history = history
+        self._changes = 0
+
+    def forget(self) -> None:
+        self._changes += 1
+        self.clear()
+
+    def __missing__(self, key: StateKey) -> Held:
+        while True:
+            changes, number = self._changes, self._history.newest(key).number
+            held = Held(number, self._events.event(number) if number else None)
+            if changes == self._changes:
+                self[key] = held
+                return held

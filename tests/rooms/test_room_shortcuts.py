@@ -1,0 +1,157 @@
+"""What spares a busy room's owner some work must never change an answer."""
+
+import json
+
+import pytest
+
+from cairn.protocol.errors import MatrixError
+from cairn.rooms import event_store
+from cairn.rooms.client import catch_up, live, receipts
+from cairn.rooms.client.gists import GISTS
+from cairn.rooms.client.news import View, Viewer
+from cairn.rooms.client.standing import standing_of
+from cairn.rooms.client.updates import Line
+from cairn.rooms.history import LAST_TRUNK_VERSION
+from cairn.rooms.model import Verdict
+from cairn.rooms.registry import require_room, room_ids
+from tests.rooms.room_rig import ADA, BEN, Branch, events_of, new_room, receive, room_of, say
+from tests.rooms.test_room_lag import Crowd
+
+GUEST = "@guest:other.test"
+
+
+def the_room(shard):
+    return require_room(shard, next(room_ids(shard)))
+
+
+@pytest.fixture
+def lines(monkeypatch):
+    """What would be pushed to a front that followed every room."""
+    pushed = []
+    monkeypatch.setattr(live.ROOM, "is_followed", lambda *_: True)
+    monkeypatch.setattr(
+        live.ROOM, "publish", lambda _, __, new: isinstance(new, Line) and pushed.append(new)
+    )
+    return pushed
+
+
+@pytest.fixture
+def bodies_read(monkeypatch):
+    read, original = [], event_store.EventStore.read
+
+    def noting(store, number):
+        found = original(store, number)
+        read.append(json.loads(found[1]).get("state_key"))
+        return found
+
+    monkeypatch.setattr(event_store.EventStore, "read", noting)
+    return read
+
+
+def test_a_live_event_reads_no_old_member_event(on_shard, lines, bodies_read):
+    branches = []
+
+    def join(shard):
+        branches.append(branch := Branch(room := new_room(shard)))
+        receive(room, branch.member(GUEST, displayname="First"))
+
+    def speak_and_rename(shard):
+        bodies_read.clear()
+        branch = branches[0]
+        receive(the_room(shard), branch.say(GUEST), branch.member(GUEST, displayname="Second"))
+
+    on_shard(join, speak_and_rename)
+    joined, said, renamed = lines[-3:]
+    shown = json.loads(joined.json)
+    del shown["unsigned"]
+    assert json.loads(said.member) == shown
+    assert json.loads(renamed.json)["unsigned"] == {
+        "membership": "join",
+        "replaces_state": joined.event_id,
+        "prev_sender": GUEST,
+        "prev_content": {"displayname": "First", "membership": "join"},
+    }
+    assert GUEST not in bodies_read
+
+
+def test_a_gist_that_is_out_of_date_is_replaced(on_shard, lines, bodies_read, monkeypatch):
+    def rename_unheard(shard):
+        room = new_room(shard)
+        with room.writing(), monkeypatch.context() as patch:
+            patch.setattr(live.ROOM, "is_followed", lambda *_: False)
+            room.send(ADA, "m.room.member", {"membership": "join", "displayname": "New"}, ADA)
+
+    on_shard(rename_unheard, lambda s: say(the_room(s)), lambda s: say(the_room(s)))
+    assert [json.loads(line.member)["content"]["displayname"] for line in lines[-2:]] == ["New"] * 2
+    assert bodies_read.count(ADA) == 1
+
+
+def test_a_redacted_name_leaves_the_gists(on_shard, lines):
+    def redact(shard):
+        room = new_room(shard)
+        with room.writing():
+            named = room.send(BEN, "m.room.member", {"membership": "join", "displayname": "X"}, BEN)
+            assert any(b"displayname" in row for _, row in GISTS.under(shard))
+            room.send(ADA, "m.room.redaction", {"redacts": named.event.event_id})
+        assert not any(b"displayname" in row for _, row in GISTS.under(shard))
+
+    on_shard(redact, lambda shard: say(the_room(shard), sender=BEN))
+    assert json.loads(lines[-1].member)["content"] == {"membership": "join"}
+
+
+def test_new_and_redacted_settings_count_at_once(on_shard):
+    def work(shard):
+        room = new_room(shard, "10")
+        with room.writing():
+            room.send(BEN, "m.room.member", {"membership": "join"}, BEN)
+            name = room.send(ADA, "m.room.name", {"name": "Rude"}, "").event
+            assert room.state_event(name.key).content == {"name": "Rude"}
+            room.send(ADA, "m.room.redaction", {"redacts": name.event_id})
+            assert room.state_event(name.key).content == {}
+            say(room, sender=BEN)
+            room.send(ADA, "m.room.power_levels", {"users": {ADA: 100}, "events_default": 1}, "")
+            last = room.last_number
+            with pytest.raises(MatrixError, match="power level 1"):
+                say(room, sender=BEN)
+            assert room.last_number == last
+        assert receive(room, Branch(room).say(BEN))[0].verdict is Verdict.REJECTED
+
+    on_shard(work)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_lagging_state_reads_as_it_is_stored(on_shard, seed):
+    crowd = Crowd(seed, "12", [0, 0.03][seed % 2])
+    crowd.set_up()
+    for _ in range(70):
+        crowd.step()
+
+    def work(shard):
+        room, states = room_of(shard, crowd.graph), set()
+        for event in events_of(crowd.graph).values():
+            states.update(room.events.record(receive(room, event)[0].number).states)
+            for key, _ in room.state_items():
+                for state in states:
+                    assert room.state_number(key, state) == room.history.get(state, key)
+        assert sum(state > LAST_TRUNK_VERSION for state in states) > 10
+
+    on_shard(work)
+
+
+def test_a_sync_that_overlaps_a_new_receipt_still_has_one(on_shard, monkeypatch):
+    def work(shard):
+        room = new_room(shard)
+        first, second = (say(room).event.event_id for _ in range(2))
+        receipts.add_receipt(shard, room.room_id, ADA, "m.read", first, "")
+
+        def overtaken(*arguments):
+            receipts.add_receipt(shard, room.room_id, ADA, "m.read", second, "")
+            return receipts.receipts_for(*arguments)
+
+        monkeypatch.setattr(catch_up, "receipts_for", overtaken)
+        want = catch_up.Want(room.room_id, standing_of(room, ADA).position)
+        question = catch_up.Question(Viewer(ADA), [View(1)], [want], None)
+        (news,) = catch_up.catch_up(shard, 0, question).joined
+        assert [receipt.event_id for receipt in news.receipts] == [second]
+
+    on_shard(work)
