@@ -8,6 +8,7 @@ from functools import cached_property
 
 import aiohttp
 from aiohttp.abc import AbstractResolver
+from aiohttp.connector import Connection
 from yarl import URL
 
 from cairn.federation.errors import Unreachable
@@ -28,6 +29,17 @@ class Answer:
     status: int
     headers: Mapping[str, str]
     body: bytes
+
+
+class _Request(aiohttp.ClientRequest):
+    async def send(self, conn: Connection) -> aiohttp.ClientResponse:
+        """Have TLS read nothing ahead while the answer's reader is pausing.
+
+        If a peer closes its socket without ending TLS, uvloop drops what it has not decrypted.
+        """
+        if set_limits := getattr(conn.transport, "set_read_buffer_limits", None):
+            set_limits(high=1, low=0)
+        return await super().send(conn)
 
 
 class WebClient:
@@ -54,6 +66,7 @@ class WebClient:
         )
         return aiohttp.ClientSession(
             connector=connector,
+            request_class=_Request,
             cookie_jar=aiohttp.DummyCookieJar(),
             headers={"User-Agent": USER_AGENT},
             # A small compressed answer could otherwise swell past every limit.
