@@ -1,9 +1,11 @@
 """While their views differ, two fronts may both send to one server. That may cost only repeats."""
 
+import asyncio
+from functools import partial
 from types import SimpleNamespace
 
-from cairn.rooms.remote.lanes import LANES
-from cairn.rooms.remote.outbound_log import DurableEdu, OutboundLog, Pdu, Place
+from cairn.rooms.remote.lanes import LANES, Recipients, lane_of
+from cairn.rooms.remote.outbound_log import IDLE_POLL_S, DurableEdu, OutboundLog, Pdu, Place
 from cairn.services.federation.destination import Destination, Parcel
 from tests.rigs.local import LocalCluster
 
@@ -46,3 +48,22 @@ async def test_a_room_is_sent_again_once_another_front_has_ended_the_absence():
     await destination._check_absence()
     destination.add(parcel)
     assert list(destination.pdus) == [parcel]
+
+
+async def test_a_poll_from_before_a_change_of_lanes_hides_no_other(tmp_path):
+    """The old poll has every lane. Waking it once made the new ones seem awake too."""
+    low, high = sorted(["b.test", "c.test"], key=lane_of)
+    lower = (2 << lane_of(low)) - 1
+    async with LocalCluster(tmp_path, shards=1) as local:
+        shard = await local.shard(0)
+        log = await shard.run(lambda: shard.local(OutboundLog))
+        masks = {"old": EVERY_LANE, "low": lower, "high": EVERY_LANE ^ lower}
+        polls = {
+            name: shard.run(partial(log.pull, name, mask, Place())) for name, mask in masks.items()
+        }
+        await asyncio.sleep(0.1)
+        for name, server in (("low", low), ("high", high)):
+            await shard.run(partial(log.mention, Recipients([server]), b"{}"))
+            pulled = await asyncio.wait_for(polls[name], IDLE_POLL_S / 2)
+            assert pulled.mentions == [(b"{}", [server])]
+        await polls["old"]

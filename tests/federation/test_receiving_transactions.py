@@ -59,6 +59,17 @@ async def test_oversized_and_unsigned_transactions_are_refused(scene, peers):
     impostor.close()
 
 
+async def test_a_large_transaction_is_taken_in_parts(scene):
+    events = [scene.say(f"{number:02}" * 20_000) for number in range(50)]
+    message = {scene.alice.user_id: {"*": {"n": 1}}}
+    content = {"sender": scene.bob, "type": "t", "message_id": "m", "messages": message}
+    edus = [{"edu_type": "m.direct_to_device", "content": content}]
+    assert await scene.link.send(events, edus) == {}
+    assert await bodies(scene.alice, scene.room.id) == [e.pdu["content"]["body"] for e in events]
+    assert (await scene.alice.sync(0))["to_device"]["events"][0]["content"] == {"n": 1}
+    assert (await put(scene.link, [events[0].pdu] * 51)).status == 400
+
+
 async def test_an_acl_shuts_a_server_out(cairn, peers, new_user):
     scene = await Scene.set(await new_user(cairn), peers, name=f"localhost:{free_port()}")
     event = scene.say("too late")

@@ -1,10 +1,12 @@
-"""The canonical form of a large transaction, made one PDU or EDU at a time.
+"""Reading a large transaction a few PDUs or EDUs at a time.
 
 Parsed JSON can take 25 times the memory of its text. The signature covers the canonical form, so
-this is what a sender can make us do before we know who it is.
+a sender can make us build that before we know who it is.
 """
 
 import asyncio
+from collections.abc import Iterator
+from typing import Any
 
 import msgspec
 from msgspec import Raw
@@ -14,6 +16,7 @@ from cairn.protocol.canonical import decode_json, encode_canonical
 from cairn.protocol.errors import bad_json, too_large
 
 MAX_PIECE_BYTES = 1 << 20
+PART_BYTES = 256 << 10
 _LISTS = ("pdus", "edus")
 
 # Unlike a list with a maximum length, this stops reading at the first item too many.
@@ -27,7 +30,7 @@ _Lists = msgspec.defstruct("Lists", [(name, _Items | None, None) for name in _LI
 
 
 async def canonical_in_pieces(body: bytes) -> bytes:
-    lists = _split(body)
+    lists = split(body)
     fields = []
     for name, value in sorted(msgspec.json.decode(body, type=dict[str, Raw]).items()):
         text = await _canonical_list(lists[name]) if name in lists else await _canonical(value)
@@ -35,7 +38,24 @@ async def canonical_in_pieces(body: bytes) -> bytes:
     return b"{%b}" % b",".join(fields)
 
 
-def _split(body: bytes) -> dict[str, list[Raw]]:
+def parsed_in_parts(items: list[Raw]) -> Iterator[list[Any]]:
+    """Each list is emptied when the next is asked for."""
+    part: list[Any] = []
+    size = 0
+    for item in items:
+        if part and size + len(item) > PART_BYTES:
+            yield part
+            part.clear()
+            size = 0
+        part.append(decode_json(item))
+        size += len(item)
+    if part:
+        yield part
+        part.clear()
+
+
+def split(body: bytes) -> dict[str, list[Raw]]:
+    """The text of each of its `pdus` and `edus`."""
     try:
         body.decode()
         found = msgspec.structs.asdict(msgspec.json.decode(body, type=_Lists))

@@ -22,7 +22,7 @@ T = TypeVar("T")
 class Signed:
     origin: str
     content: JsonObject
-    """The body, or an empty object if there was none."""
+    """The body, or an empty object if there was none or it is too large to parse whole."""
 
     def parse(self, kind: type[T]) -> T:
         try:
@@ -59,7 +59,7 @@ async def identify(request: Request) -> tuple[Claim, bytes]:
 
 async def check_signature(request: Request, claim: Claim, key: bytes, body: bytes) -> Signed:
     front = request.front
-    content: JsonObject | None = None
+    content: JsonObject = {}
     if len(body) > MAX_JSON_BYTES:
         canonical = await canonical_in_pieces(body)
     else:
@@ -70,4 +70,4 @@ async def check_signature(request: Request, claim: Claim, key: bytes, body: byte
     if not verify_signature(key, signed, claim.signature):
         raise unauthorised("The request's signature is wrong")
     front.service(Sightings).note(claim.origin)
-    return Signed(claim.origin, decode_object(body) if content is None else content)
+    return Signed(claim.origin, content)

@@ -4,7 +4,7 @@ import orjson
 
 from cairn.api.federation.auth import check_signature, identify
 from cairn.api.federation.intake import Intake
-from cairn.api.http import Reply, Request, route
+from cairn.api.http import MAX_JSON_BYTES, Reply, Request, route
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS
 from cairn.protocol.parsing import MAX_EVENT_BYTES
 from cairn.services.federation.receiver import Receiver
@@ -20,7 +20,11 @@ async def send(request: Request, transaction_id: str) -> Reply:
     await intake.enter(claim.origin, len(body))
     try:
         signed = await check_signature(request, claim, key, body)
-        results = await request.front.service(Receiver).receive(signed.origin, signed.content)
+        receiver = request.front.service(Receiver)
+        if len(body) > MAX_JSON_BYTES:
+            results = await receiver.receive_in_parts(signed.origin, body)
+        else:
+            results = await receiver.receive(signed.origin, signed.content)
     finally:
         intake.leave(claim.origin, len(body))
     return orjson.dumps({"pdus": results})

@@ -137,7 +137,7 @@ def _end_for(sight: Sight) -> Cursor:
 def _walk_back(
     sight: Sight, start: Cursor, stop: Cursor | None, walk: Walk
 ) -> tuple[Chunk, list[Entry]]:
-    head, trail = sight.room.head, Trail.of(walk.start, start)
+    head, trail = sight.room.head, Trail.of(sight.room, walk.start, start)
     while True:
         moves = head.moves
         chunk, entries = _walk(sight, start, stop, walk, trail)

@@ -17,6 +17,7 @@ from cairn.rooms.client.news import ANY, News, View
 from cairn.rooms.client.rendering import render_state
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.summary import SUMMARY_TYPES, heroes_for
+from cairn.rooms.client.trails import Trail
 from cairn.rooms.client.updates import Summary
 from cairn.rooms.model import EMPTY_STATE, START, Entry, StateVersion
 
@@ -55,12 +56,15 @@ class Stretch:
         self._shows_state = was_in
 
     def add_timeline(self) -> None:
+        moves = self._room.head.moves
         newest_first = self._read_back()
         if not self._view.state_after and self._shows_state:
             self._stop_at_loser(newest_first)
         entries = self._entries = newest_first[::-1]
         self._news.timeline = [self._sight.render(entry, with_room_id=False) for entry in entries]
         self._news.prev_batch = cursor_token((entries[0].cursor or START) if entries else self._end)
+        if entries and moves == self._room.head.moves:
+            self._news.prev_batch += Trail(self._end).suffix(moves, has_gone_on=True)
 
     def add_state(self, *, full: bool) -> bool:
         """Returns whether the room's summary may have changed."""

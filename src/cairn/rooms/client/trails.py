@@ -9,6 +9,7 @@ from typing import Self
 
 from msgspec import Struct
 
+from cairn.rooms.client.cursors import cursor_from
 from cairn.rooms.model import Cursor, Entry
 from cairn.rooms.room import Room
 
@@ -22,8 +23,11 @@ class Trail(Struct, frozen=True):
     """A count of moves and an upper end. Each reaches down to the next, and the last to `low`."""
 
     @classmethod
-    def of(cls, token: str | None, cursor: Cursor) -> Self:
+    def of(cls, room: Room, token: str | None, cursor: Cursor) -> Self:
         """For a token that `cursor_from` has accepted."""
+        if token and token[0] == "p" and "_" in token:
+            # Events are pushed as they arrive, so this sync showed them whenever they moved.
+            return cls(cursor, ((0, cursor_from(room, "p" + token.partition("_")[2])),))
         parts = (part.partition("-") for part in (token or "").split("_")[1:])
         return cls(cursor, tuple((int(moves), bytes.fromhex(high)) for moves, _, high in parts))
 

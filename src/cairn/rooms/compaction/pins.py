@@ -5,7 +5,7 @@ parents in turn. So a cut keeps two generations behind anything we may still pus
 generation, the boundary layer, behind everything that stays in the timeline.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING
 
 from cairn.cluster.shard import now_ms
@@ -14,6 +14,9 @@ from cairn.rooms.schema import FAR_CHILDREN, PINNED, PINS
 
 if TYPE_CHECKING:
     from cairn.rooms.room import Room
+
+OWED: list[Callable[["Room"], Iterable[str]]] = []
+"""Each gives the events that a peer may ask for, in order to accept what is on its way to it."""
 
 
 def add(room: "Room", event_ids: Iterable[str], for_s: int) -> None:
@@ -28,7 +31,7 @@ def needed(room: "Room", cut: int, extremities: list[int]) -> set[int]:
     head = room.head
     pushed = {tip.number for tip in (*head.tips, head.own_tip) if tip is not None}
     pushed.update(extremities, _lasting(room))
-    parents = _parents(room, pushed)
+    parents = _parents(room, pushed) | _owed(room)
     listed = parents | set(range(cut + 1, min(cut + NEAR, head.last) + 1))
     kept = pushed | parents | _parents(room, listed) | _with_far_children(room, cut)
     return {number for number in kept if number <= cut}
@@ -36,6 +39,11 @@ def needed(room: "Room", cut: int, extremities: list[int]) -> set[int]:
 
 def held(room: "Room") -> list[int]:
     return [int.from_bytes(key[-8:]) for key, _ in PINNED.under(room.shard, room.prefix)]
+
+
+def _owed(room: "Room") -> set[int]:
+    records = (room.events.find(event_id) for owed in OWED for event_id in owed(room))
+    return {record.number for record in records if record is not None}
 
 
 def _lasting(room: "Room") -> list[int]:

@@ -23,11 +23,13 @@ from cairn.cluster.connection import Connection, pack
 from cairn.cluster.operations import operation
 from cairn.cluster.shard import Call, Shard
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Missing
 from cairn.rooms.registry import require_room
 from cairn.rooms.remote.backlog import FIRST_STRIDE, Hole
 from cairn.rooms.remote.gaps import Step, Survey, survey_of
 from cairn.rooms.remote.inbox import UNVERIFIED, Inbox
+from cairn.rooms.remote.left_out import NO_ORIGIN, has_left_out, rooms_with_left_out
 from cairn.rooms.remote.releasing import arrival_in, copy_of, release_later, sort_trays
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
@@ -56,10 +58,12 @@ class Blocked(msgspec.Struct):
     may_cross: bool
     """Whether a peer's word for the state may be taken, if the parents cannot be had."""
     stuck_s: float
+    left_out_server: str = ""
+    """Its sender's server, if our join had to leave out events from there."""
 
 
 class Errand(msgspec.Struct):
-    """With no survey, it is to verify the tray's events whose keys could not be fetched."""
+    """With no survey, it is to verify the events whose keys could not be fetched before."""
 
     room_id: str
     origin: str
@@ -99,6 +103,8 @@ class Errands:
         self._sorting: dict[str, bool] = {}
         """For each room being sorted, whether that must be done once more."""
         self._verifying: dict[tuple[str, str], asyncio.Event] = {}
+        for room_id in rooms_with_left_out(shard):
+            self._inbox.ask_to_verify(room_id, NO_ORIGIN)
         shard.tasks.repeat(self._look, 0)
 
     def attend(self, front: Connection) -> None:
@@ -260,7 +266,10 @@ class Errands:
             return None
         may_cross = hole.origin == server and not hole.is_behind
         stuck_s = time.monotonic() - hole.since
-        return Blocked(child.event_id, Missing(parents, missing.auth_events), may_cross, stuck_s)
+        blocked = Blocked(child.event_id, Missing(parents, missing.auth_events), may_cross, stuck_s)
+        if copy and has_left_out(self._shard, room.room_id, server_of(copy[1].sender)):
+            blocked.left_out_server = server_of(copy[1].sender)
+        return blocked
 
     async def _send(self, errand: Errand) -> bool:
         """Whether it was of any help."""
@@ -288,7 +297,7 @@ class Errands:
 
     async def _verify(self, room_id: str, origin: str) -> None:
         has_news, rest_s = self._verifying[room_id, origin], 0.0
-        while any(UNVERIFIED.under(self._shard, room_id, origin)):
+        while self._awaits_keys(room_id, origin):
             has_news.clear()
             if not await self._send(Errand(room_id, origin)):
                 rest_s = _longer(rest_s)
@@ -296,6 +305,11 @@ class Errands:
                 with suppress(TimeoutError):
                     await asyncio.wait_for(has_news.wait(), rest_s - FIRST_REST_S)
         del self._verifying[room_id, origin]
+
+    def _awaits_keys(self, room_id: str, origin: str) -> bool:
+        if origin == NO_ORIGIN:
+            return has_left_out(self._shard, room_id)
+        return any(UNVERIFIED.under(self._shard, room_id, origin))
 
 
 def _longer(rest_s: float) -> float:

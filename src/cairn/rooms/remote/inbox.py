@@ -64,8 +64,8 @@ class Inbox:
             room_id, origin = parts_of(key, str, str)
             self._tray(room_id, origin).size = size
             self._size += size
-            self._tell().unsorted.add(room_id)
-            self._tell().unverified.add((room_id, origin))
+            self.ask_to_sort(room_id)
+            self.ask_to_verify(room_id, origin)
 
     def origins(self, room_id: str) -> list[str]:
         return list(self._trays.get(room_id, ()))
@@ -126,6 +126,9 @@ class Inbox:
         if UNVERIFIED.get(self._shard, room_id, origin, event_id) is None:
             UNVERIFIED.put(self._shard, room_id, origin, event_id, value=json)
             self._resize(room_id, origin, len(json))
+        self.ask_to_verify(room_id, origin)
+
+    def ask_to_verify(self, room_id: str, origin: str) -> None:
         self._tell().unverified.add((room_id, origin))
 
     def remove_unverified(self, room_id: str, origin: str, event_id: str) -> None:

@@ -10,6 +10,7 @@ from cairn.rooms.registry import open_room, require_room, room_for_import
 from cairn.rooms.remote.gaps import unplaced
 from cairn.rooms.remote.inbox import Inbox
 from cairn.rooms.remote.intents import end_join, join_under_way
+from cairn.rooms.remote.left_out import forget_left_out
 from cairn.rooms.remote.receiving import hold
 from cairn.rooms.remote.releasing import ARRIVALS, Arrival, release_children
 
@@ -26,6 +27,7 @@ def join_status(shard: Shard, room_id: str, user_id: str) -> tuple[bool, bool, b
 def begin_import(shard: Shard, room_id: str, version: str, join_id: str) -> None:
     room = room_for_import(shard, room_id, room_version(version))
     with room.writing():
+        forget_left_out(shard, room_id)
         room.begin_import(join_id)
 
 

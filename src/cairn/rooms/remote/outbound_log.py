@@ -138,6 +138,14 @@ class OutboundLog:
             self._write(row, recipients)
             self._wake(recipients.mask, is_urgent=isinstance(row, DurableEdu))
 
+    def events_owed(self, room_id: str) -> list[tuple[Event, Recipients]]:
+        """Those of a room's events that some server is not yet known to have."""
+        return [
+            (row.event, recipients)
+            for row, recipients in self._rows[max(self._horizon() + 1 - self._first, 0) :]
+            if isinstance(row, Pdu) and row.event.room_id == room_id
+        ]
+
     def server_changed(self, change: ServerChange) -> None:
         """Call this in the step that changes the room's servers."""
         if (known := self._rooms.get(change.room_id)) is not None:

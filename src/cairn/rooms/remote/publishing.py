@@ -1,10 +1,12 @@
 """Putting a room's events into the outbound log, in the step that stores them."""
 
 from collections import Counter
+from collections.abc import Iterator
 
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_server_name, server_of
-from cairn.rooms.model import Entry, StateChange
+from cairn.rooms.compaction import pins
+from cairn.rooms.model import Entry, Found, StateChange
 from cairn.rooms.observers import on_event, on_state_change
 from cairn.rooms.remote.intents import is_being_joined_by
 from cairn.rooms.remote.outbound_log import OutboundLog, Pdu, ServerChange
@@ -38,6 +40,23 @@ def _track_servers(room: Room, changes: list[StateChange]) -> None:
             room.shard.local(OutboundLog).server_changed(
                 ServerChange(room.room_id, server, count > 0)
             )
+
+
+def _parents_owed(room: Room) -> Iterator[str]:
+    """A peer has our own events from the log, in order. Those of others it may have to fetch.
+
+    It asks for them by naming their child, which must therefore stay too.
+    """
+    for event, recipients in room.shard.local(OutboundLog).events_owed(room.room_id):
+        for parent in event.prev_events:
+            if isinstance(found := room.lookup(parent), Found):
+                server = server_of(found.entry.event.sender)
+                if server != room.shard.server_name and not recipients.is_only(server):
+                    yield from (parent, event.event_id)
+        room.shard.pause()
+
+
+pins.OWED.append(_parents_owed)
 
 
 def _is_relayed(room: Room, event: Event) -> bool:

@@ -21,7 +21,9 @@ from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.model import StateVersion
 from cairn.rooms.remote.errands import ERRAND, Blocked, Errand, attend
 from cairn.rooms.remote.gaps import Step, Survey, cross, stash
+from cairn.rooms.remote.left_out import NO_ORIGIN
 from cairn.rooms.remote.receiving import settle_unverified, unverified_events, version_of
+from cairn.services.federation.left_out import retry_left_out
 from cairn.services.federation.source import Source
 from cairn.services.federation.verifier import KeysUnavailable, Verifier
 from cairn.services.front import Front, standing
@@ -83,7 +85,11 @@ class _Run:
         """Whether it was of any help."""
         errand = self._errand
         try:
-            return await (self._unblock(errand.survey) if errand.survey else self._verify_held())
+            if errand.survey:
+                return await self._unblock(errand.survey)
+            if errand.origin == NO_ORIGIN:
+                return await retry_left_out(self._front, errand.room_id)
+            return await self._verify_held()
         except MatrixError as error:
             logger.info(
                 "Events from %s in %s must wait: %s", errand.origin, errand.room_id, error.message
@@ -119,6 +125,9 @@ class _Run:
             Source(self._front, server, self._room_id, survey)
             for server in (errand.origin, *errand.others)
         ]
+        # Before any of these is judged, or its sender would seem not to be in the room.
+        for server in {b.left_out_server for b in errand.blocked if b.left_out_server}:
+            await retry_left_out(self._front, self._room_id, server)
         wanted = {parent: b.event_id for b in errand.blocked for parent in b.missing.parents}
         failure = None
         for source in (origin, *others) if wanted else ():

@@ -34,6 +34,7 @@ from cairn.services.federation.large_answers import (
     proves_version,
     store_state,
 )
+from cairn.services.federation.left_out import keep_unimported
 from cairn.services.federation.outside import remote
 from cairn.services.federation.previews import stripped_state
 from cairn.services.federation.signer import Signer
@@ -220,14 +221,17 @@ class _Handshake:
         # A room's version is fixed by its first import, so a wrong one would bar every later join.
         if not await proves_version(answer, room_id, version, Verifier(self._front)):
             raise Unreachable(server, "Its state has no create event of the version that it named")
+        verifier = Verifier(self._front)
         try:
             await self._call(joining.begin_import, room_id, name, join.event_id)
-            await store_state(answer, room_id, version, Verifier(self._front), store)
+            await store_state(answer, room_id, version, verifier, store)
             await self._call(joining.finish_import, room_id, name, join)
         except MatrixError as error:
             raise Unreachable(
                 server, f"Its state of the room is unsound: {error.message}"
             ) from None
+        if verifier.is_missing_keys:
+            await keep_unimported(self._front, answer, room_id, version)
 
     async def _add_join(self, server: str, join: Event) -> None:
         if await self._call(joining.add_own_join, self._room_id, join, server):

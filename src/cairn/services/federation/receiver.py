@@ -6,14 +6,16 @@ fails the whole request, which the sender repeats; it would never repeat a per-e
 
 import asyncio
 import logging
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Sized
 from contextlib import suppress
 from operator import attrgetter
 from typing import Any
 
 from lru import LRU
+from msgspec import Raw
 
 from cairn.accounts.memberships import PENDING, membership_in, record_remote
+from cairn.federation.large_transactions import parsed_in_parts, split
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.protocol.errors import MatrixError, bad_json
@@ -32,6 +34,7 @@ from cairn.rooms.remote.releasing import is_passing
 from cairn.services.federation.edus import EDU_HANDLERS
 from cairn.services.federation.verifier import KeysUnavailable, Verifier
 from cairn.services.front import Front
+from cairn.storage.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 
@@ -56,8 +59,7 @@ class Receiver:
         pdus, edus = transaction.get("pdus") or [], transaction.get("edus") or []
         if not isinstance(pdus, list) or not isinstance(edus, list):
             raise bad_json("pdus and edus must be arrays")
-        if len(pdus) > MAX_PDUS or len(edus) > MAX_EDUS:
-            raise bad_json(f"A transaction holds at most {MAX_PDUS} PDUs and {MAX_EDUS} EDUs")
+        _check_counts(pdus, edus)
         contents = _by_type(edus)
         for edu_type in [name for name in contents if EDU_HANDLERS[name].is_durable]:
             await self._handle_edus(origin, edu_type, contents.pop(edu_type))
@@ -67,6 +69,27 @@ class Receiver:
             self._loose_handlers += 1
             self._front.tasks.spawn(self._handle_loose_edus(origin, contents))
         return results
+
+    async def receive_in_parts(self, origin: str, body: bytes) -> JsonObject:
+        """The same steps in the same order, with little of the body parsed at a time."""
+        results: JsonObject = {}
+        lists = split(body)
+        pdus, edus = lists.get("pdus", []), lists.get("edus", [])
+        _check_counts(pdus, edus)
+        await self._handle_edus_in_parts(origin, edus, is_durable=True)
+        for part in parsed_in_parts(pdus):
+            results |= await self._receive_pdus(origin, part)
+            await asyncio.sleep(0)
+        with suppress(MatrixError, Unavailable):
+            await self._handle_edus_in_parts(origin, edus, is_durable=False)
+        return results
+
+    async def _handle_edus_in_parts(self, origin: str, edus: list[Raw], is_durable: bool) -> None:
+        for part in parsed_in_parts(edus):
+            for edu_type, contents in _by_type(part).items():
+                if EDU_HANDLERS[edu_type].is_durable == is_durable:
+                    await self._handle_edus(origin, edu_type, contents)
+            await asyncio.sleep(0)
 
     async def _handle_edus(self, origin: str, edu_type: str, contents: list[JsonObject]) -> None:
         try:
@@ -174,6 +197,11 @@ class Receiver:
             return False
         await self._cluster.call(record_remote, user_id, event, known.room_version, [])
         return True
+
+
+def _check_counts(pdus: Sized, edus: Sized) -> None:
+    if len(pdus) > MAX_PDUS or len(edus) > MAX_EDUS:
+        raise bad_json(f"A transaction holds at most {MAX_PDUS} PDUs and {MAX_EDUS} EDUs")
 
 
 def _by_type(edus: list[Any]) -> dict[str, list[JsonObject]]:

@@ -21,8 +21,6 @@ from cairn.services.media.transfer import described, store
 
 PIECE_BYTES = 256 << 10
 MAX_METADATA_BYTES = 64 << 10
-RETRIES_IF_CUT_OFF = 3
-"""The end of a body is sometimes lost when a peer closes TLS abruptly after sending it."""
 FETCH_TIMEOUT_S = 300.0
 
 
@@ -30,26 +28,16 @@ async def fetch(front: Front, medium: Medium, wait_ms: int) -> File:
     """`wait_ms` is how long the other server should wait for a file that is still uploading."""
     try:
         async with asyncio.timeout(FETCH_TIMEOUT_S):
-            for _ in range(RETRIES_IF_CUT_OFF):
-                try:
-                    return await _fetch_once(front, medium, wait_ms)
-                except Unreachable as error:
-                    if not isinstance(error.__context__, aiohttp.ClientPayloadError):
-                        raise
-            return await _fetch_once(front, medium, wait_ms)
+            try:
+                return await _fetch_signed(front, medium, wait_ms)
+            except Refused as refusal:
+                if not _lacks_endpoint(refusal):
+                    raise
+            return await _fetch_unsigned(front, medium, wait_ms)
     except MatrixError as error:
         raise _for_client(medium, error) from None
     except (aiohttp.ClientError, HttpProcessingError, ValueError, TimeoutError) as error:
         raise Unreachable(medium.server, f"The file did not arrive whole: {error!r}") from None
-
-
-async def _fetch_once(front: Front, medium: Medium, wait_ms: int) -> File:
-    try:
-        return await _fetch_signed(front, medium, wait_ms)
-    except Refused as refusal:
-        if not _lacks_endpoint(refusal):
-            raise
-    return await _fetch_unsigned(front, medium, wait_ms)
 
 
 async def _fetch_signed(front: Front, medium: Medium, wait_ms: int) -> File:

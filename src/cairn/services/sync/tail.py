@@ -239,7 +239,8 @@ def _add_lines(
             news.summary = news.summary or line.summary
     shown.reverse()
     excerpt.members_changed = {state_key for kind, state_key in final if kind == names.MEMBER}
-    news.prev_batch = position_token(shown[0].position - 1 if shown else lines[-1].position)
+    ends = (shown[0].position - 1, shown[-1].position) if shown else (lines[-1].position, None)
+    news.prev_batch = position_token(*ends)
     _add_timeline(excerpt, shown, viewer)
     news.state = [
         line.json

@@ -1,0 +1,125 @@
+"""What a reader or a slow peer is given around history that is missing, late or compacted."""
+
+import asyncio
+
+import pytest
+
+from sim.remote.federation import Federation
+from sim.target import Target
+from tests.federation.scenes import COMPACTED, Scene, bodies, crash, same_state, text
+from tests.federation.test_serving_history import compact, ids
+from tests.rigs.waiting import eventually
+
+
+@pytest.fixture
+async def scene(cairn, peers, new_user):
+    return await Scene.set(await new_user(cairn), peers)
+
+
+def forget(scene, event, child, *, knows_state):
+    if knows_state:
+        scene.room._state_before[child.id] = scene.room.state_before(child.id)
+    del scene.room.events[event.id]
+
+
+async def next_timeline(scene, event_id):
+    async def look():
+        rooms = (await scene.alice.sync(500)).get("rooms", {}).get("join", {})
+        timeline = rooms.get(scene.room.id, {}).get("timeline", {"events": []})
+        return event_id in [event["event_id"] for event in timeline["events"]] and timeline
+
+    return await eventually(look)
+
+
+async def test_a_child_is_not_shown_while_its_peer_has_neither_parent_nor_state(scene, peers):
+    forgotten, child = scene.say("forgotten"), scene.say("child")
+    forget(scene, forgotten, child, knows_state=False)
+    assert await scene.link.send([child]) == {}
+    await eventually(lambda: peers.commons.requests["state_ids"] >= 2)
+    assert await bodies(scene.alice, scene.room.id) == []
+    assert await scene.link.send([forgotten]) == {}
+    assert await bodies(scene.alice, scene.room.id) == ["forgotten", "child"]
+
+
+async def test_a_forgotten_parent_leaves_a_marked_gap(scene):
+    await scene.alice.sync(0)
+    forgotten, child = scene.say("forgotten"), scene.say("child")
+    forget(scene, forgotten, child, knows_state=True)
+    assert await scene.link.send([child]) == {}
+    timeline = await next_timeline(scene, child.id)
+    assert timeline["limited"] and timeline["events"][0]["event_id"] == child.id
+    pages = [page async for page in scene.alice.pages(scene.room.id, timeline["prev_batch"])]
+    assert [gap["reason"] for gap in pages[0]["coop.kettleworth.gaps"]] == ["missing"]
+
+
+@pytest.mark.parametrize("is_pushed", [False, True])
+async def test_paging_on_from_a_sync_repeats_nothing_that_it_showed(scene, is_pushed):
+    """`first` looks unrelated to `last`, and moves ahead of it when `withheld` comes."""
+    first, withheld, last = (scene.say(body) for body in ("first", "withheld", "last"))
+    forget(scene, withheld, last, knows_state=True)
+    await scene.link.send([last])
+    await scene.alice.wait_for_event(scene.room.id, last.id)
+    if is_pushed:
+        await next_timeline(scene, last.id)
+    waiting = asyncio.create_task(next_timeline(scene, first.id)) if is_pushed else None
+    await asyncio.sleep(0.2)
+    await scene.link.send([first])
+    timeline = await (waiting or next_timeline(scene, first.id))
+    assert timeline["prev_batch"][0] == "cp"[is_pushed]
+    await scene.link.send([withheld])
+    seen = [event["event_id"] for event in timeline["events"]]
+    async for page in scene.alice.pages(scene.room.id, timeline["prev_batch"]):
+        seen += [event["event_id"] for event in page["chunk"]]
+    assert sorted(seen) == sorted(e["event_id"] for e in await scene.alice.history(scene.room.id))
+
+
+async def test_a_slow_peer_can_fetch_the_parents_of_its_queue_after_a_cut(cairn, scene, peers):
+    slow = await peers.add_server()
+    link = peers.link(slow)
+    await link.join(scene.room.id, slow.user("carol"))
+    await scene.alice_says("hello")
+    slow.refused = {"send"}
+    theirs = [scene.say(number) for number in range(5)]
+    assert await scene.link.send(theirs) == {}
+    ours = [await scene.alice_says(f"ours {number}") for number in range(6)]
+    await compact(cairn, scene.room.id, 0)
+    slow.refused = set()
+    await slow.wait_for_pdu(lambda pdu: pdu["content"].get("body") == "ours 5")
+    assert ids(scene, list(slow.pdus))[-6:] == [event.id for event in ours]
+    missing = (await link.get_missing_events(scene.room.id, [], [ours[0].id])).ok()
+    assert ids(scene, missing["events"]) == [theirs[-1].id]
+    assert (await link.read("event", theirs[-2].id)).ok()
+    assert (await link.read("state_ids", scene.room.id, event_id=theirs[-2].id)).ok()
+    assert COMPACTED in (await link.read("event", theirs[0].id)).json()
+
+
+@pytest.mark.parametrize("speaks", [False, True])
+async def test_a_member_left_out_of_a_join_returns_with_its_server(
+    cairn, start_cairn, authority, new_user, speaks
+):
+    joiner = start_cairn()
+    guest = await new_user(joiner)
+    with Federation(authority.issue(), Target.of(cairn), Target.of(joiner)) as peers:
+        scene = await Scene.set(await new_user(cairn), peers)
+        renamed = scene.join("bob")
+        assert await scene.link.send([renamed]) == {}
+        peers.kill(scene.peer)
+        via = scene.alice.user_id.partition(":")[2]
+        (await guest.request("POST", f"/join/{scene.room.id}?via={via}", {})).ok()
+        assert renamed.state_key not in await guest.state(scene.room.id)
+        crash(joiner)
+        await peers.revive(scene.peer)
+        if speaks:
+            await scene.alice_says("hello")
+            await guest.wait_for_event(scene.room.id, next(iter(scene.room.tips)))
+            said, link = scene.say("back"), peers.link(scene.peer, Target.of(joiner))
+            assert await link.send([said]) == {}
+            await guest.wait_for_event(scene.room.id, said.id)
+        await same_state(scene.room.id, scene.alice, guest)
+        await guest.send(scene.room.id, text("welcome back"))
+        await scene.peer.wait_for_pdu(
+            lambda pdu: pdu["sender"] == guest.user_id and "body" in pdu["content"]
+        )
+        await same_state(scene.room.id, scene.alice, guest)
+        await asyncio.to_thread(joiner.run, "compact", "--keep-newest", "0")
+        await asyncio.to_thread(joiner.run, "verify")
