@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from cairn.services.federation.sender import ACKNOWLEDGE_INTERVAL_S
 from sim.remote.federation import Federation
 from sim.target import Target
 from tests.federation.scenes import COMPACTED, Scene, bodies, crash, same_state, text
@@ -39,6 +40,20 @@ async def test_a_child_is_not_shown_while_its_peer_has_neither_parent_nor_state(
     assert await bodies(scene.alice, scene.room.id) == []
     assert await scene.link.send([forgotten]) == {}
     assert await bodies(scene.alice, scene.room.id) == ["forgotten", "child"]
+
+
+async def test_a_passing_fault_of_the_origin_opens_no_gap(scene, peers):
+    """Another server is ready to vouch for the state, though it cannot give the parent."""
+    other = await peers.add_server()
+    await peers.link(other).join(scene.room.id, other.user("carol"))
+    other.refused = {"get_missing_events", "backfill", "event"}
+    parent, child = scene.say("parent"), scene.say("child")
+    peers.kill(scene.peer)
+    assert await scene.link.send([child]) == {}
+    await eventually(lambda: peers.commons.requests["get_missing_events"] >= 2)
+    await peers.revive(scene.peer)
+    await scene.alice.wait_for_event(scene.room.id, parent.id)
+    assert not peers.commons.requests["state_ids"]
 
 
 async def test_a_forgotten_parent_leaves_a_marked_gap(scene):
@@ -82,6 +97,7 @@ async def test_a_slow_peer_can_fetch_the_parents_of_its_queue_after_a_cut(cairn,
     theirs = [scene.say(number) for number in range(5)]
     assert await scene.link.send(theirs) == {}
     ours = [await scene.alice_says(f"ours {number}") for number in range(6)]
+    await asyncio.sleep(3 * ACKNOWLEDGE_INTERVAL_S)
     await compact(cairn, scene.room.id, 0)
     slow.refused = set()
     await slow.wait_for_pdu(lambda pdu: pdu["content"].get("body") == "ours 5")

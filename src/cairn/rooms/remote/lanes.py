@@ -54,8 +54,8 @@ class Recipients:
             copy.mask ^= 1 << lane
         return copy
 
-    def is_only(self, server: str) -> bool:
-        return len(self._by_lane) == 1 and self._by_lane.get(lane_of(server)) == [server]
+    def __contains__(self, server: str) -> bool:
+        return server in self._by_lane.get(lane_of(server), ())
 
     def within(self, lanes: frozenset[int]) -> list[str]:
         by_lane = self._by_lane

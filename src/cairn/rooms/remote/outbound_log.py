@@ -8,6 +8,7 @@ each room's servers, and a new owner works backwards from the present set.
 import asyncio
 import time
 from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import islice
 
@@ -138,13 +139,14 @@ class OutboundLog:
             self._write(row, recipients)
             self._wake(recipients.mask, is_urgent=isinstance(row, DurableEdu))
 
-    def events_owed(self, room_id: str) -> list[tuple[Event, Recipients]]:
-        """Those of a room's events that some server is not yet known to have."""
-        return [
-            (row.event, recipients)
-            for row, recipients in self._rows[max(self._horizon() + 1 - self._first, 0) :]
-            if isinstance(row, Pdu) and row.event.room_id == room_id
-        ]
+    def events_overdue(self, room_id: str) -> Iterator[tuple[Event, set[str]]]:
+        """A room's events, each with the servers that are reported to be behind with it."""
+        behind = [each for cursor in self._cursors for each in cursor.behind.items()]
+        start = max(min((reached for _, reached in behind), default=self.head) + 1, self._first)
+        for number, (row, recipients) in enumerate(self._rows[start - self._first :], start):
+            if isinstance(row, Pdu) and row.event.room_id == room_id:
+                late = {s for s, reached in behind if reached < number and s in recipients}
+                yield row.event, late
 
     def server_changed(self, change: ServerChange) -> None:
         """Call this in the step that changes the room's servers."""

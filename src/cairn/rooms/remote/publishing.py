@@ -47,11 +47,11 @@ def _parents_owed(room: Room) -> Iterator[str]:
 
     It asks for them by naming their child, which must therefore stay too.
     """
-    for event, recipients in room.shard.local(OutboundLog).events_owed(room.room_id):
-        for parent in event.prev_events:
+    for event, late in room.shard.local(OutboundLog).events_overdue(room.room_id):
+        for parent in event.prev_events if late else ():
             if isinstance(found := room.lookup(parent), Found):
                 server = server_of(found.entry.event.sender)
-                if server != room.shard.server_name and not recipients.is_only(server):
+                if server != room.shard.server_name and late != {server}:
                     yield from (parent, event.event_id)
         room.shard.pause()
 

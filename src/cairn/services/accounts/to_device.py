@@ -15,6 +15,7 @@ from cairn.protocol.errors import MatrixError, invalid_param, too_large
 from cairn.protocol.identifiers import fits_identifier, is_user_id, server_of
 from cairn.protocol.signing import encode_base64
 from cairn.rooms.remote.outbound import queue_edu
+from cairn.rooms.remote.releasing import is_passing
 from cairn.services.accounts.authenticator import Requester
 from cairn.services.federation.edus import edu_handler
 from cairn.services.front import Front
@@ -26,6 +27,8 @@ EDU_TARGET_BYTES = 60 << 10
 
 Messages = dict[str, dict[str, JsonObject]]
 """Content by user and device."""
+Delivery = tuple[str, bytes, dict[str, bytes]]
+"""The arguments of `deliver_messages`."""
 
 
 class Edu(msgspec.Struct):
@@ -61,12 +64,28 @@ def queue_messages(shard: Shard, sender: str, name: bytes, edus: list[tuple[str,
 
 @edu_handler(EDU_TYPE, durable=True)
 async def receive_messages(front: Front, origin: str, contents: list[JsonObject]) -> None:
+    """With one call to each shard, so that the transaction waits for one commit and not many."""
+    by_shard: dict[int, list[Delivery]] = defaultdict(list)
     for content in contents:
         with suppress(msgspec.ValidationError, MatrixError):
             edu = msgspec.convert(content, Edu)
             if is_user_id(edu.sender) and server_of(edu.sender) == origin:
                 events = _events(edu.sender, edu.type, edu.messages)
-                await _deliver_here(front, _digest(origin, edu.message_id), events)
+                for delivery in _deliveries(front, _digest(origin, edu.message_id), events):
+                    by_shard[front.cluster.shard_of(delivery[0])].append(delivery)
+    await asyncio.gather(*[front.cluster.call(deliver_each, *each) for each in by_shard.items()])
+
+
+@operation
+def deliver_each(shard: Shard, index: int, deliveries: list[Delivery]) -> None:
+    """In order. One that is refused holds up no other."""
+    for delivery in deliveries:
+        try:
+            deliver_messages(shard, *delivery)
+        except MatrixError as refusal:
+            if is_passing(refusal):
+                raise
+        shard.pause()
 
 
 def _events(sender: str, kind: str, messages: Messages) -> dict[str, dict[str, bytes]]:
@@ -88,12 +107,16 @@ def _event(sender: str, kind: str, content: JsonObject) -> bytes:
 
 async def _deliver_here(front: Front, name: bytes, events: dict[str, dict[str, bytes]]) -> None:
     await asyncio.gather(
-        *[
-            front.cluster.call(deliver_messages, user_id, _digest(name.hex(), user_id), by_device)
-            for user_id, by_device in events.items()
-            if front.is_local(user_id)
-        ]
+        *[front.cluster.call(deliver_messages, *each) for each in _deliveries(front, name, events)]
     )
+
+
+def _deliveries(front: Front, name: bytes, events: dict[str, dict[str, bytes]]) -> list[Delivery]:
+    return [
+        (user_id, _digest(name.hex(), user_id), by_device)
+        for user_id, by_device in events.items()
+        if front.is_local(user_id)
+    ]
 
 
 def _remote_parts(

@@ -79,8 +79,8 @@ class Dispatch:
         if self._credit.spend() and not self.lingering:
             return 0.0
         # The spread keeps an event in a large room from starting all its requests at one instant.
-        usual_s = min((self.lingering + 1) / TRANSACTIONS_PER_S / 0.75, LONGEST_LINGER_S)
-        return usual_s * random.uniform(0.5, 1.0)
+        usual_s = min((self.lingering + 1) / TRANSACTIONS_PER_S / 0.875, LONGEST_LINGER_S)
+        return usual_s * random.uniform(0.75, 1.0)
 
     def sign(self, pdu: Pdu) -> bytes:
         return self.signer.pdu(pdu.event, ROOM_VERSIONS[pdu.version])
@@ -147,13 +147,15 @@ class Destination:
             self._alarm = None
 
     async def _run(self) -> None:
+        rest_s = FIRST_RETRY_S
         try:
             while self._has_work():
                 try:
                     await self._next_step()
                 except (Unavailable, MatrixError) as error:
                     logger.warning("Sending to %s is delayed: %s", self.server, error)
-                    await asyncio.sleep(LAST_RETRY_S)
+                    await asyncio.sleep(rest_s)
+                    rest_s = min(rest_s * 2, LAST_RETRY_S)
         finally:
             self.is_running = self._is_holding_back = False
 

@@ -36,6 +36,8 @@ LONGEST_STRIDE = 1000
 STOCK_STRIDE = 20
 """Synapse gives no more missing events than this, but five times as much history."""
 MAX_STARTS = 20
+AWAY_PATIENCE_S = 60.0
+"""How long an origin may fail to answer before others' word for the state is taken."""
 KEY_PATIENCE_S = 120.0
 """How long to wait for a server's keys before taking a state that lacks its events."""
 
@@ -137,10 +139,12 @@ class _Run:
             except RemoteError as error:
                 failure = error if source is origin else failure
         # An origin that is merely away may yet close the gap, which is better than crossing it.
-        if failure and not others:
+        patience_s = AWAY_PATIENCE_S if failure else 0.0
+        due = [b for b in errand.blocked if b.may_cross and b.stuck_s >= patience_s]
+        if failure and not (others and due):
             raise failure
         sources = others if failure else [origin, *others]
-        return any([await self._get_across(b, sources) for b in errand.blocked if b.may_cross])
+        return any([await self._get_across(blocked, sources) for blocked in due])
 
     async def _step_back(self, source: Source, wanted: dict[str, str], min_depth: int) -> bool:
         step, starts = self._errand.step, dict(list(wanted.items())[:MAX_STARTS])

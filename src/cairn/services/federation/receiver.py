@@ -61,8 +61,8 @@ class Receiver:
             raise bad_json("pdus and edus must be arrays")
         _check_counts(pdus, edus)
         contents = _by_type(edus)
-        for edu_type in [name for name in contents if EDU_HANDLERS[name].is_durable]:
-            await self._handle_edus(origin, edu_type, contents.pop(edu_type))
+        if durable := [name for name in contents if EDU_HANDLERS[name].is_durable]:
+            await _all([self._handle_edus(origin, name, contents.pop(name)) for name in durable])
         results = await self._receive_pdus(origin, pdus) if pdus else {}
         # These come last, since a receipt or a typist may depend on one of the events.
         if contents and self._loose_handlers < MAX_LOOSE_HANDLERS:
