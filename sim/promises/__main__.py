@@ -11,11 +11,12 @@ from typing import Any
 
 import click
 
+from sim.promises.everyday import Everyday, roaming
 from sim.promises.external import RemoteOperator
 from sim.promises.host_faults import HOST_FAULTS
 from sim.promises.hosts import isolate
 from sim.promises.judge.verdict import judge
-from sim.promises.local import MOVE, NAMED_FAULTS, Trial, draw_faults, run_trial
+from sim.promises.local import MOVE, SCHEDULE_NAMES, Trial, draw_faults, run_trial
 from sim.promises.record import Recorder, now, read_record
 from sim.promises.session import Load, Session, Site
 from sim.servers.authority import Authority
@@ -33,9 +34,17 @@ def _load_options(command: Any) -> Any:
         click.option("--rate", default=usual.rate, help="Events/s, besides two a second a room."),
         click.option("--rooms", type=click.IntRange(min=1), default=usual.rooms),
         click.option("--keep-newest", default=usual.keep_newest, help="For `cairn compact`."),
+        click.option("--everyday", default=0.0, help="Events/s of that workload, run alongside."),
+        click.option("--scale", default=0.001, help="Of its world."),
+        click.option("--processes", type=click.IntRange(min=1), default=1, help="That offer it."),
+        click.option("--ballast", default=0.0, help="Fill this share of the space for data first."),
     ):
         command = option(command)
     return command
+
+
+def _load(everyday: float, scale: float, processes: int, **given: Any) -> Load:
+    return Load(everyday=Everyday(everyday, scale, processes) if everyday else None, **given)
 
 
 @click.group(context_settings={"show_default": True})
@@ -50,7 +59,7 @@ def cli() -> None:
 @click.option("--out", type=_PATH, required=True, help="A new directory for the record and logs.")
 @click.option("--nodes", type=click.IntRange(min=3), default=5)
 @click.option("--engine", default="rocksdb")
-@click.option("--fault", "faults", type=click.Choice([*NAMED_FAULTS, MOVE]), multiple=True)
+@click.option("--fault", "faults", type=click.Choice(SCHEDULE_NAMES), metavar="NAME", multiple=True)
 @click.option("--draw", type=click.IntRange(min=0), default=3, help="Without --fault.")
 @click.option(
     "--hosts", is_flag=True, help="Give each node a network, a disk and a clock. Needs root."
@@ -71,10 +80,10 @@ def local(
     """Start a cluster here, and put it through faults that are named or drawn from the seed."""
     if out.exists():
         raise click.UsageError(f"{out} exists")
-    load = Load(**given)
+    load = _load(**given)
     if hosts:
         isolate()
-    elif HOST_FAULTS.keys() & set(faults):
+    elif HOST_FAULTS.keys() & {name.removeprefix(f"{MOVE}+") for name in faults}:
         raise click.UsageError("faults of networks, disks and clocks need --hosts")
     schedule = faults or draw_faults(load.seed, draw, hosts)
     trial = Trial(load, schedule, nodes, engine, program=program, seconds=seconds, has_hosts=hosts)
@@ -91,7 +100,7 @@ def local(
 @click.option("--ca", type=_EXISTING, required=True, help="Made by `sim certificate`.")
 @click.option("--host", default="127.0.0.1", help="This machine, as the cluster reaches it.")
 @click.option("--bind", default="127.0.0.1")
-@click.option("--ports", default="12000,12001,12002", help="One for each scripted server.")
+@click.option("--base-port", type=int, help="Of the scripted servers. By default, any free ones.")
 @click.option("--seconds", default=60.0)
 @click.option("--until", type=_PATH, help="End the load early once this file exists.")
 @click.option("--moving-to", type=(_EXISTING, str), help="A standby's directory and addresses.")
@@ -103,7 +112,7 @@ def external(
     ca: Path,
     host: str,
     bind: str,
-    ports: str,
+    base_port: int | None,
     seconds: float,
     until: Path | None,
     moving_to: tuple[Path, str] | None,
@@ -111,11 +120,8 @@ def external(
 ) -> None:
     """Load and audit a running cluster. Faults come from outside, and end before the load does."""
     authority = Authority(ca)
-    urls, operator = _urls(addresses), RemoteOperator(directory)
-    names = [f"{host}:{port}" for port in ports.split(",")]
-    site = Site(
-        Target(server_name, urls, authority.certificate), authority.issue(host), names, bind
-    )
+    operator = RemoteOperator(directory)
+    target = Target(server_name, _urls(addresses), authority.certificate)
 
     async def wait() -> None:
         click.echo("The load has begun", err=True)
@@ -125,11 +131,13 @@ def external(
             if heir is None:
                 continue
             if await asyncio.to_thread(operator.follow_move, heir[0]):
-                session.doors.urls, heir = list(_urls(heir[1])), None
+                session.turn_to(_urls(heir[1]))
+                heir = None
                 click.echo("The load has followed the move", err=True)
 
-    with contextlib.closing(Recorder(out)) as recorder:
-        session = Session(Load(**given), site, operator, recorder)
+    with contextlib.closing(Recorder(out)) as recorder, roaming(target) as roamer:
+        site = Site(roamer, authority.issue(host), host, bind, base_port)
+        session = Session(_load(**given), site, operator, recorder)
         asyncio.run(session.run(wait))
     _conclude(out)
 

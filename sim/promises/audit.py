@@ -86,7 +86,7 @@ class Audit:
     async def _catch_up(self, reader: Reader) -> None:
         while await reader.sync(0):
             pass
-        self._world.note("caught_up", reader=reader.member.id, state=reader.state)
+        self._world.note("caught_up", reader=reader.name, state=reader.state)
 
     async def _read_room(self, place: Place) -> None:
         world = self._world

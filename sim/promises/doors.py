@@ -67,8 +67,8 @@ class Doors:
     async def client(
         self, token: str, method: str, path: str, body: Json | bytes | None = None, **options: Any
     ) -> Answer:
-        """`path` follows `/_matrix/client/v3`, unless it starts with `/_matrix`."""
-        path = path if path.startswith("/_matrix") else f"/_matrix/client/v3{path}"
+        """`path` follows `/_matrix/client/v3`, unless it starts with `/_`."""
+        path = path if path.startswith("/_") else f"/_matrix/client/v3{path}"
         content = body if isinstance(body, bytes) else b"" if body is None else orjson.dumps(body)
         return await self._ask(method, path, content, token and f"Bearer {token}", **options)
 

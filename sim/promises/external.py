@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 from sim.matrix.signing import Json
+from sim.promises.rig import admin_token
 from sim.servers.processes import environment
 
 _TIMEOUT_SECONDS = 120
@@ -18,6 +19,9 @@ class RemoteOperator:
     def compact(self, keep_newest: int) -> bool:
         result = self._run("compact", "--keep-newest", str(keep_newest))
         return result is not None and result.returncode == 0
+
+    def token(self) -> str:
+        return admin_token(self._directory)
 
     def measure_disk(self) -> tuple[int, int] | None:
         """The nodes' own figures, as their disks are out of reach."""

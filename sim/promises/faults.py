@@ -189,6 +189,8 @@ FAULTS: dict[str, Fault] = {
     "storm": _storm,
     "kill-leader": lambda rig: _kill(rig, "kill leader", [rig.leader()]),
     "pause-leader": lambda rig: _pause(rig, "pause leader", [rig.leader()]),
+    "kill-holders": lambda rig: _kill(rig, "kill owner and standby", rig.owner_and_standby()),
+    "pause-holders": lambda rig: _pause(rig, "pause owner and standby", rig.owner_and_standby()),
     "kill-minority": lambda rig: _kill(rig, "kill minority", rig.minority()),
     "pause-minority": lambda rig: _pause(rig, "pause minority", rig.minority()),
     "kill-all": lambda rig: _kill(rig, "kill all", rig.cluster.nodes()),

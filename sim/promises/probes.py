@@ -4,13 +4,14 @@ import asyncio
 import hashlib
 import itertools
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
 from sim.matrix.signing import Json, canonical
 from sim.promises import readers
 from sim.promises.doors import WrongAnswerError, path_of
+from sim.promises.record import COMPACTED
+from sim.promises.registers import Register, registers_of
 from sim.promises.traffic import Traffic
 from sim.promises.world import Member, World
 
@@ -18,16 +19,6 @@ _KEYS = 12
 _TEXT = {"msgtype": "m.text", "body": "after the ban"}
 _ALGORITHM = "signed_curve25519"
 _MEDIA_BYTES = (100, 3_000, 3_000, 40_000, 40_000, 300_000)
-
-
-@dataclass(frozen=True, slots=True)
-class Register:
-    """A value with one writer, who counts upwards."""
-
-    name: str
-    owner: Member
-    path: str
-    field: str
 
 
 class Probes:
@@ -41,6 +32,7 @@ class Probes:
         self._world = world
         self._traffic = traffic
         self._rng = world.rng
+        self._own_rooms: list[tuple[Member, str]] = []
 
     async def prepare(self) -> None:
         self.sleeper = await self._world.register()
@@ -51,12 +43,8 @@ class Probes:
         world = self._world
         who = await world.register()
         room = (await world.ask(who, "POST", "/createRoom", {})).json["room_id"]
-        for segments, field in (
-            (("user", who.id, "account_data", "org.example.setting"), "value"),
-            (("profile", who.id, "displayname"), "displayname"),
-            (("rooms", room, "state", "m.room.topic", ""), "topic"),
-        ):
-            register = Register(" ".join(segments), who, path_of(*segments), field)
+        self._own_rooms.append((who, room))
+        for register in registers_of(world, who, room):
             await self._write(register, 0)
             self.registers.append(register)
 
@@ -69,14 +57,12 @@ class Probes:
             self._world.spawn(self.read_register(register))
 
     async def _write(self, register: Register, value: int) -> None:
-        body = {register.field: str(value)}
-        answer = await self._world.ask(register.owner, "PUT", register.path, body)
+        answer = await register.write(value)
         self._world.note("written", name=register.name, value=value, **answer.timing)
 
     async def read_register(self, register: Register | None = None) -> None:
         register = register or self._rng.choice(self.registers)
-        answer = await self._world.ask(register.owner, "GET", register.path)
-        value = int(answer.json[register.field])
+        value, answer = await register.read()
         self._world.note("read", name=register.name, value=value, **answer.timing)
 
     async def read_history(self) -> None:
@@ -120,10 +106,15 @@ class Probes:
                 request = {"messages": {user: {device: content}}}
                 await world.ask(sender, "PUT", path, request, hasty=True)
             world.note("device_sent", to=user, **content)
+            shared = [place for place in world.places if to in place.members]
+            if shared and user == to.id and self._rng.random() < 0.5:
+                place = self._rng.choice(shared)
+                event_id = await self._traffic.send(place, place.steward)
+                world.note("followed", to=user, id=event_id, **content)
 
-    async def upload(self) -> None:
+    async def upload(self, size: int | None = None) -> None:
         world, who = self._world, self._rng.choice(self._world.members)
-        data = self._rng.randbytes(self._rng.choice(_MEDIA_BYTES))
+        data = self._rng.randbytes(size or self._rng.choice(_MEDIA_BYTES))
         uri = (await world.ask(who, "POST", "/_matrix/media/v3/upload", data)).json["content_uri"]
         path = f"/_matrix/client/v1/media/download/{uri.removeprefix('mxc://')}"
 
@@ -131,6 +122,21 @@ class Probes:
             return (await world.ask(who, "GET", path, allowed=(200, 404))).body
 
         await self._keep(f"media {uri}", data, download)
+
+    async def redact(self) -> None:
+        """The text must never be served again."""
+        world, (who, room) = self._world, self._rng.choice(self._own_rooms)
+        path = path_of("rooms", room, "send", "m.room.message", world.fresh_name())
+        event_id = (await world.ask(who, "PUT", path, _TEXT)).json["event_id"]
+        path = path_of("rooms", room, "redact", event_id, world.fresh_name())
+        await world.ask(who, "PUT", path, {})
+
+        async def read() -> bytes:
+            path = path_of("rooms", room, "event", event_id)
+            reply = (await world.ask(who, "GET", path, allowed=(200, 404))).json
+            return canonical({} if COMPACTED in reply else reply.get("content"))
+
+        await self._keep(f"redaction of {event_id}", canonical({}), read)
 
     async def reread(self) -> None:
         if self.kept:
@@ -207,6 +213,8 @@ class Probes:
         world, place = self._world, self._rng.choice(self._world.places)
         who = await world.register()
         await world.ask(who, "POST", path_of("join", place.id), {})
+        joined = (await world.ask(who, "GET", "/sync?timeout=0")).json.get("rooms", {})
+        world.note("joined", user=who.id, is_shown=place.id in joined.get("join", ()))
         await self._traffic.send(place, who)
         whoami = partial(world.ask, who, "GET", "/account/whoami")
         await asyncio.gather(*(whoami(url=url, hasty=True) for url in world.doors.urls))

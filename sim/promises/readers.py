@@ -12,6 +12,7 @@ from sim.promises.record import COMPACTED
 from sim.promises.world import Member, Place, World
 
 DEVICE_MESSAGE = "org.example.checked"
+SLIDING_SYNC = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync"
 _COMPACTION_API = "/_matrix/client/unstable/coop.kettleworth.compaction"
 _GAPS = "coop.kettleworth.gaps"
 _FILTER = orjson.dumps({"room": {"timeline": {"limit": 20}}}).decode()
@@ -32,14 +33,29 @@ def state_name(event: Json) -> str:
 
 
 async def page_back(
-    world: World, who: Member, room: str, start: str | None = None, to: str | None = None
+    world: World,
+    who: Member,
+    room: str,
+    start: str | None = None,
+    to: str | None = None,
+    after: str | None = None,
 ) -> Json:
-    """All that `/messages` gives between two tokens, oldest first, and how it ended."""
+    """All that `/messages` gives between two tokens, oldest first, and how it ended.
+
+    With `after`, only what follows that event.
+    """
     events: list[Json] = []
+    gaps: list[Json] = []
     while True:
         query = {"dir": "b", "limit": "100", "from": start, "to": to}
         page = (await world.ask(who, "GET", path_of("rooms", room, "messages", **query))).json
+        ids = [event["event_id"] for event in page["chunk"]]
+        if after in ids:
+            events += page["chunk"][: ids.index(after)]
+            page = {}
+            break
         events += page["chunk"]
+        gaps += page.get(_GAPS, ())
         if page.get("end") in (None, start) or not page["chunk"]:
             break
         start = page["end"]
@@ -47,6 +63,7 @@ async def page_back(
         "events": [[event["event_id"], digest(event)] for event in _real(events)[::-1]],
         "compacted": page.get(COMPACTED),
         "gaps": page.get(_GAPS),
+        "gaps_crossed": gaps,
         "has_notice": len(_real(events)) < len(events),
     }
 
@@ -117,6 +134,7 @@ class Reader:
 
     def __init__(self, world: World, member: Member, pause_seconds: float) -> None:
         self.member = member
+        self.name = member.id
         self.state: defaultdict[str, dict[str, str]] = defaultdict(dict)
         self._world = world
         self._pause_seconds = pause_seconds
@@ -155,14 +173,53 @@ class Reader:
         fill = None
         if timeline.get("limited"):
             fill = await page_back(self._world, self.member, room, timeline["prev_batch"], since)
+        self._note(room, events, fill, timeline.get(COMPACTED))
+
+    def _note(
+        self, room: str, events: list[Json], fill: Json | None, compacted: Json | None
+    ) -> None:
         if events or fill:
             shown = [[event["event_id"], digest(event)] for event in events]
             self._graphs[room].theirs.update(event_id for event_id, _ in shown)
             self._world.note(
                 "synced",
-                reader=self.member.id,
+                reader=self.name,
                 room=room,
                 events=shown,
                 fill=fill,
-                compacted=timeline.get(COMPACTED),
+                compacted=compacted,
             )
+
+
+class SlidingReader(Reader):
+    """The same by sliding sync, subscribed to all the state of its rooms."""
+
+    def __init__(self, world: World, member: Member, pause_seconds: float) -> None:
+        super().__init__(world, member, pause_seconds)
+        self.name = f"{member.id}, sliding"
+        wanted = {"timeline_limit": 20, "required_state": [["*", "*"]]}
+        self._wanted = {place.id: wanted for place in world.places if member in place.members}
+        self._newest: dict[str, str] = {}
+
+    async def sync(self, timeout_ms: int) -> bool:
+        path = SLIDING_SYNC + path_of(timeout=timeout_ms, pos=self._since)
+        body = {"conn_id": "reader", "room_subscriptions": self._wanted}
+        reply = (await self._world.ask(self.member, "POST", path, body, hasty=True)).json
+        self._since = reply["pos"]
+        for room, section in reply.get("rooms", {}).items():
+            await self._take(room, section, self._newest.get(room))
+        return False
+
+    async def _take(self, room: str, section: Json, since: str | None) -> None:
+        """`since` is the newest event that it has, as `/messages` takes no `pos`."""
+        events, fill = _real(section.get("timeline", [])), None
+        for event in section.get("required_state", ()):
+            self.state[room][state_name(event)] = event["event_id"]
+        if section.get("limited"):
+            start = section["prev_batch"]
+            fill = await page_back(self._world, self.member, room, start, after=since)
+        if fill and fill["events"]:
+            self._newest[room] = fill["events"][-1][0]
+        if events:
+            self._newest[room] = events[-1]["event_id"]
+        self._note(room, events, fill, section.get(COMPACTED))

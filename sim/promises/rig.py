@@ -1,6 +1,7 @@
 """A cluster on this machine, and the harm that can be done to its nodes."""
 
 import contextlib
+import copy
 import json
 import os
 import random
@@ -35,6 +36,7 @@ class Rig:
         """The one in charge. A move changes it."""
         self.rng = random.Random(f"faults {seed}")
         self.note = recorder.note
+        self._label = ""
         self._budgets: dict[Cairn, int] = {}
 
     def compact(self, keep_newest: int) -> bool:
@@ -44,6 +46,9 @@ class Rig:
         except subprocess.TimeoutExpired:
             return False
         return result.returncode == 0
+
+    def token(self) -> str:
+        return admin_token(self.cluster.data)
 
     def measure_disk(self) -> tuple[int, int] | None:
         cluster = self.cluster
@@ -57,10 +62,16 @@ class Rig:
         self._budgets[self.cluster] = size
         self.cluster.run("budget", "set", str(size))
 
+    def aimed_at(self, cluster: Cairn, label: str) -> "Rig":
+        """For one side of a move. It draws by itself, as it runs in a thread of its own."""
+        side = copy.copy(self)
+        side.cluster, side.rng, side._label = cluster, random.Random(self.rng.random()), label
+        return side
+
     @contextlib.contextmanager
     def fault(self, name: str, victims: Sequence[Node] = ()) -> Iterator[None]:
         """Do the harm and undo it inside. This then waits until the cluster is healthy."""
-        began = now()
+        began, name = now(), name + self._label
         try:
             yield
             undone = now()
@@ -78,6 +89,16 @@ class Rig:
     def minority(self, cluster: Cairn | None = None) -> list[Node]:
         nodes = (cluster or self.cluster).nodes()
         return self.rng.sample(nodes, (len(nodes) - 1) // 2)
+
+    def owner_and_standby(self) -> list[Node]:
+        """Both holders of one shard, so that it must be restored from the vault and the log."""
+        deadline = now() + HEALING_SECONDS
+        while now() < deadline:
+            placement = self.cluster.status()["placement"]
+            if pairs := [(s["owner"], s["standby"]) for s in placement if s["standby"]]:
+                pair = self.rng.choice(pairs)
+                return [node for node in self.cluster.nodes() if node.name in pair]
+        raise LaunchError("no shard has a standby")
 
     def leader(self) -> Node:
         """`cairn status` does not say which, so each node's etcd is asked."""
@@ -143,6 +164,10 @@ class Rig:
 
     def _copy_of(self, node: Node) -> Path:
         return self.cluster.directory / f"copy-of-{node.name}"
+
+
+def admin_token(directory: Path) -> str:
+    return (directory / "secrets" / "admin.secret").read_text().strip()
 
 
 def wait_healthy(cluster: Cairn) -> None:

@@ -2,29 +2,41 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
+import dataclasses
+import itertools
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
 
 from sim.promises.audit import Audit
-from sim.promises.doors import Doors
+from sim.promises.doors import Doors, path_of
+from sim.promises.everyday import Crowd, Everyday, RoamingTarget
+from sim.promises.holes import Holes
 from sim.promises.probes import Probes
-from sim.promises.readers import Reader
+from sim.promises.readers import Reader, SlidingReader
 from sim.promises.record import Recorder, now
 from sim.promises.traffic import Traffic
 from sim.promises.world import World
 from sim.remote.federation import Federation
 from sim.servers.authority import Identity
-from sim.target import Target, trusting
+from sim.servers.ports import free_port
+from sim.target import trusting
 
 _COMPACTION_PAUSE_SECONDS = 3.0
 _MAX_OPEN_PROBES = 100
+_PEERS = 3
+_SLIDING_READERS = 4
+_ADMIN_API = "/_cairn/admin/v1"
+_BALLAST_BYTES = 1_000_000
 
 
 class Operator(Protocol):
     """Blocking calls, which run in threads."""
 
     def compact(self, keep_newest: int) -> bool: ...
+
+    def token(self) -> str:
+        """For the admin API."""
 
     def measure_disk(self) -> tuple[int, int] | None:
         """Bytes in use and the budget, if they can be known just now."""
@@ -36,14 +48,23 @@ class Load:
     rate: float = 40.0
     rooms: int = 12
     keep_newest: int = 60
+    everyday: Everyday | None = None
+    ballast: float = 0.0
+    """Uploads first fill this share of the space for data, so that the governor has work."""
 
 
 @dataclass(frozen=True, slots=True)
 class Site:
-    target: Target
+    target: RoamingTarget
     identity: Identity
-    peer_names: Sequence[str | None] = (None, None, None)
+    host: str = "127.0.0.1"
     bind: str = "127.0.0.1"
+    base_port: int | None = None
+    """Scripted servers take one port each from here up, or else any that are free."""
+
+    def server_names(self) -> Iterator[str]:
+        ports = itertools.count(self.base_port) if self.base_port else iter(free_port, None)
+        return (f"{self.host}:{port}" for port in ports)
 
 
 class Session:
@@ -60,17 +81,33 @@ class Session:
         self._traffic = Traffic(self._world)
         self._probes = Probes(self._world, self._traffic)
         self._is_loading = True
+        self._recorder = recorder
+        self._names = site.server_names()
+        self._crowd = None
+        if load.everyday:
+            names = [*itertools.islice(self._names, load.everyday.census.servers)]
+            self._crowd = Crowd(load.everyday, load.seed, target, names, site.identity, site.bind)
+
+    def turn_to(self, urls: Sequence[str]) -> None:
+        """As after a move. Any thread may call it."""
+        self.doors.urls = list(urls)
+        self._site.target.point_to(urls)
 
     async def run(self, faults: Callable[[], Awaitable[object]]) -> None:
         """The load lasts until `faults` returns, which must leave the cluster able to serve."""
         world = self._world
         with self._federation, contextlib.closing(self.doors):
-            await world.populate(self._load.rooms, self._site.peer_names)
+            await world.populate(self._load.rooms, [*itertools.islice(self._names, _PEERS)])
             await self._probes.prepare()
+            holes = Holes(world, await self._federation.add_server(next(self._names)))
             # Every fourth reader dawdles, so that its timelines are limited.
             readers = [
                 Reader(world, member, 4.0 if number % 4 == 3 else 0.2)
                 for number, member in enumerate(world.members)
+            ]
+            readers += [
+                SlidingReader(world, member, 4.0 if number % 2 else 0.2)
+                for number, member in enumerate(world.members[:_SLIDING_READERS])
             ]
             following = self._start(*(reader.follow() for reader in readers))
             lasting = self._start(self._watch_disk(), *(p.keep_sending() for p in world.peers))
@@ -81,7 +118,11 @@ class Session:
                 await asyncio.gather(*following)
 
             try:
-                await self._offer_load(faults)
+                async with contextlib.AsyncExitStack() as running:
+                    await self._take_ballast()
+                    if self._crowd:
+                        await running.enter_async_context(self._crowd.running(self._recorder))
+                    await self._offer_load(faults, holes)
                 await Audit(world, self._traffic, self._probes).run(readers, stop_readers)
             finally:
                 for task in (*following, *lasting, *world.tasks):
@@ -91,10 +132,22 @@ class Session:
     def _start(self, *work: Coroutine[Any, Any, object]) -> list[asyncio.Task[None]]:
         return [asyncio.create_task(self._world.guarded(each)) for each in work]
 
-    async def _offer_load(self, faults: Callable[[], Awaitable[object]]) -> None:
+    async def _take_ballast(self) -> None:
+        world = self._world
+        while self._load.ballast and await self._share_in_use() < self._load.ballast:
+            await asyncio.gather(
+                *(self._probes.upload(_BALLAST_BYTES) for _ in range(len(world.doors.urls)))
+            )
+
+    async def _share_in_use(self) -> float:
+        disk = (await self.doors.client(self._operator.token(), "GET", f"{_ADMIN_API}/budget")).json
+        logs = disk["layers"]["logs"]
+        return float((disk["disk_bytes"] - logs) / (disk["usable_bytes"] - logs))
+
+    async def _offer_load(self, faults: Callable[[], Awaitable[object]], holes: Holes) -> None:
         world, probes, load = self._world, self._probes, self._load
-        world.note("load_began", seed=load.seed, rate=load.rate, keep_newest=load.keep_newest)
-        world.spawn(self._keep_compacting())
+        world.note("load_began", **dataclasses.asdict(load))
+        self._start_compacting()
         for register in probes.registers:
             world.spawn(probes.write_registers(register, lambda: self._is_loading))
         for sender in world.members[:3]:
@@ -108,11 +161,15 @@ class Session:
             self._repeat(probes.upload, 1),
             self._repeat(probes.set_up_encryption, 0.5),
             self._repeat(probes.ban_and_log_out, 0.5),
+            self._repeat(probes.redact, 0.5),
+            self._repeat(holes.probe, 0.2),
         )
         try:
             await faults()
         finally:
             self._is_loading = False
+            if self._crowd:
+                self._crowd.stop()
             for task in offering:
                 task.cancel()
         world.note("load_ended")
@@ -133,10 +190,30 @@ class Session:
             self._world.spawn(once())
             await asyncio.sleep(self._world.rng.expovariate(per_second))
 
-    async def _keep_compacting(self) -> None:
+    def _start_compacting(self) -> None:
+        """Beside `everyday`, the command leaves more, and our rooms are cut closer one by one."""
+        world, load = self._world, self._load
+        if load.everyday is None:
+            world.spawn(self._keep_compacting(load.keep_newest))
+            return
+        keep_newest = max(load.keep_newest, load.everyday.keep_newest)
+        spared = world.places[::4] if load.ballast else []
+        world.note("spared", rooms=[place.id for place in spared], below_events=keep_newest)
+        world.spawn(self._keep_compacting(keep_newest))
+        world.spawn(self._keep_cutting([p.id for p in world.places if p not in spared]))
+
+    async def _keep_cutting(self, rooms: Sequence[str]) -> None:
+        """Around a move, the token may be that of the other cluster."""
+        body = {"keep_newest": self._load.keep_newest}
+        for room in itertools.takewhile(lambda _: self._is_loading, itertools.cycle(rooms)):
+            path, token = _ADMIN_API + path_of("rooms", room, "compact"), self._operator.token()
+            await self.doors.client(token, "POST", path, body, allowed=range(200, 500))
+            await asyncio.sleep(_COMPACTION_PAUSE_SECONDS / len(rooms))
+
+    async def _keep_compacting(self, keep_newest: int) -> None:
         while self._is_loading:
             began = now()
-            finished = await asyncio.to_thread(self._operator.compact, self._load.keep_newest)
+            finished = await asyncio.to_thread(self._operator.compact, keep_newest)
             self._world.note("compaction", began=began, finished=finished)
             await asyncio.sleep(_COMPACTION_PAUSE_SECONDS)
 

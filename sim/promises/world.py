@@ -110,7 +110,7 @@ class World:
             self._recorded.add(event.id)
             self.note("event", room=graph.id, id=event.id, pdu=event.fragment, **marks)
 
-    async def populate(self, rooms: int, peer_names: Sequence[str | None]) -> None:
+    async def populate(self, rooms: int, peer_names: Sequence[str]) -> None:
         for name in peer_names:
             self._add_peer(await self.federation.add_server(name))
         keys = await self.federation.commons.keyring.keys(self.doors.server_name)

@@ -1,6 +1,7 @@
 """One load process: its cells' servers, members and traffic, through any number of stages."""
 
 import asyncio
+import contextlib
 import functools
 import gc
 import time
@@ -21,6 +22,7 @@ from sim.workloads.world import Health, is_online, steward_of
 _DELAY_SECONDS = {Health.SLOW: 5.0, Health.HANGING: 3600.0}
 _AUDITED_ROOMS = 20
 _CASTING_SECONDS = 0.5
+_POLL_SECONDS = 0.5
 _NO_STAGE = Stage(number=-1, rate=0, seconds=0, start=0)
 
 
@@ -70,8 +72,15 @@ class Generator:
         self._cast_servers()
         await asyncio.sleep(stage.start - time.time())
         cpu_before = time.process_time()
-        await asyncio.gather(*(traffic.offer() for traffic in self._traffic))
-        await asyncio.sleep(stage.start + stage.seconds - time.time())
+        offering = asyncio.gather(
+            *(traffic.offer() for traffic in self._traffic),
+            asyncio.sleep(stage.start + stage.seconds - time.time()),
+        )
+        while not (offering.done() or stage.is_called_off):
+            await asyncio.wait([offering], timeout=_POLL_SECONDS)
+        offering.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await offering
         tally.generator_cpu_seconds = [time.process_time() - cpu_before]
 
     async def tally(self) -> Tally:

@@ -1,6 +1,7 @@
 """What to run. Every load process and machine of a run gets the same `Spec`."""
 
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Literal
 
 from sim.servers.authority import Identity
@@ -44,3 +45,9 @@ class Stage:
     seconds: float
     start: float
     """Unix time."""
+    until: str | None = None
+    """A file whose appearance ends the stage early."""
+
+    @property
+    def is_called_off(self) -> bool:
+        return self.until is not None and Path(self.until).exists()

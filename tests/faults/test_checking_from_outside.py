@@ -5,7 +5,6 @@ import subprocess
 import sys
 import time
 
-from sim.servers.ports import free_port
 from sim.servers.processes import environment
 
 
@@ -19,7 +18,6 @@ def test_a_running_cluster_is_loaded_audited_and_timed(start_cairn, authority, t
         "--server-name": cairn.server_name,
         "--addresses": cairn.server_name,
         "--ca": authority.directory,
-        "--ports": ",".join(str(free_port()) for _ in range(3)),
         "--rooms": 4,
         "--keep-newest": 20,
         "--seconds": 300,

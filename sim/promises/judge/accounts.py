@@ -11,12 +11,15 @@ from sim.promises.record import Record
 def judge_accounts(record: Record, findings: Findings) -> None:
     _registers(record, findings)
     _device_messages(record, findings)
+    _overtaking(record, findings)
     _one_time_keys(record, findings)
     stored = {entry["name"]: entry["digest"] for entry in record["stored"]}
     for entry in record["fetched"]:
         findings.require(
             "saved", stored[entry["name"]] == entry["digest"], "lost or changed", entry
         )
+    for entry in record["joined"]:
+        findings.require("fresh", entry["is_shown"], "a sync lacks a join", entry)
     for entry in record["barred"]:
         findings.require("fresh", not entry["got_in"], f"allowed {entry['what']}", entry)
 
@@ -58,6 +61,17 @@ def _device_messages(record: Record, findings: Findings) -> None:
         findings.require("to_device", times == 1, f"arrived {times} times", entry)
     for key, numbers in arrivals.items():
         findings.require("to_device", numbers == sorted(numbers), "out of order", key, numbers)
+
+
+def _overtaking(record: Record, findings: Findings) -> None:
+    """A reader notes a reply's to-device messages before its events."""
+    got = {(e["to"], e["stream"], e["number"]): e["at"] for e in record["device_got"]}
+    followed = {(entry["to"], entry["id"]): entry for entry in record["followed"]}
+    for synced in record["synced"]:
+        for event_id, _ in (*synced["events"], *(synced["fill"] or {}).get("events", ())):
+            if entry := followed.get((synced["reader"], event_id)):
+                in_time = got.get((entry["to"], entry["stream"], entry["number"]), 0) < synced["at"]
+                findings.require("to_device", in_time, "overtaken by a room message", entry)
 
 
 def _one_time_keys(record: Record, findings: Findings) -> None:

@@ -39,7 +39,7 @@ class Findings:
         """A promise that was never put to the test does not pass."""
         return {
             "passed": not self.broken and all(self.checked[name] for name in PROMISES),
-            "checked": {name: self.checked[name] for name in PROMISES},
+            "checked": dict.fromkeys(PROMISES, 0) | self.checked,
             "broken": dict(self.broken),
             "examples": dict(self._examples),
         }

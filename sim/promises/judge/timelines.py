@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from sim.matrix.signing import Json
 from sim.promises.judge.findings import Findings
 from sim.promises.judge.graph import Graph
 from sim.promises.record import Record
@@ -50,7 +51,8 @@ def judge_timelines(record: Record, graphs: dict[str, Graph], findings: Findings
         timelines[key].extend(entry["events"], made_at)
     members = {entry["room"]: entry["members"] for entry in record["room"]}
     for closed in record["closed"]:
-        for member in members[closed["room"]]:
+        sliding = (reader for reader, room in timelines if room == closed["room"])
+        for member in {*members[closed["room"]], *sliding}:
             timeline = timelines.get((member, closed["room"]))
             is_current = timeline is not None and closed["id"] in timeline.shown
             findings.require(
@@ -63,6 +65,24 @@ def judge_timelines(record: Record, graphs: dict[str, Graph], findings: Findings
         whole.excused_until = entry["at"] if entry["gaps"] else 0.0
         whole.extend(entry["events"], made_at)
     _judge_the_cut(record, graphs, findings)
+    for entry in record["hole"]:
+        _judge_hole(entry, findings)
+
+
+def _judge_hole(hole: Json, findings: Findings) -> None:
+    """A gap that nobody could fill is marked, and what turns up later goes into it."""
+    ends, require = [hole["before"], hole["after"]], findings.require
+    whole = [hole["before"], *hole["lost"], hole["after"]]
+    with_gap, filled = (
+        [event_id for event_id, _ in hole[name]["events"] if event_id in whole]
+        for name in ("with_gap", "filled")
+    )
+    is_limited = hole["limited"] and hole["synced"][-1:] == [hole["after"]]
+    require("timelines", is_limited, "/sync hides a gap", hole)
+    reasons = [gap["reason"] for gap in hole["with_gap"]["gaps_crossed"]]
+    is_marked = "missing" in reasons and hole["with_gap"]["has_notice"]
+    require("timelines", is_marked and with_gap == ends, "/messages hides a gap", hole)
+    require("timelines", filled == whole, "late ancestors are not in their gap", filled, whole)
 
 
 def _judge_excerpt(graph: Graph, events: list[list[str]], findings: Findings) -> None:

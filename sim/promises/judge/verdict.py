@@ -1,9 +1,11 @@
 """The whole judgement of a record."""
 
+import math
+
 from sim.matrix.signing import Json
 from sim.promises.judge.accounts import judge_accounts
 from sim.promises.judge.findings import Findings
-from sim.promises.judge.graph import graphs_of
+from sim.promises.judge.graph import Graph, graphs_of
 from sim.promises.judge.rooms import RoomJudge
 from sim.promises.judge.timelines import judge_timelines
 from sim.promises.judge.timing import time_faults
@@ -24,6 +26,10 @@ def judge(record: Record) -> Json:
     has_compacted = any(entry["compacted"] for entry in record["history"])
     findings.require("compacted", has_compacted, "nothing was compacted, so nothing is shown")
     graphs = graphs_of(record)
+    _judge_everyday(record, findings)
+    governed = _count_governors_cuts(record, graphs)
+    if record["load_began"][0].get("ballast"):
+        findings.require("bounded", governed, "the governor cut nothing, so nothing is shown")
     RoomJudge(record, graphs, findings).judge()
     judge_timelines(record, graphs, findings)
     judge_accounts(record, findings)
@@ -31,9 +37,37 @@ def judge(record: Record) -> Json:
         "events": len(record["event"]),
         "rejected": sum(len(graph.oracle.rejected) for graph in graphs.values()),
         "compactions": sum(entry["finished"] for entry in record["compaction"]),
+        "governors_cuts": governed,
         "peak_disk_share": round(
             max((e["used"] / e["budget"] for e in record["disk"]), default=0), 2
         ),
         "retries": record["retries"][0]["counts"],
         "faults": time_faults(record),
+        "everyday": next(iter(record["everyday"]), None),
     }
+
+
+def _judge_everyday(record: Record, findings: Findings) -> None:
+    if record["load_began"][0].get("everyday"):
+        findings.require("everyday", record["everyday"], "it did not finish")
+    for report in record["everyday"]:
+        findings.require("everyday", report["correct"], "wrong answers", report["wrong"])
+        lacking = (report["events"], report["undelivered"], report["trouble"])
+        findings.require("everyday", report["complete"], "incomplete", *lacking)
+
+
+def _count_governors_cuts(record: Record, graphs: dict[str, Graph]) -> int:
+    """Those in spared rooms, made while the room was too small for the command to touch."""
+    return sum(
+        checkpoint["created_ts"] / 1000
+        < _time_of_event(graphs[chain["room"]], spared["below_events"])
+        for spared in record["spared"]
+        for chain in record["chain"]
+        if chain["room"] in spared["rooms"]
+        for checkpoint in chain["checkpoints"]
+    )
+
+
+def _time_of_event(graph: Graph, number: int) -> float:
+    times = sorted(entry["at"] for entry in graph.entries.values())
+    return float(times[number - 1]) if number <= len(times) else math.inf

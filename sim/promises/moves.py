@@ -1,0 +1,57 @@
+"""A move, with a fault during its copy and again during its cutover."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from sim.promises.faults import FAULTS, Fault
+from sim.promises.rig import Rig, node_urls, wait_healthy
+from sim.promises.session import Session
+from sim.servers.cairn import Cairn
+from sim.servers.processes import LaunchError
+
+_ATTEMPTS = 10
+_USUAL_FAULTS = ("kill-minority", "pause-minority")
+
+
+def move(rig: Rig, session: Session, new: Cairn, fault: Fault | None) -> None:
+    """Each cluster is hit once, in either order. The old one then stops."""
+    old = rig.cluster
+    sides = rig.rng.sample([(old, "old"), (new, "new")], 2)
+    hit = [
+        rig.aimed_at(cluster, f", {age} cluster, {step}")
+        for (cluster, age), step in zip(sides, ("copy", "cutover"), strict=True)
+    ]
+    fault = fault or FAULTS[rig.rng.choice(_USUAL_FAULTS)]
+    _under_fire(old, hit[0], fault, "move", "start", "--to", str(new.data))
+    wait_healthy(new)
+    session.turn_to([*node_urls(old), *node_urls(new)])
+    _under_fire(old, hit[1], fault, "move", "cutover")
+    wait_healthy(new)
+    rig.cluster = new
+    rig.linger(2, 4)
+    session.turn_to(node_urls(new))
+    old.stop()
+
+
+def _under_fire(old: Cairn, side: Rig, fault: Fault, *command: str) -> None:
+    """A move's commands may fail while nodes do, and must succeed when they are run again.
+
+    The command is short, so it starts just before the fault, or at some point within it.
+    """
+    head_start = side.rng.choice((side.rng.uniform(0.5, 3.0), -side.rng.uniform(0.0, 8.0)))
+
+    def harm() -> None:
+        time.sleep(max(0.0, head_start))
+        fault(side)
+
+    with ThreadPoolExecutor() as threads:
+        harming = threads.submit(harm)
+        time.sleep(max(0.0, -head_start))
+        result = old.run(*command, check=False)
+        harming.result()
+    for _ in range(_ATTEMPTS):
+        if result.returncode == 0:
+            return
+        time.sleep(3)
+        result = old.run(*command, check=False)
+    raise LaunchError(f"cairn {' '.join(command)} keeps failing: {result.stdout}{result.stderr}")
