@@ -37,7 +37,7 @@ def _load_options(command: Any) -> Any:
         click.option("--everyday", default=0.0, help="Events/s of that workload, run alongside."),
         click.option("--scale", default=0.001, help="Of its world."),
         click.option("--processes", type=click.IntRange(min=1), default=1, help="That offer it."),
-        click.option("--ballast", default=0.0, help="Fill this share of the space for data first."),
+        click.option("--press", is_flag=True, help="Fill the budget, so that the governor works."),
     ):
         command = option(command)
     return command

@@ -15,6 +15,7 @@ from sim.matrix.signing import Json, Signer, canonical
 from sim.promises.record import Recorder, now
 from sim.wire.client import HttpClient
 
+ADMIN_API = "/_cairn/admin/v1"
 PATIENCE_SECONDS = 240.0
 _HASTY_SECONDS = 2.0
 _LONGEST_WAIT_SECONDS = 70.0

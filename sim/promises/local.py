@@ -105,7 +105,7 @@ class _Stage:
             budget=str(NODE_BUDGET_BYTES * trial.nodes),
             settings={
                 **_WORKERS,
-                **(_UNDER_PRESSURE if trial.load.ballast else {}),
+                **(_UNDER_PRESSURE if trial.load.press else {}),
                 **trial.settings,
             },
             standby=standby,

@@ -112,9 +112,9 @@ class Probes:
                 event_id = await self._traffic.send(place, place.steward)
                 world.note("followed", to=user, id=event_id, **content)
 
-    async def upload(self, size: int | None = None) -> None:
+    async def upload(self) -> None:
         world, who = self._world, self._rng.choice(self._world.members)
-        data = self._rng.randbytes(size or self._rng.choice(_MEDIA_BYTES))
+        data = self._rng.randbytes(self._rng.choice(_MEDIA_BYTES))
         uri = (await world.ask(who, "POST", "/_matrix/media/v3/upload", data)).json["content_uri"]
         path = f"/_matrix/client/v1/media/download/{uri.removeprefix('mxc://')}"
 

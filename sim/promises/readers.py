@@ -120,13 +120,17 @@ async def read_backfill(world: World, place: Place, event_id: str, limit: int = 
 
 
 async def read_checkpoints(world: World, place: Place) -> None:
+    world.note("chain", room=place.id, checkpoints=await chain_of(world, place.steward, place.id))
+
+
+async def chain_of(world: World, who: Member, room: str) -> list[Json]:
     chain: list[Json] = []
     page: Json = {"next_batch": None}
     while "next_batch" in page:
-        path = path_of("rooms", place.id, "checkpoints", **{"from": page["next_batch"]})
-        page = (await world.ask(place.steward, "GET", _COMPACTION_API + path)).json
+        path = path_of("rooms", room, "checkpoints", **{"from": page["next_batch"]})
+        page = (await world.ask(who, "GET", _COMPACTION_API + path)).json
         chain += page["checkpoints"]
-    world.note("chain", room=place.id, checkpoints=chain)
+    return chain
 
 
 class Reader:

@@ -9,7 +9,8 @@ from dataclasses import dataclass
 from typing import Any, Protocol
 
 from sim.promises.audit import Audit
-from sim.promises.doors import Doors, path_of
+from sim.promises.ballast import ROOM_MESSAGES, Ballast
+from sim.promises.doors import ADMIN_API, Doors, path_of
 from sim.promises.everyday import Crowd, Everyday, RoamingTarget
 from sim.promises.holes import Holes
 from sim.promises.probes import Probes
@@ -26,8 +27,6 @@ _COMPACTION_PAUSE_SECONDS = 3.0
 _MAX_OPEN_PROBES = 100
 _PEERS = 3
 _SLIDING_READERS = 4
-_ADMIN_API = "/_cairn/admin/v1"
-_BALLAST_BYTES = 1_000_000
 
 
 class Operator(Protocol):
@@ -49,8 +48,8 @@ class Load:
     rooms: int = 12
     keep_newest: int = 60
     everyday: Everyday | None = None
-    ballast: float = 0.0
-    """Uploads first fill this share of the space for data, so that the governor has work."""
+    press: bool = False
+    """Keep the disks full, so that the governor compacts too."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -119,7 +118,6 @@ class Session:
 
             try:
                 async with contextlib.AsyncExitStack() as running:
-                    await self._take_ballast()
                     if self._crowd:
                         await running.enter_async_context(self._crowd.running(self._recorder))
                     await self._offer_load(faults, holes)
@@ -131,18 +129,6 @@ class Session:
 
     def _start(self, *work: Coroutine[Any, Any, object]) -> list[asyncio.Task[None]]:
         return [asyncio.create_task(self._world.guarded(each)) for each in work]
-
-    async def _take_ballast(self) -> None:
-        world = self._world
-        while self._load.ballast and await self._share_in_use() < self._load.ballast:
-            await asyncio.gather(
-                *(self._probes.upload(_BALLAST_BYTES) for _ in range(len(world.doors.urls)))
-            )
-
-    async def _share_in_use(self) -> float:
-        disk = (await self.doors.client(self._operator.token(), "GET", f"{_ADMIN_API}/budget")).json
-        logs = disk["layers"]["logs"]
-        return float((disk["disk_bytes"] - logs) / (disk["usable_bytes"] - logs))
 
     async def _offer_load(self, faults: Callable[[], Awaitable[object]], holes: Holes) -> None:
         world, probes, load = self._world, self._probes, self._load
@@ -165,7 +151,12 @@ class Session:
             self._repeat(holes.probe, 0.2),
         )
         try:
+            if load.press:
+                ballast = Ballast(world, await world.register(), self._operator.token)
+                offering += self._start(ballast.keep_loading())
             await faults()
+            if load.press:
+                await ballast.wait_for_governor()
         finally:
             self._is_loading = False
             if self._crowd:
@@ -191,22 +182,21 @@ class Session:
             await asyncio.sleep(self._world.rng.expovariate(per_second))
 
     def _start_compacting(self) -> None:
-        """Beside `everyday`, the command leaves more, and our rooms are cut closer one by one."""
+        """Where there are other rooms, the command leaves more, and ours are cut one by one."""
         world, load = self._world, self._load
-        if load.everyday is None:
+        if not (load.everyday or load.press):
             world.spawn(self._keep_compacting(load.keep_newest))
             return
-        keep_newest = max(load.keep_newest, load.everyday.keep_newest)
-        spared = world.places[::4] if load.ballast else []
-        world.note("spared", rooms=[place.id for place in spared], below_events=keep_newest)
+        keep_newest = max(ROOM_MESSAGES * 2, load.everyday.keep_newest if load.everyday else 0)
+        left_to_governor = world.places[1::4] if load.press else []
         world.spawn(self._keep_compacting(keep_newest))
-        world.spawn(self._keep_cutting([p.id for p in world.places if p not in spared]))
+        world.spawn(self._keep_cutting([p.id for p in world.places if p not in left_to_governor]))
 
     async def _keep_cutting(self, rooms: Sequence[str]) -> None:
         """Around a move, the token may be that of the other cluster."""
         body = {"keep_newest": self._load.keep_newest}
         for room in itertools.takewhile(lambda _: self._is_loading, itertools.cycle(rooms)):
-            path, token = _ADMIN_API + path_of("rooms", room, "compact"), self._operator.token()
+            path, token = ADMIN_API + path_of("rooms", room, "compact"), self._operator.token()
             await self.doors.client(token, "POST", path, body, allowed=range(200, 500))
             await asyncio.sleep(_COMPACTION_PAUSE_SECONDS / len(rooms))
 

@@ -1,11 +1,9 @@
 """The whole judgement of a record."""
 
-import math
-
 from sim.matrix.signing import Json
 from sim.promises.judge.accounts import judge_accounts
 from sim.promises.judge.findings import Findings
-from sim.promises.judge.graph import Graph, graphs_of
+from sim.promises.judge.graph import graphs_of
 from sim.promises.judge.rooms import RoomJudge
 from sim.promises.judge.timelines import judge_timelines
 from sim.promises.judge.timing import time_faults
@@ -27,8 +25,8 @@ def judge(record: Record) -> Json:
     findings.require("compacted", has_compacted, "nothing was compacted, so nothing is shown")
     graphs = graphs_of(record)
     _judge_everyday(record, findings)
-    governed = _count_governors_cuts(record, graphs)
-    if record["load_began"][0].get("ballast"):
+    governed = sum(entry["cuts"] for entry in record["governed"])
+    if record["load_began"][0].get("press"):
         findings.require("bounded", governed, "the governor cut nothing, so nothing is shown")
     RoomJudge(record, graphs, findings).judge()
     judge_timelines(record, graphs, findings)
@@ -54,20 +52,3 @@ def _judge_everyday(record: Record, findings: Findings) -> None:
         findings.require("everyday", report["correct"], "wrong answers", report["wrong"])
         lacking = (report["events"], report["undelivered"], report["trouble"])
         findings.require("everyday", report["complete"], "incomplete", *lacking)
-
-
-def _count_governors_cuts(record: Record, graphs: dict[str, Graph]) -> int:
-    """Those in spared rooms, made while the room was too small for the command to touch."""
-    return sum(
-        checkpoint["created_ts"] / 1000
-        < _time_of_event(graphs[chain["room"]], spared["below_events"])
-        for spared in record["spared"]
-        for chain in record["chain"]
-        if chain["room"] in spared["rooms"]
-        for checkpoint in chain["checkpoints"]
-    )
-
-
-def _time_of_event(graph: Graph, number: int) -> float:
-    times = sorted(entry["at"] for entry in graph.entries.values())
-    return float(times[number - 1]) if number <= len(times) else math.inf

@@ -1,0 +1,70 @@
+"""Large messages that keep the disks so full that the governor must compact, faults or not."""
+
+import asyncio
+import base64
+import math
+from collections.abc import Callable
+
+from sim.promises import readers
+from sim.promises.doors import ADMIN_API, path_of
+from sim.promises.record import now
+from sim.promises.world import Member, World
+
+ROOM_MESSAGES = 500
+"""`cairn compact` is told to keep more than this, so every cut in these rooms is the governor's."""
+_MESSAGE_BYTES = 45_000
+_DISK_BYTES_EACH = 75_000
+_BURST = 20
+_FIRST_SHARE = 0.85
+_TURNOVER_SECONDS = 300.0
+_WAIT_SECONDS = 240.0
+
+
+class Ballast:
+    def __init__(self, world: World, porter: Member, token: Callable[[], str]) -> None:
+        self._porter = porter
+        self._world = world
+        self._token = token
+        self._rooms: list[str] = []
+        self._sent = 0
+
+    async def keep_loading(self) -> None:
+        """Quickly at first, and then at a pace that leaves messages time to come of age."""
+        while True:
+            used, space = await self._measure()
+            if used > _FIRST_SHARE * space:
+                break
+            await self._send(_BURST)
+        self._world.note("ballast_loaded", space=space)
+        each_second = min(_BURST, math.ceil(space / _TURNOVER_SECONDS / _DISK_BYTES_EACH))
+        while True:
+            await asyncio.gather(self._send(each_second), asyncio.sleep(1.0))
+
+    async def wait_for_governor(self) -> None:
+        deadline = now() + _WAIT_SECONDS
+        while not (cuts := await self._count_cuts()) and now() < deadline:
+            await asyncio.sleep(2.0)
+        self._world.note("governed", cuts=cuts)
+
+    async def _count_cuts(self) -> int:
+        world, rooms = self._world, list(self._rooms)
+        return sum([len(await readers.chain_of(world, self._porter, room)) for room in rooms])
+
+    async def _measure(self) -> tuple[int, int]:
+        """Bytes of data, and how many the server says that it can hold."""
+        reply = await self._world.doors.client(self._token(), "GET", f"{ADMIN_API}/budget")
+        disk, logs = reply.json, reply.json["layers"]["logs"]
+        return disk["disk_bytes"] - logs, disk["usable_bytes"] - logs
+
+    async def _send(self, count: int) -> None:
+        world, who = self._world, self._porter
+        if self._sent >= len(self._rooms) * (ROOM_MESSAGES - _BURST):
+            self._rooms.append((await world.ask(who, "POST", "/createRoom", {})).json["room_id"])
+        self._sent += count
+
+        async def send() -> None:
+            text = base64.b64encode(world.rng.randbytes(_MESSAGE_BYTES)).decode()
+            path = path_of("rooms", self._rooms[-1], "send", "m.room.message", world.fresh_name())
+            await world.ask(who, "PUT", path, {"msgtype": "m.text", "body": text})
+
+        await asyncio.gather(*(send() for _ in range(count)))
