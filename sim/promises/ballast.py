@@ -15,8 +15,8 @@ ROOM_MESSAGES = 500
 _MESSAGE_BYTES = 45_000
 _DISK_BYTES_EACH = 75_000
 _BURST = 20
-_FIRST_SHARE = 0.85
-_TURNOVER_SECONDS = 300.0
+_FIRST_SHARE = 0.95
+_TURNOVER_SECONDS = 200.0
 _WAIT_SECONDS = 240.0
 
 
@@ -28,27 +28,30 @@ class Ballast:
         self._rooms: list[str] = []
         self._sent = 0
 
-    async def keep_loading(self) -> None:
-        """Quickly at first, and then at a pace that leaves messages time to come of age."""
-        while True:
-            used, space = await self._measure()
-            if used > _FIRST_SHARE * space:
-                break
+    async def load(self) -> None:
+        while await self._share_in_use() < _FIRST_SHARE:
             await self._send(_BURST)
-        self._world.note("ballast_loaded", space=space)
+
+    async def keep_loading(self) -> None:
+        """At a pace that leaves messages time to come of age."""
+        _, space = await self._measure()
         each_second = min(_BURST, math.ceil(space / _TURNOVER_SECONDS / _DISK_BYTES_EACH))
         while True:
             await asyncio.gather(self._send(each_second), asyncio.sleep(1.0))
 
-    async def wait_for_governor(self) -> None:
+    async def wait_for_cuts(self) -> int:
         deadline = now() + _WAIT_SECONDS
-        while not (cuts := await self._count_cuts()) and now() < deadline:
+        while not (cuts := await self.count_cuts()) and now() < deadline:
             await asyncio.sleep(2.0)
-        self._world.note("governed", cuts=cuts)
+        return cuts
 
-    async def _count_cuts(self) -> int:
+    async def count_cuts(self) -> int:
         world, rooms = self._world, list(self._rooms)
         return sum([len(await readers.chain_of(world, self._porter, room)) for room in rooms])
+
+    async def _share_in_use(self) -> float:
+        used, space = await self._measure()
+        return used / space
 
     async def _measure(self) -> tuple[int, int]:
         """Bytes of data, and how many the server says that it can hold."""

@@ -151,12 +151,7 @@ class Session:
             self._repeat(holes.probe, 0.2),
         )
         try:
-            if load.press:
-                ballast = Ballast(world, await world.register(), self._operator.token)
-                offering += self._start(ballast.keep_loading())
-            await faults()
-            if load.press:
-                await ballast.wait_for_governor()
+            await (self._under_pressure(faults) if load.press else faults())
         finally:
             self._is_loading = False
             if self._crowd:
@@ -167,6 +162,18 @@ class Session:
         while world.tasks:
             await asyncio.wait(world.tasks)
         await asyncio.gather(*(peer.flush() for peer in world.peers))
+
+    async def _under_pressure(self, faults: Callable[[], Awaitable[object]]) -> None:
+        """The faults begin once the governor has."""
+        ballast = Ballast(self._world, await self._world.register(), self._operator.token)
+        await ballast.load()
+        (loading,) = self._start(ballast.keep_loading())
+        try:
+            before = await ballast.wait_for_cuts()
+            await faults()
+        finally:
+            loading.cancel()
+        self._world.note("governed", cuts=await ballast.count_cuts() - before)
 
     async def _repeat(self, probe: Callable[[], Awaitable[None]], per_second: float) -> None:
         room = asyncio.Semaphore(min(_MAX_OPEN_PROBES, int(20 * per_second)))

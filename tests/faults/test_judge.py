@@ -137,6 +137,61 @@ def overspend(record):
     first(record, "disk")["budget"] = 1
 
 
+def hide_a_gap_in_sync(record):
+    first(record, "hole")["limited"] = False
+
+
+def hide_a_gap_in_history(record):
+    first(record, "hole")["with_gap"]["gaps_crossed"] = []
+
+
+def put_late_ancestors_last(record):
+    events = first(record, "hole")["filled"]["events"]
+    events.append(events.pop(-2))
+
+
+def skip_an_event_in_sliding_sync(record):
+    closed = first(record, "closed", lambda entry: entry["room"] == last_slid(record)["room"])
+    for entry in record["synced"]:
+        if entry["reader"] == last_slid(record)["reader"]:
+            entry["events"] = [event for event in entry["events"] if event[0] != closed["id"]]
+
+
+def last_slid(record):
+    return next(entry for entry in reversed(record["synced"]) if "sliding" in entry["reader"])
+
+
+def lose_a_receipt(record):
+    first(record, "read", lambda e: "receipt" in e["name"] and e["value"] > 0)["value"] = -1
+
+
+def leave_out_a_join(record):
+    first(record, "joined")["is_shown"] = False
+
+
+def overtake_a_device_message(record):
+    for entry in record["device_got"]:
+        entry["at"] += 1000
+
+
+def everyday_with(**faults):
+    def doctor(record):
+        fine = dict.fromkeys(
+            ("correct", "complete", "wrong", "events", "undelivered", "trouble"), 1
+        )
+        record["everyday"].append(fine | faults)
+
+    return doctor
+
+
+def lose_the_report_of_everyday(record):
+    first(record, "load_began")["everyday"] = {"rate": 1}
+
+
+def press_without_a_cut(record):
+    first(record, "load_began")["press"] = True
+
+
 DOCTORINGS = {
     "saved": [acknowledge_a_ghost, damage_an_upload],
     "state": [change_the_state, sync_a_key_that_is_not_there, change_old_state, cut_at_other_state],
@@ -146,13 +201,31 @@ DOCTORINGS = {
         end_history_silently,
         drop_the_first_checkpoint,
     ],
-    "timelines": [show_twice, show_the_child_first, skip_an_event],
+    "timelines": [
+        show_twice,
+        show_the_child_first,
+        skip_an_event,
+        hide_a_gap_in_sync,
+        hide_a_gap_in_history,
+        put_late_ancestors_last,
+    ],
     "one_signer": [number_two_checkpoints_alike, answer_a_repeat_anew],
-    "fresh": [read_an_old_value, honour_a_dead_token],
-    "to_device": [repeat_a_device_message, drop_a_device_message],
+    "fresh": [
+        read_an_old_value,
+        honour_a_dead_token,
+        skip_an_event_in_sliding_sync,
+        lose_a_receipt,
+        leave_out_a_join,
+    ],
+    "to_device": [repeat_a_device_message, drop_a_device_message, overtake_a_device_message],
     "one_time_keys": [hand_out_a_key_again],
     "delivery": [starve_a_peer],
-    "bounded": [overspend],
+    "bounded": [overspend, press_without_a_cut],
+    "everyday": [
+        everyday_with(correct=False),
+        everyday_with(complete=False),
+        lose_the_report_of_everyday,
+    ],
 }
 
 

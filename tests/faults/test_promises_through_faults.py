@@ -7,20 +7,21 @@ import sys
 
 import pytest
 
+from sim.promises.everyday import Everyday
 from tests.faults.trials import verdict_of
 
 
 @pytest.mark.parametrize(
-    ("seed", "nodes", "engine", "faults"),
+    ("seed", "nodes", "engine", "faults", "everyday"),
     [
-        (1, 5, "rocksdb", ["pause-leader", "kill-minority", "pause-then-erase"]),
-        (2, 3, "sqlite", ["lose-overlap", "corrupt-engine"]),
-        (3, 3, "rocksdb", ["flip", "move"]),
+        (1, 5, "rocksdb", ["pause-leader", "kill-holders", "pause-then-erase"], None),
+        (2, 3, "sqlite", ["lose-overlap", "corrupt-engine"], None),
+        (3, 3, "rocksdb", ["flip", "move"], Everyday(rate=20)),
     ],
     ids=["leader-and-minority", "old-disks", "damage-and-move"],
 )
-def test_every_promise_holds(tmp_path, seed, nodes, engine, faults):
-    verdict = verdict_of(tmp_path, faults, seed=seed, nodes=nodes, engine=engine)
+def test_every_promise_holds(tmp_path, seed, nodes, engine, faults, everyday):
+    verdict = verdict_of(tmp_path, faults, seed=seed, nodes=nodes, engine=engine, everyday=everyday)
     assert verdict["passed"], verdict["examples"]
     assert verdict["compactions"] > 0
 

@@ -8,8 +8,8 @@ from sim.promises.record import read_record
 from sim.promises.session import Load
 
 
-def record_of(directory, faults, *, seed=1, nodes=3, engine="rocksdb", **options):
-    load = Load(seed=seed, rate=30, rooms=6, keep_newest=40)
+def record_of(directory, faults, *, seed=1, nodes=3, engine="rocksdb", everyday=None, **options):
+    load = Load(seed=seed, rate=30, rooms=6, keep_newest=40, everyday=everyday)
     return read_record(run_trial(Trial(load, faults, nodes, engine, **options), directory))
 
 
