@@ -132,7 +132,7 @@ class Gate:
             await usher.announce()
             if (peer := usher.peer) is None:
                 return None
-            address = await peer.reach()
+            address = await peer.reach(request.header("authorization") or "")
             headers = {name: value for name in _HEADERS if (value := request.header(name))}
             envelope = Envelope(
                 request.method, request.path, request.query_string, headers, request.peer_address()

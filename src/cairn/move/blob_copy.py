@@ -30,8 +30,10 @@ class Pipe:
 
     async def carry(self, name: str) -> int:
         pieces: list[bytes] = []
+        address = await self.peer.reach(name)
         while not pieces or len(pieces[-1]) == PIECE_BYTES:
-            pieces.append(await self.peer.call(read_piece, name, len(pieces) * PIECE_BYTES))
+            offset = len(pieces) * PIECE_BYTES
+            pieces.append(await self.peer.dialer.call(address, read_piece, name, offset))
             await self._pay(len(pieces[-1]))
         data = b"".join(pieces)
         await self.vault.put(name, data)

@@ -7,6 +7,7 @@ of the other's own authority, and a port gives nothing to whoever lacks the secr
 import asyncio
 import random
 import ssl
+import time
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from hashlib import blake2b
@@ -26,6 +27,7 @@ R = TypeVar("R")
 
 HEAD_START_S = 0.2
 """How long one address, picked at random, may try before all the others join in."""
+REDIAL_S = 2.0
 
 
 def _context(secret: bytes, *, is_server: bool) -> ssl.SSLContext:
@@ -59,6 +61,7 @@ class Peer:
         self.addresses = list(addresses)
         self.dialer = Dialer(_context(secret, is_server=False))
         self._address = ""
+        self._redial_at: dict[str, float] = {}
         self._searching: asyncio.Task[str] | None = None
         self._tasks = Tasks()
 
@@ -71,14 +74,26 @@ class Peer:
             self.shun(address)
             raise
 
-    async def reach(self) -> str:
-        """An address with an open connection. If this fails, nothing was sent."""
-        connection = self.dialer.connections.get(self._address)
-        if connection is not None and connection.is_open:
+    async def reach(self, key: str = "") -> str:
+        """An address with an open connection. If this fails, nothing was sent.
+
+        Keys spread over all the nodes, and each keeps to its own while that one answers. If every
+        process used one node of its choice, some would get four shares of the work and some none.
+        """
+        if key:
+            address = self.addresses[hash(key) % len(self.addresses)]
+            if self._is_open(address) and not self.dialer.connections[address].is_silent:
+                return address
+            self._dial_in_background(address)
+        if self._is_open(self._address):
             return self._address
         if self._searching is None or self._searching.done():
             self._searching = self._tasks.spawn(self._search())
         return await asyncio.shield(self._searching)
+
+    def dial_all(self) -> None:
+        for address in self.addresses:
+            self._dial_in_background(address)
 
     def shun(self, address: str) -> None:
         if address == self._address:
@@ -87,6 +102,15 @@ class Peer:
     def close(self) -> None:
         self._tasks.cancel()
         self.dialer.close()
+
+    def _is_open(self, address: str) -> bool:
+        connection = self.dialer.connections.get(address)
+        return connection is not None and connection.is_open
+
+    def _dial_in_background(self, address: str) -> None:
+        if (now := time.monotonic()) > self._redial_at.get(address, 0.0):
+            self._redial_at[address] = now + REDIAL_S
+            self._tasks.spawn(self._dial(address))
 
     async def _search(self) -> str:
         first, *others = random.sample(self.addresses, len(self.addresses))

@@ -131,6 +131,7 @@ class Usher:
             await gateway.open(self._address(DEPARTURE_PORT), invitation.secret)
             self._heir, self._gateway = invitation.cluster_id, gateway
             self.peer = Peer(invitation.addresses, invitation.secret)
+            self.peer.dial_all()
             self._driver = Driver(self._front, self._access, self._watch, self.peer)
 
     def _retire(self, farewell: Farewell) -> None:
