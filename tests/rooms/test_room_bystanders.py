@@ -96,7 +96,7 @@ def test_every_state_is_that_of_a_full_resolution(on_shard, monkeypatch, version
 
     def choosing(self, *versions):
         found = choose(self, *versions)
-        counts["chosen"] += len(self.forked)
+        counts["chosen"] += len(self.members)
         return found
 
     monkeypatch.setattr(Bystanders, "choose", choosing)
@@ -106,10 +106,11 @@ def test_every_state_is_that_of_a_full_resolution(on_shard, monkeypatch, version
 
 
 @pytest.mark.parametrize(
-    ("owner", "name"), [(Bystanders, "in_doubt"), (Bystanders, "read_down_to")]
+    ("owner", "name", "fault"),
+    [(Bystanders, "in_doubt", lambda *_: []), (resolver.Resolver, "lacks_pasts", False)],
 )
-def test_never_waking_anyone_is_caught(on_shard, monkeypatch, owner, name):
-    monkeypatch.setattr(owner, name, lambda *_: [])
+def test_trusting_bystanders_too_far_is_caught(on_shard, monkeypatch, owner, name, fault):
+    monkeypatch.setattr(owner, name, fault)
     with pytest.raises(AssertionError):
         on_shard(lambda shard: [play(shard, "12", seed) for seed in range(200)])
 

@@ -79,6 +79,9 @@ def check_something(shard, table, model, rng):
     found = table.scan(shard, key, end, limit, reverse)
     inside = [row for row in model.items() if key <= row[0] and (end is None or row[0] < end)]
     assert found == sorted(inside, reverse=reverse)[:limit]
+    window = table.window(shard, key, end := key_of(key[7], key[15] + 30))
+    inside = {each: value for each, value in model.items() if key <= each < end}
+    assert {each: value for each, value in window.items() if value is not None} == inside
 
 
 def write_all(shard, table, rows):

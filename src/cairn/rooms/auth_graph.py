@@ -73,10 +73,10 @@ class AuthGraph:
             yield int.from_bytes(key[-8:]), _decode(data)
 
     def window(self, start: int, stop: int) -> Callable[[int], Node]:
-        """Like `node` for a range of numbers, fetched in one read that fills no cache."""
+        """Like `node` for a range of numbers, for a reader that goes on to lower ones."""
         first, end = (self._prefix + number.to_bytes(8) for number in (start, stop))
-        prefix, rows = self._prefix, dict(NODES.scan(self._shard, first, end, stop - start))
-        return lambda number: _decode(rows[prefix + number.to_bytes(8)])
+        prefix, rows = self._prefix, NODES.window(self._shard, first, end)
+        return lambda number: _decode(rows[prefix + number.to_bytes(8)] or b"")
 
     def count(self, number: int) -> int:
         count = _counts.get(self._owner + number)

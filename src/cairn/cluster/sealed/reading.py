@@ -44,6 +44,9 @@ class Reading:
                 return rows
         return self._settled(self._scan, start, end, limit, reverse)
 
+    def window(self, start: bytes, end: bytes) -> dict[bytes, bytes | None]:
+        return self._settled(self._window, start, end)
+
     def _settled(self, read: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         store = self._tree.shard.store
         while True:
@@ -97,6 +100,21 @@ class Reading:
                     rows.append((key, value))
                     if len(rows) == limit:
                         break
+        return rows
+
+    def _window(self, start: bytes, end: bytes) -> dict[bytes, bytes | None]:
+        rows: dict[bytes, bytes | None] = {}
+        for run in self._tree.manifest.runs[::-1]:
+            for part in parts_in(run, start, end):
+                index = self._index(part)
+                for low, high in self._undropped(part, start, end):
+                    for number in sorted({index.blocks[e] for e in index.extents_in(low, high)}):
+                        self._tree.read_ahead(part, index, number - 1)
+                        block = self._block(part, index, number)
+                        span = slice(bisect_left(block.keys, low), bisect_left(block.keys, high))
+                        rows.update(zip(block.keys[span], block.values[span], strict=True))
+        for page in self._tree.hot_pages(start, end):
+            rows.update(page)
         return rows
 
     def _run_items(

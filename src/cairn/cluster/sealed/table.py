@@ -64,6 +64,10 @@ class SealedTable(Table):
             return []
         return Reading(self.tree(shard)).scan(start, end, limit, reverse)
 
+    def window(self, shard: Shard, start: bytes, end: bytes) -> dict[bytes, bytes | None]:
+        """A short range at a tenth of a scan's cost. It starts to fetch the rows below it."""
+        return Reading(self.tree(shard)).window(start, end)
+
     def overwrite(self, shard: Shard, key: bytes, value: bytes) -> None:
         """Like `put`, and the bytes of earlier values leave the vault in about a day."""
         tree = self.tree(shard)

@@ -126,6 +126,13 @@ class Tree:
         start, end = index.offsets[number : number + 2]
         return self._load(BLOCKS, part, start, end, decode)
 
+    def read_ahead(self, part: Part, index: Index, number: int) -> None:
+        async def decode(data: bytes) -> Block:
+            return decode_block(bytes(data), self.shape.codec)
+
+        if number >= 0 and self.cached_block(part, index, number) is None:
+            self._fetching(BLOCKS, part, index.offsets[number], index.offsets[number + 1], decode)
+
     def change_parts(self, added: list[Part], removed: list[Part]) -> None:
         self.manifest.change(added, removed)
         for part in removed:
@@ -151,10 +158,23 @@ class Tree:
         end: int,
         decode: Callable[[bytes], Awaitable[T]],
     ) -> T:
-        """Suspends on a miss. Readers of the same bytes share one fetch."""
-        key = (self._number, part.blob, start)
-        if (cached := cache.get(key)) is not None:
+        """Suspends on a miss."""
+        if (cached := cache.get((self._number, part.blob, start))) is not None:
             return cached
+        item = self.shard.wait(self._fetching(cache, part, start, end, decode))
+        if item is None:
+            raise PartReplaced
+        return item
+
+    def _fetching(
+        self,
+        cache: Cache[T],
+        part: Part,
+        start: int,
+        end: int,
+        decode: Callable[[bytes], Awaitable[T]],
+    ) -> asyncio.Task[T | None]:
+        """Readers of the same bytes share one fetch."""
 
         async def fetch() -> T | None:
             try:
@@ -165,12 +185,9 @@ class Tree:
                 return None
             finally:
                 del self._loading[part.blob, start]
-            cache.add(key, item)
+            cache.add((self._number, part.blob, start), item)
             return item
 
         if (part.blob, start) not in self._loading:
             self._loading[part.blob, start] = self.shard.tasks.spawn(fetch())
-        item: T | None = self.shard.wait(self._loading[part.blob, start])
-        if item is None:
-            raise PartReplaced
-        return item
+        return self._loading[part.blob, start]

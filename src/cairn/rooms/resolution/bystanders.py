@@ -9,7 +9,8 @@ matter: if it fails, the second reads it all the same, as its own auth event.
 
 So the forks that were away are given the later value, and the resolver sees no conflict. No other
 event reads that key. These events bear on others only by what they cite, which is kept exact: it is
-left out of the counts of the forks that were away, and the conflicted subgraph is walked from it.
+left out of the counts of the forks that were away, the conflicted subgraph is walked from it, and
+a ban takes its sender's event to the head of the order.
 A member for whom any of this stops being true is *woken*, and resolved like any other.
 """
 
@@ -18,6 +19,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import product
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from cairn.protocol.auth import check_against_state
@@ -28,29 +30,35 @@ from cairn.rooms.event_store import EventStore
 from cairn.rooms.history import Difference, StateHistory
 from cairn.rooms.model import StateVersion
 from cairn.rooms.outline import outline
-from cairn.rooms.resolution.lineage import UNREAD, Lineage, Lineages, net_changes
+from cairn.rooms.resolution.lineage import UNREAD, Lineages, net_changes
 from cairn.rooms.resolution.replay import Replay
 
 
-class Bystanders:
-    """Each is known by the number of its later value."""
+class _Bystander(Struct, gc=False):
+    later: int
+    forked: int
+    """The value in the states that were away, or 0."""
+    forms: int = 0
+    is_whole: bool = False
+    """Whether the member's whole past has been found regular."""
 
+
+class Bystanders:
     def __init__(
         self, events: EventStore, graph: AuthGraph, history: StateHistory, tick: Callable[[], None]
     ) -> None:
-        self.forked: dict[int, int] = {}
-        """The value of each in the states that were away, or 0."""
+        self.members: dict[str, _Bystander] = {}
+        self.known_from = 0
+        """Nothing is known of their events with lower numbers."""
         self._events = events
         self._graph = graph
         self._history = history
         self._tick = tick
-        self._version = 0
         self._lineages = Lineages(graph, tick)
-        self._forms: dict[int, int] = {}
         self._users: Counter[int] = Counter()
         """How many have each form, by its place."""
         self._rooted: set[int] = set()
-        self._read_down_to = 0
+        self._has_read_pasts = False
         self._watched: set[StateKey] = set()
         self._named: set[int] = set()
         """The power levels whose users have been woken."""
@@ -58,23 +66,20 @@ class Bystanders:
 
     def choose(self, old: StateVersion, new: StateVersion) -> tuple[Difference, Counter[int]]:
         """Gives the way back from `new` to `old` for all other keys, and the citations left out."""
-        self._version, node = new, self._graph.node
+        node = self._graph.node
         replaced, removed = net_changes(self._history, old, new, self._tick)
+        back = {node(number).key: (0, number) for number in self._in_order(removed)}
+        # A key that was removed and set again looks new, so it is kept out.
+        again = {self._history.get(new, key) for key in back}
+        pairs = (pair for pair in replaced.items() if pair[0] not in again)
         later: Counter[int] = Counter()
-
-        def regular(lineage: Lineage) -> None:
-            self.forked[lineage.newest] = replaced.pop(lineage.newest)
-            self._note_forms(lineage.newest, lineage.forms)
+        for user, lineage in self._lineages.regular(pairs, is_whole=False):
+            member = self.members[user] = _Bystander(lineage.newest, replaced.pop(lineage.newest))
+            self._set_forms(member, lineage.forms)
+            self.known_from = max(self.known_from, member.forked)
             for place in lineage.later:
                 later[place] += 1
-
-        # A key that was removed and set again looks new, so it is kept out.
-        back = {self._tick() or node(number).key: (0, number) for number in sorted(removed)}
-        again = {self._history.get(new, key) for key in back}
-        self._lineages.read(((n, f) for n, f in replaced.items() if n not in again), False, regular)
-        self._read_down_to = max(self.forked.values(), default=0)
-        for number in sorted(replaced):
-            self._tick()
+        for number in self._in_order(replaced):
             key = node(number).key
             back[key] = number, replaced[number] or back.get(key, (0, 0))[1]
         citations: Counter[int] = Counter()
@@ -82,85 +87,77 @@ class Bystanders:
             citations.update(dict.fromkeys(self._lineages.forms[place].cited, count))
         return {key: pair for key, pair in back.items() if pair[0] != pair[1]}, citations
 
-    def among(self, keys: Iterable[StateKey]) -> list[int]:
-        found = []
-        for key in keys if self.forked else ():
-            self._tick()
-            if key[0] == MEMBER and (number := self._later_value(key)) in self.forked:
-                found.append(number)
-        return found
+    def read_pasts(self) -> None:
+        """This takes long, so it needs no lock but one of its own. `absorb_pasts` completes it."""
+        if self._has_read_pasts:
+            return
+        starts = (member.forked for member in list(self.members.values()) if member.forked)
+        for user, lineage in self._lineages.regular(((n, n) for n in starts), is_whole=True):
+            if (member := self.members.get(user)) is not None:
+                self._set_forms(member, member.forms | lineage.forms)
+                member.is_whole = True
+        self._has_read_pasts = True
 
-    def release(self, number: int) -> tuple[StateKey, int, list[int]]:
-        """Gives a member's key, its value in the states that were away, and its events since."""
-        forked, node = self.forked.pop(number), self._graph.node
-        self._note_forms(number, 0)
-        key, since = node(number).key, []
-        while number != forked:
+    def absorb_pasts(self) -> list[str]:
+        """Gives who must wake."""
+        if not (self._has_read_pasts and self.known_from):
+            return []
+        self.known_from, self._watched = 0, set()
+        return [user for user, each in self.members.items() if each.forked and not each.is_whole]
+
+    def among(self, keys: Iterable[StateKey]) -> list[str]:
+        members = self.members
+        return [user for kind, user in keys if user in members and kind == MEMBER]
+
+    def release(self, user: str) -> tuple[int, list[int]]:
+        """Gives a member's value in the states that were away, and its events since."""
+        member, node, key = self.members.pop(user), self._graph.node, (MEMBER, user)
+        self._set_forms(member, 0)
+        number, since = member.later, []
+        while number != member.forked:
             self._tick()
             since.append(number)
             number = next((cited for cited in node(number).auth if node(cited).key == key), 0)
-        return key, forked, since
+        return member.forked, since
 
-    def changed_roots(self) -> Iterator[tuple[int, int]]:
+    def changed_roots(self) -> list[tuple[int, int]]:
         """Citations that began or ended since the last call. The citer is a form, and negative."""
-        in_use = {place for place, count in self._users.items() if count}
+        in_use = set(+self._users)
         changed, self._rooted = in_use ^ self._rooted, in_use
-        for place in changed:
-            for cited in self._lineages.forms[place].cited:
-                yield cited, -1 - place
+        forms = self._lineages.forms
+        return [(cited, -1 - place) for place in changed for cited in forms[place].cited]
 
-    def read_down_to(self, floor: int) -> list[int]:
-        """Events from `floor` on may be replayed. Gives who must wake."""
-        if floor >= self._read_down_to:
-            return []
-        irregular = set(self.forked)
-
-        def regular(lineage: Lineage) -> None:
-            irregular.remove(lineage.newest)
-            self._note_forms(lineage.newest, lineage.forms)
-
-        self._lineages.read(self.forked.items(), True, regular)
-        self._read_down_to, self._watched = 0, set()
-        return list(irregular)
-
-    def in_doubt(
-        self, replay: Replay, changed_keys: Collection[StateKey], full_set: Collection[int]
-    ) -> list[int]:
+    def in_doubt(self, replay: Replay, changed_keys: Collection[StateKey]) -> list[str]:
         """Who must wake, now that the replay is done for everyone else."""
         if self._watched and self._watched.isdisjoint(changed_keys):
             return []
         watched, unsafe, named = {POWER_LEVELS_KEY}, 0, set()
-        for place in [place for place, count in self._users.items() if count]:
+        for place in +self._users:
             self._tick()
             cited = {self._graph.node(n).key: n for n in self._lineages.forms[place].cited}
             own = {JOIN_RULES_KEY: 0} | cited
             choices = {key: {n, *replay.values_of(key)} for key, n in own.items()}
             watched.update(own)
             named |= choices[POWER_LEVELS_KEY]
-            # A ban would take its sender's event with it, to the head of the order.
-            is_pulled = any(key[0] == MEMBER and n in full_set for key, n in cited.items())
-            if is_pulled or not self._is_safe(place, choices):
+            if not self._is_safe(place, choices):
                 unsafe |= 1 << place
         doubted = self.among(self._users_of(named - self._named))
         self._watched, self._named = watched, self._named | named
-        for number, forms in self._forms.items() if unsafe else ():
-            self._tick()
-            if forms & unsafe:
-                doubted.append(number)
+        if unsafe:
+            doubted += [user for user, member in self.members.items() if member.forms & unsafe]
         return doubted
 
-    def _later_value(self, key: StateKey) -> int:
-        return self._history.get(self._version, key)
+    def _in_order(self, numbers: Iterable[int]) -> Iterator[int]:
+        for number in sorted(numbers):
+            self._tick()
+            yield number
 
-    def _note_forms(self, number: int, forms: int) -> None:
-        before = self._forms.pop(number, 0)
-        changed = before ^ forms
+    def _set_forms(self, member: _Bystander, forms: int) -> None:
+        changed, member.forms = member.forms ^ forms, forms
         while changed:
             place = changed.bit_length() - 1
             self._users[place] += 1 if forms >> place & 1 else -1
             changed ^= 1 << place
-        if forms:
-            self._forms[number] = forms
 
     def _users_of(self, power_levels: Iterable[int]) -> Iterator[StateKey]:
         """A form stands only for members who have the default level."""

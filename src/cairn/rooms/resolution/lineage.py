@@ -5,9 +5,10 @@ that cites the one before, is younger than it, and cites power levels that desce
 Every resolution then takes them in that order. What is kept of an event is only its *form*.
 """
 
-from collections.abc import Callable, Iterable
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
 from functools import cache
-from typing import cast
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -22,7 +23,7 @@ MAX_FORMS = 1024
 UNREAD = "unread"
 
 
-class Form(Struct, frozen=True, gc=False):
+class Form(NamedTuple):
     """All that authorisation can tell of an event, apart from who the member is."""
 
     membership: str | None
@@ -43,11 +44,13 @@ class Lineage(Struct, gc=False):
     """A bit for each."""
     later: tuple[int, ...] = ()
     """The form of each event after `forked`."""
-    has_met: bool = False
-    """Whether the reading has got back to `forked`."""
+    unread: int = 0
+    """The event to read next, or 0."""
     last_read: Node | None = None
     cited: tuple[int, ...] = ()
     """By that event, whose form is not known until the one before it is read."""
+    has_met: bool = False
+    """Whether the reading has got back to `forked`."""
 
 
 def net_changes(
@@ -74,67 +77,61 @@ class Lineages:
         """For each form, that of a member who has it."""
         self._graph = graph
         self._tick = tick
-        self._places: dict[Form, int] = {}
+        self._places: dict[tuple[object, ...], int] = {}
         self._shared: set[int] = set()
         """Events that are known to be cited under other keys."""
         self._descends = cache(self._levels_descend)
 
-    def read(
-        self, pairs: Iterable[tuple[int, int]], is_whole: bool, regular: Callable[[Lineage], None]
-    ) -> None:
-        """Report each that is regular from its newest event to its forked one, or to its first."""
-        windows: dict[int, list[tuple[int, Lineage]]] = {}
+    def regular(
+        self, pairs: Iterable[tuple[int, int]], is_whole: bool
+    ) -> Iterator[tuple[str, Lineage]]:
+        """The members who are, from a newest event back to a forked one, or else to their first."""
+        windows: defaultdict[int, list[Lineage]] = defaultdict(list)
         for newest, forked in pairs:
             self._tick()
-            windows.setdefault(newest // WINDOW, []).append((newest, Lineage(newest, forked)))
+            windows[newest // WINDOW].append(Lineage(newest, forked, unread=newest))
         for window in range(max(windows, default=-1), -1, -1):
-            if window not in windows:
-                continue
-            waiting = windows[window]
-            node_of = self._graph.window(window * WINDOW, max(n for n, _ in waiting) + 1)
+            if waiting := windows[window]:
+                node_of = self._graph.window(window * WINDOW, (window + 1) * WINDOW)
             while waiting:
                 self._tick()
-                number, lineage = waiting.pop()
-                before = self._take(lineage, number, node_of(number))
-                if before is None:
+                node = node_of((lineage := waiting.pop()).unread)
+                if not self._take(lineage, node):
                     continue
-                if before and (is_whole or not lineage.has_met):
-                    windows.setdefault(before // WINDOW, []).append((before, lineage))
+                if lineage.unread and (is_whole or not lineage.has_met):
+                    windows[lineage.unread // WINDOW].append(lineage)
                 elif (lineage.has_met or not lineage.forked) and self._add_form(
-                    lineage, UNREAD if before else None
+                    lineage, node, UNREAD if lineage.unread else None
                 ):
-                    regular(lineage)
+                    yield node.key[1], lineage
             del windows[window]
 
-    def _take(self, lineage: Lineage, number: int, node: Node) -> int | None:
-        """Gives the member's event before this one, 0 for none, or None if it is irregular."""
+    def _take(self, lineage: Lineage, node: Node) -> bool:
+        """False if the event is irregular."""
         if (following := lineage.last_read) is None:
             if node.key[0] != MEMBER or self._graph.is_cited_across(node.key):
-                return None
+                return False
         elif not (
             node.key == following.key
             and node.origin_server_ts < following.origin_server_ts
             and self._descends(following.power_levels, node.power_levels)
-            and self._add_form(lineage, node.membership)
+            and self._add_form(lineage, following, node.membership)
         ):
-            return None
-        shared = self._shared
-        shared.add(node.power_levels)
-        own = [cited for cited in node.auth if cited not in shared]
-        if len(own) > 1:
-            shared.update(cited for cited in own if self._graph.node(cited).key != node.key)
-            own = [cited for cited in own if cited not in shared]
+            return False
+        auth, shared = node.auth, self._shared
+        cited = tuple(filter(shared.__contains__, auth))
+        if len(auth) - len(cited) > 1 or node.power_levels not in cited:
+            shared.update(each for each in auth if self._graph.node(each).key != node.key)
+            cited = tuple(filter(shared.__contains__, auth))
+        lineage.has_met |= lineage.unread == lineage.forked
         # If the one that is left is under another key after all, reading it will show that.
-        before = own[0] if own else 0
-        lineage.last_read, lineage.cited = node, tuple([n for n in node.auth if n != before])
-        lineage.has_met |= number == lineage.forked
-        return before
+        lineage.unread, lineage.last_read, lineage.cited = sum(auth) - sum(cited), node, cited
+        return True
 
-    def _add_form(self, lineage: Lineage, before: str | None) -> bool:
-        node = cast(Node, lineage.last_read)
-        form = Form(node.membership, node.is_plain, lineage.cited, before)
+    def _add_form(self, lineage: Lineage, node: Node, before: str | None) -> bool:
+        form = node.membership, node.is_plain, lineage.cited, before
         place = self._places.get(form)
-        if place is None and (place := self._new_place(form, node)) is None:
+        if place is None and (place := self._new_place(Form(*form), node)) is None:
             return False
         lineage.forms |= 1 << place
         if not lineage.has_met:
@@ -143,12 +140,9 @@ class Lineages:
 
     def _new_place(self, form: Form, node: Node) -> int | None:
         """None unless it can be judged without its body (see `outline_of`)."""
-        if len(self.forms) == MAX_FORMS or not node.power_levels:
-            return None
-        if not form.is_plain and not (
-            form.membership in ("ban", "leave")
-            and sum(self._graph.node(cited).key[0] == MEMBER for cited in form.cited) == 1
-        ):
+        senders = sum(self._graph.node(cited).key[0] == MEMBER for cited in form.cited)
+        is_removal = form.membership in ("ban", "leave") and senders == 1
+        if not (node.power_levels and (form.is_plain or is_removal)) or len(self.forms) > MAX_FORMS:
             return None
         self._places[form] = len(self.forms)
         self.forms.append(form)

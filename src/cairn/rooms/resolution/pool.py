@@ -26,7 +26,7 @@ TICKS_PER_PAUSE = 16
 LONG_TICKS = 4000
 """About 20 ms. An update that has taken this many steps aside, if it may."""
 FAR_VERSIONS = 1000
-MAX_RESTARTS = 4
+MAX_RESTARTS = 6
 
 _by_states: Cache[tuple[int, frozenset[StateVersion]], StateVersion] = Cache(4096)
 _by_events: Cache[tuple[int, frozenset[int]], StateVersion] = Cache(8192)
@@ -151,7 +151,25 @@ class Resolvers:
         self._update(resolver, states, base)
         if is_for_tips or resolver.is_large:
             self._keep(resolver)
+        if resolver.lacks_pasts:
+            self._read_pasts(resolver)
+            self._resolvers = [each for each in self._resolvers if each is not resolver]
+            self._update(resolver, states, None)
+            self._keep(resolver)
         return resolver
+
+    def _read_pasts(self, resolver: Resolver) -> None:
+        """The resolver stays in the pool, for all the questions that it can answer without them."""
+        shard, is_patient = self._shard, self._patient is self._shard.call
+        if is_patient:
+            self._patient, shard.call.is_background = None, True
+            shard.release(self._lock)
+        with shard.lock(resolver.bystanders):
+            resolver.bystanders.read_pasts()
+        if is_patient:
+            shard.call.is_background = False
+            shard.acquire(self._lock)
+            raise _Overtaken
 
     def _update(self, resolver: Resolver, states: set[StateVersion], base: int | None) -> None:
         shard = self._shard
@@ -201,7 +219,9 @@ class Resolvers:
         if not large:
             return None
         cost, place = min((each.cost(states), place) for place, each in enumerate(large))
-        return large[place] if cost <= self._cost_afresh(states) else None
+        # Only a new resolver can leave bystanders out.
+        weight = 1 if long_absence(self._history, states) is None else 2
+        return large[place] if weight * cost <= self._cost_afresh(states) else None
 
     def _cost_afresh(self, states: set[StateVersion]) -> int:
         distance, current = self._history.distance, self._history.current

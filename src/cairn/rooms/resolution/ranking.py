@@ -50,10 +50,17 @@ class PowerOrder:
         self._graph = graph
         self._replay = replay
         self._citers = Citers()
+        self._woken: list[int] = []
+
+    def toggle_root(self, cited: int, citer: int) -> None:
+        """Note or forget a citation by bystanders. Only their power events cite anything else."""
+        if self._citers.toggle(cited, citer):
+            self._woken.append(cited)
 
     def update(self, changed: Iterable[int], full_set: set[int]) -> set[int]:
         """Follow changes to the full set. Gives the events that entered or left this order."""
-        heap, turned = sorted(-number for number in changed), set()
+        heap, turned = sorted(-number for number in (*changed, *self._woken)), set()
+        self._woken = []
         while heap:
             self._source.tick()
             node = self._graph.node(number := -heapq.heappop(heap))
@@ -86,7 +93,8 @@ class PowerOrder:
                 self.ranks[number] = rank
                 self._replay.put(number, rank)
             for citer in self._citers.of(number):
-                heapq.heappush(heap, citer)
+                if citer > 0:
+                    heapq.heappush(heap, citer)
 
     def _rank(self, number: int) -> Rank:
         known = self.ranks[number]

@@ -4,9 +4,10 @@ The work of each change follows the change, and not the size of the conflict. Se
 `cairn.protocol.resolution` for the algorithm done in full, which the tests compare this with.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
+from itertools import chain
 
-from cairn.protocol.names import POWER_LEVELS_KEY, StateKey
+from cairn.protocol.names import MEMBER, POWER_LEVELS_KEY, StateKey
 from cairn.protocol.resolution import EventSource, resolve
 from cairn.protocol.versions import Resolution
 from cairn.rooms.auth_graph import AuthGraph
@@ -56,9 +57,11 @@ class Resolver:
         self._auth_difference: set[int] = set()
         self._full_set: set[int] = set()
         self._subgraph = Subgraph(graph, self._conflicted_events, tick)
-        self._bystanders = Bystanders(events, graph, history, tick)
+        self.bystanders = Bystanders(events, graph, history, tick)
         self._absence = 0
         self._newly_cited: list[StateKey] = []
+        self._cited_conflicts: set[StateKey] = set()
+        """Keys that others cite and that have been in conflict, until pasts are read."""
         self._keys: set[StateKey] = set()
         self._crossed: set[int] = set()
         """With `_keys`: what has changed in some fork, and has yet to be resolved."""
@@ -69,6 +72,13 @@ class Resolver:
     @property
     def is_large(self) -> bool:
         return self.size > LARGE
+
+    @property
+    def lacks_pasts(self) -> bool:
+        """If so, bystanders' older events may descend from a conflicted one: there is no result."""
+        known_from = self.bystanders.known_from if self.bystanders.members else 0
+        conflicts = (self.conflicted.get(key, ()) for key in self._cited_conflicts)
+        return self._kind is Resolution.V2_1 and any(n < known_from for n in chain(*conflicts))
 
     def cost(self, states: set[StateVersion]) -> int:
         """Roughly how many changes `update` would have to follow."""
@@ -81,19 +91,20 @@ class Resolver:
         if self._kind is not Resolution.V1:
             self.forks.append(fork := self.forks[0].copy())
             fork.is_away, self._absence = True, fork.version - base
-            difference, citations = self._bystanders.choose(base, fork.version)
+            difference, citations = self.bystanders.choose(base, fork.version)
             self._keys.update(difference)
             self._crossed.update(fork.apply(difference, base, self._tick, citations.elements()))
 
     def update(self, states: set[StateVersion]) -> None:
         self.idle_changes = 0
         cited, self._newly_cited = self._newly_cited, []
-        self._wake(self._bystanders.among(cited))
+        self._cited_conflicts.update(key for key in cited if key in self.conflicted)
+        self._wake(self.bystanders.among(cited) + self.bystanders.absorb_pasts())
         self._move_forks(states)
         self._wake(self._resolve_changes())
         while self._keys:
             self._wake(self._resolve_changes())
-        if not self._bystanders.forked:
+        if not self.bystanders.members:
             for fork in self.forks:
                 fork.is_away = False
         self.size = len(self.conflicted) + len(self.forks[0].values) + self._absence
@@ -119,54 +130,48 @@ class Resolver:
         for fork in self.forks:
             fork.follow_current(difference, counts)
 
-    def _resolve_changes(self) -> list[int]:
+    def _resolve_changes(self) -> list[str]:
         """Gives the bystanders for whom the result cannot be trusted."""
         keys, crossed, self._keys, self._crossed = self._keys, self._crossed, set(), set()
         changed = self._find_conflicts(keys)
         if self._kind is Resolution.V1:
             self._resolve_in_full(keys)
             return []
+        for citation in self.bystanders.changed_roots():
+            self._subgraph.toggle_root(*citation)
+            self._power.toggle_root(*citation)
         if self._kind is Resolution.V2_1:
-            changed |= self._update_subgraph(changed)
+            changed |= self._subgraph.update(changed)
         for number in crossed:
             self._tick()
             if len({fork.count(number) > 0 for fork in self.forks}) > 1:
                 self._auth_difference.add(number)
             else:
                 self._auth_difference.discard(number)
-        self._reorder(changed := self._update_full_set(changed | crossed))
+        self._reorder(self._update_full_set(changed | crossed))
         keys |= self._replay.changed_keys
         self._replay.changed_keys = set()
         for key in keys:
             self._tick()
             number = self._unconflicted(key) or self._replay.written_before(key, LAST)
             note(self.result, key, number, self._current(key))
-        return self._doubted(keys, changed)
+        return self._doubted(keys)
 
-    def _update_subgraph(self, changed: set[int]) -> set[int]:
-        subgraph, bystanders = self._subgraph, self._bystanders
-        subgraph.lower_floors(changed)
-        # Those whom this wakes are resolved in the next round.
-        self._wake(bystanders.read_down_to(subgraph.floor))
-        for citation in bystanders.changed_roots():
-            subgraph.toggle_root(*citation)
-        return subgraph.update(changed)
-
-    def _doubted(self, keys: set[StateKey], changed: set[int]) -> list[int]:
-        bystanders, replay = self._bystanders, self._replay
+    def _doubted(self, keys: set[StateKey]) -> list[str]:
+        bystanders, replay = self.bystanders, self._replay
         borrowed, replay.borrowed_keys = replay.borrowed_keys, set()
-        if not bystanders.forked:
+        if not bystanders.members:
             return []
-        keys.update(self._graph.node(number).key for number in changed)
-        return bystanders.among(borrowed) + bystanders.in_doubt(replay, keys, self._full_set)
+        return bystanders.among(borrowed) + bystanders.in_doubt(replay, keys)
 
-    def _wake(self, bystanders: Iterable[int]) -> None:
-        for number in sorted(set(bystanders)):
-            key, value, later_events = self._bystanders.release(number)
+    def _wake(self, users: list[str]) -> None:
+        members = self.bystanders.members
+        for user in sorted(set(users), key=lambda each: members[each].later):
+            value, later_events = self.bystanders.release(user)
             for fork in self.forks:
                 if fork.is_away:
-                    fork.take_back(key, value, later_events)
-            self._keys.add(key)
+                    fork.take_back((MEMBER, user), value, later_events)
+            self._keys.add((MEMBER, user))
             self._crossed.update(later_events)
 
     def _move_forks(self, states: set[StateVersion]) -> None:
@@ -175,7 +180,7 @@ class Resolver:
         def move(fork: Fork, version: StateVersion) -> None:
             if fork.version != version:
                 difference = self._history.difference(fork.version, version, self._tick)
-                self._wake(self._bystanders.among(difference))
+                self._wake(self.bystanders.among(difference))
                 self._keys.update(difference)
                 self._crossed.update(fork.apply(difference, version, self._tick))
 
@@ -207,6 +212,8 @@ class Resolver:
             new = tuple(values - {0}) if len(values) > 1 else ()
             if new:
                 self.conflicted[key] = new
+                if self.bystanders.known_from and not old and self._graph.is_cited_across(key):
+                    self._cited_conflicts.add(key)
             changed.update(set(old).symmetric_difference(new))
             if self._kind is Resolution.V2 and not (old and new):
                 self._replay.doubt_readers(key, FIRST)

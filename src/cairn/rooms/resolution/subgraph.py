@@ -22,8 +22,7 @@ class Subgraph:
         self._graph = graph
         self._conflicted = conflicted
         self._tick = tick
-        self.floor = _NEVER
-        """The oldest conflicted event that another key may cite."""
+        self._floor = _NEVER
         self._key_floors: dict[StateKey, int] = {}
         """Floors only fall. One that is too low costs time, and changes no answer."""
         self._walked: set[int] = set()
@@ -34,8 +33,8 @@ class Subgraph:
         self._woken: list[int] = []
 
     def note_cited(self, key: StateKey) -> None:
-        if (floor := self._key_floors.get(key, _NEVER)) < self.floor:
-            self.floor = floor
+        if (floor := self._key_floors.get(key, _NEVER)) < self._floor:
+            self._floor = floor
             self._woken += (number for each in self._beneath.values() for number in each)
             self._beneath.clear()
 
@@ -44,20 +43,18 @@ class Subgraph:
         if self._citers.toggle(cited, citer):
             self._woken.append(cited)
 
-    def lower_floors(self, changed: Iterable[int]) -> None:
-        """The first half of an update."""
-        for number in sorted(changed):
+    def update(self, changed: Iterable[int]) -> set[int]:
+        """Given the events that became or ceased to be conflicted, gives the members that did."""
+        changed = sorted(changed)
+        for number in changed:
             self._tick()
             key = self._graph.node(number).key
             if number in self._conflicted and number < self._key_floors.get(key, _NEVER):
                 self._key_floors[key] = number
                 self._woken += self._beneath.pop(key, ())
-                if number < self.floor and self._graph.is_cited_across(key):
+                if number < self._floor and self._graph.is_cited_across(key):
                     self.note_cited(key)
-
-    def update(self, changed: set[int]) -> set[int]:
-        """Given the events that became or ceased to be conflicted, gives the members that did."""
-        pending, self._woken = [*changed, *self._woken], []
+        pending, self._woken = changed + self._woken, []
         return self._descend({*changed, *self._walk(pending)})
 
     def _walk(self, pending: list[int]) -> list[int]:
@@ -69,7 +66,7 @@ class Subgraph:
             self._tick()
             node = self._graph.node(last := number)
             is_wanted = number in self._conflicted or number in self._citers
-            if is_wanted and number < min(self.floor, self._key_floors.get(node.key, _NEVER)):
+            if is_wanted and number < min(self._floor, self._key_floors.get(node.key, _NEVER)):
                 self._beneath.setdefault(node.key, set()).add(number)
             elif is_wanted != (number in self._walked):
                 self._walked ^= {number}
