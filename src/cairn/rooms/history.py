@@ -208,7 +208,7 @@ class StateHistory:
         """Name the state that is `parent` with these changes, off the trunk. Pauses."""
         if not changes:
             return parent
-        version = parent
+        version, inherited = parent, Difference()
         if not self._is_end(parent):
             ancestry = self.ancestry(parent)
             if len(ancestry) > MAX_DEPTH:
@@ -216,9 +216,14 @@ class StateHistory:
                 changes = {**{key: new for key, (_, new) in inherited.items()}, **changes}
                 parent = ancestry[0]
             version = self._branch(parent)
+
+        def old(key: StateKey) -> int:
+            # Looking up a value that was superseded takes a read of every sealed run.
+            return inherited[key][0] if key in inherited else self.get(parent, key)
+
         pending = iter(changes.items())
         while batch := list(islice(pending, CHANGES_PER_VERSION)):
-            numbers = [number for key, new in batch for number in (self.get(parent, key), new)]
+            numbers = [number for key, new in batch for number in (old(key), new)]
             version += 1
             self._save_changes(version, numbers)
             self._shard.pause()

@@ -113,6 +113,8 @@ class Reading:
                         block = self._block(part, index, number)
                         span = slice(bisect_left(block.keys, low), bisect_left(block.keys, high))
                         rows.update(zip(block.keys[span], block.values[span], strict=True))
+                        if not span.start:
+                            self._tree.forget_block(part, index, number)
         for page in self._tree.hot_pages(start, end):
             rows.update(page)
         return rows

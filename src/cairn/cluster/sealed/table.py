@@ -65,7 +65,10 @@ class SealedTable(Table):
         return Reading(self.tree(shard)).scan(start, end, limit, reverse)
 
     def window(self, shard: Shard, start: bytes, end: bytes) -> dict[bytes, bytes | None]:
-        """A short range at a tenth of a scan's cost. It starts to fetch the rows below it."""
+        """A short range, for a long read downwards: it fetches ahead, and leaves nothing cached.
+
+        Deleted rows may be there, as None.
+        """
         return Reading(self.tree(shard)).window(start, end)
 
     def overwrite(self, shard: Shard, key: bytes, value: bytes) -> None:

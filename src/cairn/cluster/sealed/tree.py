@@ -108,6 +108,9 @@ class Tree:
     def cached_block(self, part: Part, index: Index, number: int) -> Block | None:
         return BLOCKS.get((self._number, part.blob, index.offsets[number]))
 
+    def forget_block(self, part: Part, index: Index, number: int) -> None:
+        BLOCKS.discard((self._number, part.blob, index.offsets[number]))
+
     def index(self, part: Part) -> Index:
         async def decode(data: bytes) -> Index:
             return decode_index(data)
