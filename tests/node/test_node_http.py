@@ -3,6 +3,7 @@
 import asyncio
 import json
 import socket
+import ssl
 from types import SimpleNamespace
 
 import aiohttp
@@ -74,15 +75,21 @@ def test_two_handlers_for_one_path_are_a_mistake():
         Router([("GET", "/{a}", named(1)), ("GET", "/{b}", named(2))])
 
 
-@pytest.fixture
-async def serve():
+TRUST = ssl.create_default_context()
+
+
+@pytest.fixture(params=["http", "https"])
+async def serve(request, authority):
+    identity = authority.issue()
+    tls = (identity.certificate, identity.key) if request.param == "https" else None
+    TRUST.load_verify_locations(authority.certificate)
     servers, front = [], SimpleNamespace(cluster=Cluster("", 1, Dialer(None)))
 
     def start(method, path, endpoint):
         listener = socket.create_server(("127.0.0.1", 0))
-        url = f"http://127.0.0.1:{listener.getsockname()[1]}{path}"
+        url = f"{request.param}://127.0.0.1:{listener.getsockname()[1]}{path}"
         servers.append(HttpServer(front, Router([(method, path, endpoint)])))
-        servers[-1].serve(listener, None)
+        servers[-1].serve(listener, tls)
         return url
 
     start.servers = servers
@@ -92,7 +99,10 @@ async def serve():
 
 
 async def fetch(method, url, **options):
-    async with aiohttp.request(method, url, **options) as response:
+    async with (
+        aiohttp.ClientSession() as session,
+        session.request(method, url, ssl=TRUST, **options) as response,
+    ):
         return response.status, response.headers, await response.read()
 
 
@@ -124,7 +134,8 @@ async def test_a_path_arrives_as_it_was_sent_and_is_decoded_once(serve):
     reader, writer = await connect(url, "GET", "X-Forwarded-For: 192.0.2.1, 192.0.2.2\r\n")
     reply = (await reader.readuntil(b'"]')).partition(b"\r\n\r\n")[2]
     writer.close()
-    assert json.loads(reply) == ["/a%2Fb%2521%3a", "x=%21", "a/b%21:", "192.0.2.2"]
+    peer = "127.0.0.1" if url.startswith("https") else "192.0.2.2"
+    assert json.loads(reply) == ["/a%2Fb%2521%3a", "x=%21", "a/b%21:", peer]
 
 
 async def test_a_body_that_is_cut_short_is_never_taken_for_whole(serve):
@@ -168,8 +179,9 @@ async def test_bodies_past_the_limit_are_refused_without_being_read(serve):
 
 
 async def connect(url, method, headers=""):
-    address, _, path = url.removeprefix("http://").partition("/")
-    reader, writer = await asyncio.open_connection(*address.split(":"))
+    address, _, path = url.partition("//")[2].partition("/")
+    tls = TRUST if url.startswith("https") else None
+    reader, writer = await asyncio.open_connection(*address.split(":"), ssl=tls)
     writer.write(f"{method} /{path} HTTP/1.1\r\nHost: x\r\n{headers}\r\n".encode())
     return reader, writer
 
@@ -285,13 +297,13 @@ async def test_an_upload_waits_for_its_handler(serve):
 
     async def upload(request):
         await proceed.wait()
+        assert 0 < request.unread_bytes < 1 << 20
         return [sum([len(chunk) async for chunk in request.chunks()])]
 
     size = 64 << 20
     reader, writer = await connect(serve("PUT", "/x", upload), "PUT", f"Content-Length: {size}\r\n")
     writer.write(bytes(size))
     await asyncio.sleep(0.3)
-    assert writer.transport.get_write_buffer_size() > size // 2
     proceed.set()
     assert (await reader.readuntil(b"]")).endswith(b"[%d]" % size)
     writer.close()
@@ -303,3 +315,39 @@ async def test_a_header_cannot_add_another(serve):
 
     with pytest.raises(aiohttp.ClientError):
         await fetch("GET", serve("GET", "/x", download))
+
+
+@pytest.mark.parametrize("serve", ["https"], indirect=True)
+@pytest.mark.parametrize("piece", [1, 1000, 1 << 20])
+async def test_tls_records_may_be_split_anywhere_and_end_with_a_farewell(serve, piece):
+    url, body = serve("PUT", "/x", echo_body), bytes(range(256)) * (2 if piece == 1 else 300)
+    reader, writer = await asyncio.open_connection(*url.split("/")[2].split(":"))
+    incoming, outgoing, replies = ssl.MemoryBIO(), ssl.MemoryBIO(), b""
+    tls = TRUST.wrap_bio(incoming, outgoing, server_hostname="127.0.0.1")
+
+    async def insist(step):
+        while True:
+            try:
+                return step()
+            except ssl.SSLWantReadError:
+                while data := outgoing.read(piece):
+                    writer.write(data)
+                    await asyncio.sleep(0)
+                assert (data := await reader.read(1 << 16)), "It ended without a farewell"
+                incoming.write(data)
+
+    await insist(tls.do_handshake)
+    head = b"PUT /x HTTP/1.1\r\nConnection: close\r\nContent-Length: %d\r\n\r\n" % len(body)
+    tls.write(head + body)
+    while record := await insist(tls.read):
+        replies += record
+    writer.close()
+    assert replies.endswith(b"<%b|>" % body)
+
+
+@pytest.mark.parametrize("serve", ["https"], indirect=True)
+async def test_plain_text_on_the_tls_port_reaches_no_handler(serve, caplog):
+    reader, writer = await connect(serve("GET", "/x", None).replace("https", "http"), "GET")
+    assert b"HTTP" not in await reader.read()
+    writer.close()
+    assert not caplog.records

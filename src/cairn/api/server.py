@@ -19,8 +19,9 @@ from pathlib import Path
 from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, Answer, Headers, dispatch, refusal
 from cairn.api.http import Request
 from cairn.api.router import Router
+from cairn.api.tls import SecureConnection
 from cairn.api.turnstile import LONG_POLL, Turnstile
-from cairn.api.wire import HEADER_TIMEOUT_S, Connection, WireRequest
+from cairn.api.wire import Connection, WireRequest
 from cairn.cluster.tasks import Tasks
 from cairn.protocol.errors import retry_later
 from cairn.services.front import Front
@@ -53,6 +54,7 @@ class HttpServer:
             context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
             context.load_cert_chain(*tls)
             context.set_alpn_protocols(["http/1.1"])
+            context.options |= ssl.OP_NO_RENEGOTIATION
         self._tasks.spawn(self._listen(socket.socket(fileno=listener.detach()), context))
 
     async def drain(self, patience_s: float) -> None:
@@ -68,17 +70,14 @@ class HttpServer:
                 while self._open or any(c.requests or c.is_full for c in self._connections):
                     await asyncio.sleep(0.05)
         for connection in list(self._connections):
-            connection.transport.close()
+            connection.close()
         await asyncio.sleep(0.01)
 
     async def _listen(self, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
-        enter = self._turnstile.enter
-        accept = partial(Connection, self._front, enter, self._connections, tls is not None)
-        handshake_s = HEADER_TIMEOUT_S if tls else None
+        kind = Connection if tls is None else partial(SecureConnection, tls)
+        accept = partial(kind, self._front, self._turnstile.enter, self._connections)
         self._listeners.append(
-            await self._loop.create_server(
-                accept, sock=listener, backlog=BACKLOG, ssl=tls, ssl_handshake_timeout=handshake_s
-            )
+            await self._loop.create_server(accept, sock=listener, backlog=BACKLOG)
         )
 
     async def _close_idle(self) -> None:

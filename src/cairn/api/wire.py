@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import time
-from collections import deque
 from collections.abc import AsyncIterator, Callable
 from typing import Any, cast
 
@@ -101,22 +100,22 @@ def _check_size(size: int, limit: int) -> None:
 class Connection(asyncio.Protocol):
     """Calls `begin` for one request at a time, and expects `finish` after each."""
 
+    is_secure = False
+
     def __init__(
         self,
         front: Front,
         begin: Callable[[WireRequest], None],
         everyone: set["Connection"],
-        is_secure: bool,
     ) -> None:
         self.front = front
-        self.is_secure = is_secure
         self.is_open = False
         self.is_full = False
         """The client is not reading as fast as it is written to."""
         self.parser: Any = httptools.HttpRequestParser(self)
         self.expires = time.monotonic() + HEADER_TIMEOUT_S
         """When to close it, if no request is being answered."""
-        self.requests: deque[WireRequest] = deque()
+        self.requests: list[WireRequest] = []
         self._begin = begin
         self._everyone = everyone
         self._target = b""
@@ -130,6 +129,10 @@ class Connection(asyncio.Protocol):
         if self.is_open and not self.transport.is_closing():
             self.transport.write(data)
 
+    def close(self) -> None:
+        """After whatever has been written."""
+        self.transport.close()
+
     async def progress(self) -> bool:
         """Wait for input, or for room to write. False if neither will come."""
         if self.is_open:
@@ -141,14 +144,14 @@ class Connection(asyncio.Protocol):
         return False
 
     def finish(self) -> None:
-        request = self.requests.popleft()
+        request = self.requests.pop(0)
         self.expires = time.monotonic() + IDLE_TIMEOUT_S
         if not request.is_whole:
             self._ignore_input()
             self.expires = time.monotonic() + FAREWELL_S
         elif request.is_last:
             self._ignore_input()
-            self.transport.close()
+            self.close()
         elif self.requests and self.is_open:
             self._begin(self.requests[0])
         self.resume()
@@ -249,7 +252,7 @@ class Connection(asyncio.Protocol):
         self._is_deaf = True
         if not self.requests:
             self.write(_REFUSAL % status)
-        self.transport.close()
+        self.close()
 
     def _wake(self) -> None:
         waiter, self._waiter = self._waiter, None

@@ -35,6 +35,7 @@ class Front:
         self.feeds = Feeds(cluster)
         self.tasks = Tasks()
         self._services: dict[Callable[[Front], Any], Any] = {}
+        self._fronts_in, self._fronts = cluster.view, cluster.view.fronts()
 
     def service(self, factory: Callable[["Front"], T]) -> T:
         """This front's one instance of a class whose constructor takes the front."""
@@ -52,7 +53,9 @@ class Front:
 
     def is_in_charge(self, duty: int = 0) -> bool:
         """Numbered duties go round the live fronts. While views differ, two may claim one."""
-        fronts = self.cluster.view.fronts()
+        if self._fronts_in is not (view := self.cluster.view):
+            self._fronts_in, self._fronts = view, view.fronts()
+        fronts = self._fronts
         return bool(fronts) and fronts[duty % len(fronts)] == self.name
 
     def is_local(self, identifier: str) -> bool:

@@ -1,0 +1,93 @@
+"""HTTPS connections that take little memory while they are parked.
+
+The `ssl` module does all of TLS, and this only moves bytes between it and the socket. The event
+loop's own layer keeps a large buffer for each connection, and OpenSSL's memory buffers stay as
+large as the most that they ever held. So bytes go through those a slice at a time.
+"""
+
+import contextlib
+import ssl
+from collections.abc import Callable
+
+from cairn.api.wire import Connection, WireRequest
+from cairn.services.front import Front
+
+RECORD_BYTES = 16 << 10
+WRITE_SLICE_BYTES = 4 << 10
+
+
+class SecureConnection(Connection):
+    is_secure = True
+
+    def __init__(
+        self,
+        context: ssl.SSLContext,
+        front: Front,
+        begin: Callable[[WireRequest], None],
+        everyone: set[Connection],
+    ) -> None:
+        super().__init__(front, begin, everyone)
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        self._is_agreed = False
+
+    def write(self, data: bytes) -> None:
+        if not self.is_open or self.transport.is_closing():
+            return
+        try:
+            if len(data) <= WRITE_SLICE_BYTES:
+                self._tls.write(data)
+                self.transport.write(self._outgoing.read())
+                return
+            whole, records = memoryview(data), []
+            for start in range(0, len(data), WRITE_SLICE_BYTES):
+                self._tls.write(whole[start : start + WRITE_SLICE_BYTES])
+                records.append(self._outgoing.read())
+            self.transport.write(b"".join(records))
+        except ssl.SSLError:
+            self.transport.abort()
+
+    def close(self) -> None:
+        if self._is_agreed:
+            # It fails once the farewell is written, as the client's own is not waited for.
+            with contextlib.suppress(ssl.SSLError):
+                self._tls.unwrap()
+        self._send_pending()
+        super().close()
+
+    def data_received(self, data: bytes) -> None:
+        plain: list[bytes] = []
+        is_over = False
+        try:
+            for start in range(0, len(data), RECORD_BYTES):
+                self._incoming.write(data[start : start + RECORD_BYTES])
+                if is_over := not self._decrypt(plain):
+                    break
+        except ssl.SSLError:
+            self._send_pending()  # An alert, which tells the client why.
+            self.transport.close()
+            return
+        if self._outgoing.pending:
+            self._send_pending()
+        if plain:
+            super().data_received(b"".join(plain))
+        if is_over:
+            self.close()
+
+    def _decrypt(self, plain: list[bytes]) -> bool:
+        """False once the client has said that it will send no more."""
+        try:
+            if not self._is_agreed:
+                self._tls.do_handshake()
+                self._is_agreed = True
+            # A read takes one whole record, so nothing is left behind inside OpenSSL.
+            while self._incoming.pending:
+                if not (record := self._tls.read(RECORD_BYTES)):
+                    return False
+                plain.append(record)
+        except ssl.SSLWantReadError:
+            pass
+        return True
+
+    def _send_pending(self) -> None:
+        super().write(self._outgoing.read())
