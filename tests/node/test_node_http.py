@@ -333,7 +333,8 @@ async def test_tls_records_may_be_split_anywhere_and_end_with_a_farewell(serve, 
                 while data := outgoing.read(piece):
                     writer.write(data)
                     await asyncio.sleep(0)
-                assert (data := await reader.read(1 << 16)), "It ended without a farewell"
+                data = await reader.read(1 << 16)
+                assert data, "It ended without a farewell"
                 incoming.write(data)
 
     await insist(tls.do_handshake)

@@ -33,7 +33,7 @@ _RETRY_LATER, _FAILED = 429, 500
 _HEADERS = ("authorization", "content-type", "content-length", "user-agent", "host", "range")
 
 _writer: ContextVar[object] = ContextVar("writer", default=None)
-"""The task of the write request on whose behalf this code runs."""
+"""Stands for the write request on whose behalf this code runs. Its task would make a cycle."""
 
 
 class _Forwarded(Request):
@@ -104,11 +104,12 @@ class Gate:
         task = asyncio.current_task()
         if task is None:
             raise RuntimeError("A request needs a task")
+        write = object()
         if request.method in _READS:
             self._reads.add(task)
         else:
-            self._writes.add(task)
-            _writer.set(task)
+            self._writes.add(write)
+            _writer.set(write)
         try:
             answer = await dispatch(self._router, request)
         except asyncio.CancelledError:
@@ -117,7 +118,7 @@ class Gate:
             return None
         finally:
             self._reads.discard(task)
-            self._writes.discard(task)
+            self._writes.discard(write)
             self._dropped.discard(task)
         if self._usher.stage is not Stage.RETIRED or _is_upload(request):
             return answer

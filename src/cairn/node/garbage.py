@@ -6,10 +6,13 @@ so the young generation grows unnoticed to their whole size, and is then walked 
 
 import asyncio
 import gc
+import sys
 from itertools import count
 
 INTERVAL_S = 0.2
 FULL_EVERY = 9000
+SAMPLE_EVERY, FEW_OBJECTS = 10, 50
+WEIGH_EVERY, SPARE_BLOCKS = 50, 2_000_000
 
 
 async def collect_garbage() -> None:
@@ -17,3 +20,21 @@ async def collect_garbage() -> None:
         await asyncio.sleep(INTERVAL_S)
         # Both younger generations at once, so that what survives is walked only one time.
         gc.collect(1 if turn % FULL_EVERY else 2)
+
+
+async def collect_rare_garbage() -> None:
+    """For a front. It makes almost no cycles, and walking its parked requests would take a fifth
+    of its time. So new objects are set aside unseen, for as long as samples find few cycles among
+    them. What that misses is collected when memory has doubled, or else every half hour.
+    """
+    found, most_blocks = 0, SPARE_BLOCKS
+    for turn in count(1):
+        await asyncio.sleep(INTERVAL_S)
+        is_heavy = turn % WEIGH_EVERY == 0 and sys.getallocatedblocks() > most_blocks
+        if is_heavy or turn % FULL_EVERY == 0:
+            gc.unfreeze()
+            gc.collect()
+            most_blocks = max(2 * sys.getallocatedblocks(), SPARE_BLOCKS)
+        elif found > FEW_OBJECTS or turn % SAMPLE_EVERY == 0:
+            found = gc.collect(1)
+        gc.freeze()
