@@ -11,6 +11,7 @@ from cairn.rooms.client.pages import Walk
 from cairn.rooms.client.state_pages import Selection, read_state_event
 from cairn.services.history import state, timeline
 from cairn.services.history.viewers import check_remembered, viewer_of
+from cairn.services.sync.recent import recent_page
 
 ROOM = "/_matrix/client/v3/rooms/{room_id}"
 DEFAULT_LIMIT = 10
@@ -18,9 +19,12 @@ DEFAULT_LIMIT = 10
 
 @route("GET", ROOM + "/messages")
 async def messages(request: Request, room_id: str) -> Reply:
-    viewer, wanted = await viewer_in(request, room_id), _filter(request)
+    who, wanted = await authenticate(request), _filter(request)
     limit = min(request.count("limit", wanted.capped_limit(DEFAULT_LIMIT)), MAX_LIMIT)
     walk = Walk(request.param("from"), request.param("to"), request.is_backwards(), limit, wanted)
+    if page := await recent_page(request.front, who.user_id, who.device_id, room_id, walk):
+        return page
+    viewer = await viewer_of(request.front, who.user_id, who.device_id, room_id)
     return await timeline.messages(request.front, room_id, viewer, walk)
 
 
