@@ -27,7 +27,7 @@ async def test_a_late_acknowledgement_does_not_make_the_log_reuse_numbers(tmp_pa
         await local.reopen(0)
         await local.on_shard(0, append)
         pulled = await local.on_shard(
-            0, lambda shard: shard.local(OutboundLog).pull(EVERY_LANE, Place(1))
+            0, lambda shard: shard.local(OutboundLog).pull("f0", EVERY_LANE, Place(1))
         )
     assert [number for number, _, _ in pulled.rows] == [2]
 
@@ -58,7 +58,9 @@ async def test_a_poll_from_before_a_change_of_lanes_hides_no_other(tmp_path):
         shard = await local.shard(0)
         log = await shard.run(lambda: shard.local(OutboundLog))
         masks = {"old": EVERY_LANE, "low": lower, "high": EVERY_LANE ^ lower}
-        polls = {name: shard.run(partial(log.pull, mask, Place())) for name, mask in masks.items()}
+        polls = {
+            name: shard.run(partial(log.pull, name, mask, Place())) for name, mask in masks.items()
+        }
         await asyncio.sleep(0.1)
         for name, server in (("low", low), ("high", high)):
             await shard.run(partial(log.mention, Recipients([server]), b"{}"))

@@ -9,7 +9,7 @@ from tests.rigs.local import LocalCluster
 
 
 def pull(shard):
-    return shard.local(OutboundLog).pull(1, Place())
+    return shard.local(OutboundLog).pull("front", 1, Place())
 
 
 def wait_for_errands(shard):

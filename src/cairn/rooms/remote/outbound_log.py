@@ -32,6 +32,8 @@ MAX_PULLED_ROWS = 1000
 MAX_PULLED_BYTES = 2 << 20
 MAX_PULLED_COPIES = 20_000
 IDLE_POLL_S = 15.0
+GATHER_S = 0.4
+"""The least time between two answers to a front, so that a busy shard is read in batches."""
 
 
 class Pdu(msgspec.Struct, array_like=True, tag=1, gc=False):
@@ -77,8 +79,6 @@ class Pulled(msgspec.Struct, array_like=True, gc=False):
     place: Place
     rows: list[tuple[int, Pdu | DurableEdu, list[str]]]
     mentions: list[tuple[bytes, list[str]]]
-    is_late: bool = False
-    """All of it came after the time for which the answer was to be held."""
 
 
 ROWS: Records[Row] = Records(
@@ -97,9 +97,7 @@ class _Poll:
     mask: int
     ready: asyncio.Future[None]
     not_before: float
-    """0 once there is something to answer with."""
     timer: asyncio.TimerHandle
-    is_late: bool = False
 
     def wake(self) -> None:
         self.timer.cancel()
@@ -119,6 +117,7 @@ class OutboundLog:
         self._mention_count = 0
         self._polls: set[_Poll] = set()
         self._idle_mask = 0
+        self._answered_at: LRU[str, float] = LRU(LANES)
         self._load()
 
     @property
@@ -161,19 +160,17 @@ class OutboundLog:
         self._mention_count += 1
         self._wake(recipients.mask, is_urgent=False)
 
-    def pull(self, mask: int, place: Place, hold_s: float = 0.0) -> Pulled:
-        """What follows `place` for these lanes, waiting a while if there is nothing.
-
-        The answer is held for `hold_s`, so that a busy shard is read in batches. A message for a
-        device is not, or the event that it decrypts could overtake it from another shard.
-        """
+    def pull(self, front: str, mask: int, place: Place) -> Pulled:
+        """What follows `place` for these lanes, waiting a while if there is nothing."""
         pulled = self._read(mask, place)
+        is_waiting = bool(pulled.rows or pulled.mentions)
         is_urgent = any(isinstance(row, DurableEdu) for _, row, _ in pulled.rows)
-        if not (is_urgent or pulled.place.number < self.head):
-            is_waiting = bool(pulled.rows or pulled.mentions)
-            is_late = self._park(mask, time.monotonic() + hold_s, is_waiting)
+        not_before = self._answered_at.get(front, 0.0) + GATHER_S
+        is_due = is_waiting and time.monotonic() > not_before
+        if not (is_due or is_urgent or pulled.place.number < self.head):
+            self._park(mask, not_before, is_waiting)
             pulled = self._read(mask, place)
-            pulled.is_late = is_late
+        self._answered_at[front] = time.monotonic()
         return pulled
 
     def acknowledge(self, mask: int, number: int, behind: dict[str, int]) -> None:
@@ -273,7 +270,7 @@ class OutboundLog:
                     break
         return mentions[::-1]
 
-    def _park(self, mask: int, not_before: float, is_waiting: bool) -> bool:
+    def _park(self, mask: int, not_before: float, is_waiting: bool) -> None:
         loop = asyncio.get_running_loop()
         wait_s = not_before - time.monotonic() if is_waiting else IDLE_POLL_S
         timer = loop.call_later(wait_s, lambda: poll.wake())
@@ -285,22 +282,20 @@ class OutboundLog:
             self._shard.wait(self._shard.tasks.spawn(asyncio.wait([poll.ready])))
         finally:
             self._polls.remove(poll)
-        return poll.is_late
 
     def _wake(self, mask: int, is_urgent: bool) -> None:
         if not (is_urgent or mask & self._idle_mask):
             return
         # Built anew, as polls from before a change of lanes overlap the present ones.
-        self._idle_mask, now = 0, time.monotonic()
+        self._idle_mask = 0
         for poll in self._polls:
-            poll.is_late |= bool(poll.mask & mask) and 0 < poll.not_before < now
             if not poll.mask & mask:
                 self._idle_mask |= poll.mask if poll.not_before else 0
             elif is_urgent:
                 poll.wake()
             elif poll.not_before:
                 poll.timer.cancel()
-                wait_s, poll.not_before = poll.not_before - now, 0.0
+                wait_s, poll.not_before = poll.not_before - time.monotonic(), 0.0
                 poll.timer = asyncio.get_running_loop().call_later(max(wait_s, 0), poll.wake)
 
 
@@ -337,8 +332,8 @@ def _fenced(shard: Shard, front: str, lanes: bytes) -> int:
 
 @unhurried
 @operation
-def pull(shard: Shard, index: int, front: str, lanes: bytes, place: Place, hold_s: float) -> Pulled:
-    return shard.local(OutboundLog).pull(_fenced(shard, front, lanes), place, hold_s)
+def pull(shard: Shard, index: int, front: str, lanes: bytes, place: Place) -> Pulled:
+    return shard.local(OutboundLog).pull(front, _fenced(shard, front, lanes), place)
 
 
 @unhurried

@@ -28,7 +28,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.remote.catch_up import tips_for
 from cairn.rooms.remote.outbound_log import DurableEdu, Pdu
-from cairn.services.federation.beat import Beat
+from cairn.services.credit import Credit
 from cairn.services.federation.outside import remote
 from cairn.services.federation.sightings import Sightings
 from cairn.services.federation.signer import Signer
@@ -42,6 +42,9 @@ FIRST_RETRY_S, LAST_RETRY_S = 0.25, 5.0
 MAX_QUEUED = 10_000
 MAX_MENTIONS = 500
 MERGE_ABOVE = 20
+TRANSACTIONS_PER_S, BURST = 20, 100
+"""Past this rate a front lingers, so that each transaction carries more."""
+LONGEST_LINGER_S = 1.9
 WRITE_OFF_INTERVAL_S = 1.0
 
 
@@ -56,7 +59,6 @@ class Parcel:
     row: Pdu | DurableEdu
     json: bytes
     read_at: float
-    beat_at: float = 0.0
 
 
 class Dispatch:
@@ -70,7 +72,15 @@ class Dispatch:
         self.transactions = TransactionMaker(front.server_name)
         self.patience_s = front.settings.of(FederationSettings).patience
         self.tasks = Tasks()
-        self.beat = Beat()
+        self.lingering = 0
+        self._credit = Credit(TRANSACTIONS_PER_S, BURST)
+
+    def linger_s(self) -> float:
+        if self._credit.spend() and not self.lingering:
+            return 0.0
+        # The spread keeps an event in a large room from starting all its requests at one instant.
+        usual_s = min((self.lingering + 1) / TRANSACTIONS_PER_S / 0.875, LONGEST_LINGER_S)
+        return usual_s * random.uniform(0.75, 1.0)
 
     def sign(self, pdu: Pdu) -> bytes:
         return self.signer.pdu(pdu.event, ROOM_VERSIONS[pdu.version])
@@ -90,8 +100,6 @@ class Destination:
         self._retry_at_ms: int | None = None
         """Set while the server is absent."""
         self._marked_rooms: set[str] = set()
-        self._beat_at = math.inf
-        """The beat that the first of what is queued belongs to."""
         self._is_holding_back = False
         self._is_checked = False
         self._alarm: asyncio.Future[None] | None = None
@@ -104,14 +112,14 @@ class Destination:
             return
         else:
             self.pdus.append(parcel)
-        self._send_on(parcel.beat_at)
-        if self._retry_at_ms or len(self.pdus) == MAX_PDUS:
+        if not self.is_running or self._retry_at_ms or len(self.pdus) == MAX_PDUS:
             self._rouse()
 
-    def mention(self, edu: bytes, beat_at: float) -> None:
+    def mention(self, edu: bytes) -> None:
         if not self._retry_at_ms:
             self._mentions.append(edu)
-            self._send_on(beat_at)
+            if not self.is_running:
+                self._rouse()
 
     def note_absence(self, retry_at_ms: int) -> None:
         self._retry_at_ms = retry_at_ms
@@ -120,11 +128,6 @@ class Destination:
     def stop_holding_back(self) -> None:
         """Write the queue off, because it keeps a shard from trimming its log."""
         self._is_holding_back = True
-
-    def _send_on(self, beat_at: float) -> None:
-        if beat_at < self._beat_at or not self.is_running:
-            self._beat_at = beat_at
-            self._rouse()
 
     def _rouse(self) -> None:
         if not self.is_running:
@@ -181,8 +184,7 @@ class Destination:
 
     async def _send_queued(self) -> None:
         if len(self.pdus) < MAX_PDUS and len(self.edus) < MAX_EDUS:
-            wait_s = self._dispatch.beat.wait_s(self._beat_at)
-            await (self._rest(wait_s) if wait_s else asyncio.sleep(0))
+            await self._linger()
         edus = [parcel.json for parcel in islice(self.edus, MAX_EDUS)]
         del edus[how_many_fit(edus, MAX_EDUS) :]
         durable_count = len(edus)
@@ -191,8 +193,6 @@ class Destination:
         pdus = [parcel.json for parcel in islice(self.pdus, MAX_PDUS) if parcel.arrival < barrier]
         del pdus[how_many_fit(pdus, MAX_PDUS) :]
         edus += self._take_mentions(MAX_EDUS - durable_count)
-        if len(pdus) + durable_count == len(self.pdus) + len(self.edus) and not self._mentions:
-            self._beat_at = math.inf
         transaction = self._dispatch.transactions.make(pdus, edus)
         if await self._insist(transaction):
             _drop(self.pdus, len(pdus))
@@ -200,6 +200,15 @@ class Destination:
         else:
             await self._write_off()
             await self._postpone()
+
+    async def _linger(self) -> None:
+        if not (seconds := self._dispatch.linger_s()):
+            return await asyncio.sleep(0)
+        self._dispatch.lingering += 1
+        try:
+            await self._rest(seconds)
+        finally:
+            self._dispatch.lingering -= 1
 
     def _take_mentions(self, most: int) -> list[bytes]:
         mentions = list(self._mentions)

@@ -115,28 +115,25 @@ class _Shift:
         return destination
 
     async def _read_log(self, index: int) -> None:
-        front, beat, place = self._front, self._dispatch.beat, Place()
+        front, place = self._front, Place()
         while True:
-            beat_at = beat.next_at()
             try:
-                pulled = await front.cluster.call(
-                    pull, index, front.name, self._lanes, place, beat_at - time.monotonic()
-                )
+                pulled = await front.cluster.call(pull, index, front.name, self._lanes, place)
             except Moved:
                 return
             except (Unavailable, MatrixError) as error:
                 logger.warning("Shard %d's events cannot be sent yet: %s", index, error)
                 await asyncio.sleep(1)
                 continue
-            await self._distribute(index, pulled, beat.next_at() if pulled.is_late else beat_at)
+            await self._distribute(index, pulled)
             place = pulled.place
             self._read[index] = place.number
 
-    async def _distribute(self, index: int, pulled: Pulled, beat_at: float) -> None:
+    async def _distribute(self, index: int, pulled: Pulled) -> None:
         work, now = 0, time.monotonic()
         for number, row, servers in pulled.rows:
             json = self._dispatch.sign(row) if isinstance(row, Pdu) else row.json
-            parcel = Parcel(index, number, next(self._arrivals), row, json, now, beat_at)
+            parcel = Parcel(index, number, next(self._arrivals), row, json, now)
             for server in servers:
                 self._destination(server).add(parcel)
             if (work := work + len(servers) + 50) > SLICE_COPIES:
@@ -144,10 +141,10 @@ class _Shift:
                 await asyncio.sleep(0)
         for edu, servers in pulled.mentions:
             for server in servers:
-                self._destination(server).mention(edu, beat_at)
+                self._destination(server).mention(edu)
 
     async def _report_progress(self) -> None:
-        # Reporting the last round's reading keeps the servers that only await a beat off the list.
+        # Reporting the last round's reading keeps the servers that merely linger off the list.
         reached, self._read_earlier = self._read_earlier, self._read.copy()
         behind: list[dict[str, int]] = [{} for _ in reached]
         for destination in self._destinations.values():
