@@ -65,6 +65,8 @@ class _Asked:
     events: int = 0
     notices: int = 0
     wrong: list[str] = field(default_factory=list)
+    finished: list[float] = field(default_factory=list)
+    """When it had its last answer in each wave, on the monotonic clock."""
 
 
 async def run(setting: Setting, size: Size) -> Outcome:
@@ -114,6 +116,14 @@ async def run(setting: Setting, size: Size) -> Outcome:
         "compacted_answers": sum(each.notices for each in asked),
         "calm": live.between(calm, started),
         "during": live.between(started, ended),
+        "waves": [
+            {"seconds": round(max(ends) - start, 1), **live.between(start, max(ends))["all"]}
+            for start, *ends in zip(
+                (started, compacted),
+                *(each.finished for each in asked if each.finished),
+                strict=True,
+            )
+        ],
     }
     outcome.figures = figures
     outcome.require(not wrong, f"{len(wrong)} wrong answers, such as {wrong[:3]}")
@@ -167,6 +177,7 @@ async def _ask(plan: _Plan, federation: Federation, server: RemoteServer) -> _As
             newest = start - (read is _missing_events)
             if complaint := _judge(plan, asked, response, pdus, due, newest):
                 asked.wrong.append(f"{response.request[:150]}: {complaint}")
+        asked.finished.append(time.monotonic())
     return asked
 
 

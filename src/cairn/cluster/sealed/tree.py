@@ -7,6 +7,7 @@ from functools import partial
 from itertools import count
 from typing import Any
 
+from cairn.cluster.back_lane import back_lane
 from cairn.cluster.sealed.blocks import Block, Codec, ColumnCodec, Entry, decode_block
 from cairn.cluster.sealed.cache import BLOCKS, INDEXES, NEW_BLOBS, Blob, Cache, T
 from cairn.cluster.sealed.index import Index, decode_index
@@ -119,12 +120,16 @@ class Tree:
 
     def block(self, part: Part, index: Index, number: int) -> Block:
         codec = self.shape.codec
-        # Unpacking events takes milliseconds, which a background read must not spend on the loop.
-        is_elsewhere = self.shard.call.is_background and not isinstance(codec, ColumnCodec)
+        is_background = self.shard.call.is_background
 
         async def decode(data: bytes) -> Block:
             work = partial(decode_block, bytes(data), codec)
-            return await UNPACKER.run(work) if is_elsewhere else work()
+            if not is_background:
+                return work()
+            if isinstance(codec, ColumnCodec):
+                return await back_lane(asyncio.get_running_loop()).run(work)
+            # Unpacking events takes milliseconds, too long for the loop.
+            return await UNPACKER.run(work)
 
         start, end = index.offsets[number : number + 2]
         return self._load(BLOCKS, part, start, end, decode)

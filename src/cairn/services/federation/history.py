@@ -24,9 +24,9 @@ from cairn.services.front import Front
 T = TypeVar("T")
 
 READS_PER_ORIGIN = 3
-READS_PER_SHARD = 2
+READS_PER_SHARD = 4
 """From one front. Live events reach a shard without queueing here, so they outrank history."""
-HEAD_START_S = 0.2
+HEAD_START_S = 1.0
 CACHED_PAGES = 16
 SLICE_EVENTS = 100
 MAX_STARTS = 100
@@ -64,9 +64,14 @@ class History:
         async with self._places_of(origin):
             # A server that fetches single events has usually just asked about their room.
             likely = self._last_shard.get(origin)
-            asked = [] if likely is None else [ask(likely)]
+            asked: list[asyncio.Task[tuple[Reading, bool]]] = []
             try:
-                if not (asked and await _finds_soon(asked[0])):
+                if likely is not None:
+                    # Its wait in the queue is no reason to ask every other shard.
+                    async with self._shards[likely]:
+                        asked.append(ask(likely))
+                        await asyncio.wait(asked, timeout=HEAD_START_S)
+                if not (asked and asked[0].done() and asked[0].result()[0].version):
                     asked += [ask(index) for index in range(len(self._shards)) if index != likely]
                 return await self._first_to_know(asked, event_id)
             finally:
@@ -250,11 +255,6 @@ class History:
 
     def _envelope(self) -> JsonObject:
         return {"origin": self._front.server_name, "origin_server_ts": now_ms()}
-
-
-async def _finds_soon(question: asyncio.Task[tuple[Reading, bool]]) -> bool:
-    await asyncio.wait([question], timeout=HEAD_START_S)
-    return question.done() and bool(question.result()[0].version)
 
 
 async def stream_object(
