@@ -41,6 +41,8 @@ class Warden:
         self._reserved_until = 0.0
         self._compacted = 0
         self._compact_at = 0.0
+        self._first_allowance = allowances(access.charter).log
+        """Writers hold back by the allowance that they started with, even if the budget rises."""
 
     async def admit(self, node: NodeEntry) -> Admission:
         async with self._lock:
@@ -111,9 +113,9 @@ class Warden:
         But every member walks all its keys each time, and syncs its file after each thousand. So
         it is done seldom, unless the room is needed.
         """
+        allowance = min(self._first_allowance, allowances(self._access.charter).log)
         is_due = (
-            self._clock() > self._compact_at
-            or status.dbSizeInUse > allowances(self._access.charter).log * COMPACT_EARLY_SHARE
+            self._clock() > self._compact_at or status.dbSizeInUse > allowance * COMPACT_EARLY_SHARE
         )
         if is_due and (revision := status.header.revision) > self._compacted:
             self._compacted, self._compact_at = revision, self._clock() + COMPACT_INTERVAL_S
