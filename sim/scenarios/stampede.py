@@ -116,6 +116,7 @@ async def run(setting: Setting, size: Size) -> Outcome:
         "compacted_answers": sum(each.notices for each in asked),
         "calm": live.between(calm, started),
         "during": live.between(started, ended),
+        "worst_seconds": live.worst_seconds(started),
         "waves": [
             {"seconds": round(max(ends) - start, 1), **live.between(start, max(ends))["all"]}
             for start, *ends in zip(

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import math
 import multiprocessing
 import random
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
@@ -55,6 +57,14 @@ class Traffic:
                 is_large = reply.room_id == self.large_room_id
                 waits["large_room" if is_large else "other_rooms"].record(reply.seconds)
         return {name: quantiles(histogram) for name, histogram in waits.items()}
+
+    def worst_seconds(self, start: float, count: int = 12) -> dict[int, int]:
+        """The longest waits in ms, by the second after `start` in which they began."""
+        worst = Counter[int]()
+        for reply in self.replies:
+            second = math.floor(reply.due - start)
+            worst[second] = max(worst[second], round(1000 * reply.seconds))
+        return dict(sorted(worst.most_common(count)))
 
 
 def quantiles(waits: Histogram) -> Json:
