@@ -32,8 +32,7 @@ from cairn.services.budget.scratch import Scratch
 from cairn.services.federation.sender import Sender
 from cairn.services.front import Front
 from cairn.services.site import Site
-from cairn.services.sync.homes import FIRST_FRONT_PORT, sync_here
-from cairn.services.sync.pacer import SyncSettings
+from cairn.services.sync.homes import Host, abandon, host_address, sync_here
 from cairn.storage.errors import Unavailable
 
 FIRST_VIEW_RETRY_S = 0.05
@@ -68,12 +67,7 @@ async def serve(assignment: Assignment) -> None:
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
     tasks.repeat(partial(_post_activity, front, access, usher), POST_INTERVAL_S)
     usher.attend(front)
-    if settings.of(SyncSettings).home != "none":
-        (peers := Server()).provide(front, sync_here)
-        address = access.entry().address(FIRST_FRONT_PORT + assignment.index)
-        await peers.listen(
-            bind_address(charter, address), access.credentials.context(is_server=True)
-        )
+    await _host_syncs(front, access, usher, assignment.index)
     certificate, key = map(Path, assignment.tls_files)
     for descriptor in assignment.plain_listeners:
         server.serve(socket.socket(fileno=descriptor), None)
@@ -85,6 +79,13 @@ async def serve(assignment: Assignment) -> None:
     front.service(Site).is_stopping.set()
     await server.drain(DRAIN_PATIENCE_S if stopping.is_gentle else STOP_PATIENCE_S)
     front.stop()
+
+
+async def _host_syncs(front: Front, access: Access, usher: Usher, index: int) -> None:
+    if address := host_address(access.entry(), index):
+        server, tls = Server(), access.credentials.context(is_server=True)
+        server.provide(Host(front, lambda: usher.stage is Stage.SERVING), sync_here, abandon)
+        await server.listen(bind_address(access.charter, address), tls)
 
 
 async def _post_activity(front: Front, access: Access, usher: Usher) -> None:

@@ -1,78 +1,142 @@
-"""Passing a `/sync` on to the front that holds the device's session."""
+"""Passing a roaming device's `/sync` on to the front that holds its session.
 
+Behind a proxy each request may reach another front. Every front would then come to follow every
+room, and build every session. So a token names the front that issued it, and others pass the next
+request there. This only saves work: any front can answer, and does if the named one does not.
+"""
+
+import asyncio
+import os
+import random
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import replace
 from functools import lru_cache
 
 from lru import LRU
 from xxhash import xxh3_64_intdigest
 
-from cairn.cluster.connection import UNHURRIED
-from cairn.cluster.directory import View
-from cairn.cluster.rpc import remote
+from cairn.cluster.connection import pack
+from cairn.cluster.roster import NodeEntry
+from cairn.cluster.rpc import Dialer, remote
 from cairn.services.front import Front
 from cairn.services.site import Site
 from cairn.services.sync.pacer import SyncSettings
+from cairn.services.sync.reply import next_batch_in
 from cairn.services.sync.sessions import SyncRequest, Syncs, mark_of
 from cairn.services.sync.tokens import ISSUER, parse_token
 from cairn.storage.errors import Unavailable
 
-FIRST_FRONT_PORT = 50
-SETTLED_AFTER = 3
+LAST_PORT, MAX_HOSTS = 99, 26
+"""A node's fronts listen downwards from its last internal port, above the shard workers'."""
+SETTLED_AFTER = 2
+"""A device that comes here this often in a row is not roaming, and gets a session here."""
+IN_A_ROW_S = 10.0
+"""An idle device keeps its token, so only the time shows that it was elsewhere between."""
+ADOPTED_SHARE = 0.002
+"""So that a front which is new, or has restarted, gains its share of the roaming devices."""
 MAX_GUESTS = 100_000
+REFRESH_INTERVAL_S = 0.5
+
+
+def host_address(node: NodeEntry, index: int) -> str | None:
+    return node.address(LAST_PORT - index) if index < MAX_HOSTS else None
+
+
+class Host:
+    """The front that holds the session."""
+
+    def __init__(self, front: Front, is_serving: Callable[[], bool]) -> None:
+        self.front = front
+        self.is_serving = is_serving
+        self.polls: dict[bytes, asyncio.Task[object] | None] = {}
 
 
 @remote
-async def sync_here(front: Front, request: SyncRequest) -> bytes:
-    return await front.service(Syncs).sync(request)
+async def sync_here(host: Host, ticket: bytes, request: SyncRequest) -> bytes:
+    if not host.is_serving() or host.front.service(Site).is_stopping.is_set():
+        raise Unavailable("This front is not serving")
+    host.polls[ticket] = asyncio.current_task()
+    try:
+        return await host.front.service(Syncs).sync(request)
+    except asyncio.CancelledError:
+        raise Unavailable("The client has left") from None
+    finally:
+        del host.polls[ticket]
 
 
-UNHURRIED.add(sync_here.name)
+@remote
+async def abandon(host: Host, ticket: bytes) -> None:
+    if poll := host.polls.get(ticket):
+        poll.cancel()
+
+
+async def pass_on(dialer: Dialer, address: str, request: SyncRequest) -> bytes:
+    ticket = os.urandom(12)
+    try:
+        return await dialer.call(address, sync_here, ticket, request)
+    except asyncio.CancelledError:
+        if connection := dialer.connections.get(address):
+            connection.notify(abandon.name, pack((ticket,)))
+        raise
 
 
 class Homes:
+    """The front that the request has reached."""
+
     def __init__(self, front: Front) -> None:
         self._front = front
         self._syncs = front.service(Syncs)
         self._policy = front.settings.of(SyncSettings).home
-        self._view = View()
-        self._addresses: dict[int, str] = {}
         self._marks: tuple[int, ...] = ()
-        self._guests: LRU[tuple[str, str], tuple[bytes, int]] = LRU(MAX_GUESTS)
-        """The start of the last reply passed on to a device, and how many it got in a row."""
+        self._addresses: dict[int, str] = {}
+        """Of the other live fronts, by their marks."""
+        self._guests: LRU[tuple[str, str], tuple[int, float, int]] = LRU(MAX_GUESTS)
+        """The hash of the last token passed on to a device, when, and how many in a row."""
+        self._refresh()
+        front.tasks.repeat(self._follow_view, REFRESH_INTERVAL_S)
 
     async def sync(self, request: SyncRequest) -> bytes:
-        if self._policy == "none":
-            return await self._syncs.sync(request)
-        self._refresh()
-        key, streak = (request.user_id, request.device_id), 0
         if self._policy == "member":
-            home = _home_of(request.user_id, self._marks)
-        elif request.since is None:
-            home = 0
-        else:
-            home = parse_token(request.since, self._front.cluster.shard_count).streams.get(
-                ISSUER, 0
-            )
-            token, streak = self._guests.get(key, (b"", 0))
-            streak = streak if token == request.since.encode() else 0
-        if streak < SETTLED_AFTER and (address := self._addresses.get(home)):
-            try:
-                reply = await self._front.cluster.dialer.call(address, sync_here, request)
-            except Unavailable:
-                pass
-            else:
-                self._guests[key] = (reply[15 : reply.index(b'"', 15)], streak + 1)
+            if address := self._addresses.get(_home_of(request.user_id, self._marks)):
+                with suppress(Unavailable):
+                    return await pass_on(self._front.cluster.dialer, address, request)
+            return await self._syncs.sync(request)
+        if request.since is None or self._policy == "none" or self._syncs.continues(request):
+            return await self._syncs.sync(request)
+        token = parse_token(request.since, self._front.cluster.shard_count)
+        address = self._addresses.get(token.streams.get(ISSUER, 0))
+        device, began = (request.user_id, request.device_id), time.monotonic()
+        last_token, replied_at, streak = self._guests.get(device, (0, 0.0, 0))
+        if last_token != hash(request.since) or began > replied_at + IN_A_ROW_S:
+            streak = 0
+        if address and streak < SETTLED_AFTER and random.random() > ADOPTED_SHARE:
+            with suppress(Unavailable):
+                reply = await pass_on(self._front.cluster.dialer, address, request)
+                self._guests[device] = (hash(next_batch_in(reply)), time.monotonic(), streak + 1)
                 return reply
+            if request.timeout_s:
+                left_s = request.timeout_s - (time.monotonic() - began)
+                request = replace(request, timeout_s=max(left_s, 0.001))
         return await self._syncs.sync(request)
 
+    async def _follow_view(self) -> None:
+        """A front that has lost the cluster may still answer pings, but it has no news to give."""
+        earlier = set(self._addresses.values())
+        self._refresh()
+        for address in earlier.difference(self._addresses.values()):
+            self._front.cluster.dialer.hang_up(address)
+
     def _refresh(self) -> None:
-        if self._view is not (view := self._front.cluster.view):
-            self._view, roster = view, self._front.service(Site).access.charter.roster
-            self._marks, self._addresses = tuple(map(mark_of, view.fronts())), {}
-            for name in view.fronts():
-                node, _, worker = name.partition("/")
-                if name != self._front.name and (entry := roster.find(node)):
-                    index = int(worker.removeprefix("front").lstrip("-"))
-                    self._addresses[mark_of(name)] = entry.address(FIRST_FRONT_PORT + index)
+        roster, self._addresses = self._front.service(Site).access.charter.roster, {}
+        nodes = {node.name: node for node in roster.nodes}
+        self._marks = tuple(map(mark_of, self._front.cluster.view.fronts()))
+        for name in self._front.cluster.view.fronts():
+            node, _, index = name.rpartition("/front")
+            is_other = name != self._front.name and node in nodes
+            if is_other and (address := host_address(nodes[node], int(index))):
+                self._addresses[mark_of(name)] = address
 
 
 @lru_cache(maxsize=MAX_GUESTS)

@@ -23,7 +23,7 @@ class SyncSettings(Section, frozen=True):
     prompt_replies_per_second: int = 200
     """How many long-polls a front worker answers each second without holding them."""
     longest_hold: Seconds = Seconds(0.45)
-    home: Literal["none", "member", "issuer"] = "none"
+    home: Literal["none", "member", "issuer"] = "issuer"
 
 
 class Pacer:

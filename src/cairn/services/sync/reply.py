@@ -18,6 +18,7 @@ from cairn.services.sync.tail import Excerpt
 MAX_REMEMBERED_MEMBERS = 2000
 
 _encode = msgspec.json.Encoder().encode
+_OPENING = b'{"next_batch":"'
 _COUNT = b'{"notification_count":%d,"highlight_count":%d}'
 _OUTSIDE = {
     "invite": ("invite", b'"invite_state":{"events":%b}'),
@@ -126,7 +127,7 @@ class Reply:
         fields = [key_counts, *self._fields]
         if sections:
             fields.append(b'"rooms":{%b}' % b",".join(sections))
-        return b'{"next_batch":"%b",%b}' % (next_batch.encode(), b",".join(fields))
+        return b'%b%b",%b}' % (_OPENING, next_batch.encode(), b",".join(fields))
 
     def _nothing(self) -> bytes:
         return b'"timeline":{"events":[],"limited":false}%b]}' % self._style.state_opening
@@ -170,6 +171,10 @@ class Reply:
                 sent.update(members)
         fields = b"%b%b]}" % (style.state_opening, b",".join(state))
         return fields if news.summary is None else fields + _summary(news.summary, style.user_id)
+
+
+def next_batch_in(finished: bytes) -> str:
+    return finished[len(_OPENING) : finished.index(b'"', len(_OPENING))].decode()
 
 
 def _counts(unread: Unread | None, wanted: EventFilter) -> bytes:

@@ -60,6 +60,11 @@ class Syncs:
             if session is not None:
                 self._shelf.put(key, session)
 
+    def continues(self, request: SyncRequest) -> bool:
+        """Whether this front gave the device its last reply."""
+        session = self._shelf.peek((request.user_id, request.device_id))
+        return session is not None and session.next_batch == request.since
+
     async def _filter(self, request: SyncRequest) -> Filter:
         if not request.filter or request.filter.startswith("{"):
             return parse_filter(request.filter or "{}")
@@ -72,6 +77,7 @@ class Syncs:
 
 
 def mark_of(front: str) -> int:
+    """What stands for a front in its tokens."""
     return xxh32_intdigest(front.encode())
 
 
@@ -92,14 +98,14 @@ class _Session:
         self._rooms = RoomReader(self._watcher, _scope(wanted, request.state_name != "state"))
         self._account = AccountStream(self._watcher)
         self._attendance = Attendance(hub.front, request.user_id, wanted.presence)
-        self._next_batch: str | None = None
+        self.next_batch: str | None = None
         """None unless the session stands exactly where its last reply left the device."""
 
     async def sync(self, request: SyncRequest) -> bytes:
         deadline = time.monotonic() + min(request.timeout_s, MAX_TIMEOUT_S)
         is_strict = not request.timeout_s or request.since is None or request.full_state
-        is_known = request.since == self._next_batch and request.since and not request.full_state
-        self._next_batch = None
+        is_known = request.since == self.next_batch and request.since and not request.full_state
+        self.next_batch = None
         self._attendance.report(request.presence)
         if is_strict or not is_known:
             await self._start(request, is_known=bool(is_known), is_strict=is_strict)
@@ -120,8 +126,8 @@ class _Session:
         if self._attendance.pending:
             reply.add_events("presence", self._attendance.take())
         self._rooms.full_state = False
-        self._next_batch = self._rooms.token.text()
-        return reply.finish(self._next_batch, self._account.key_counts)
+        self.next_batch = self._rooms.token.text()
+        return reply.finish(self.next_batch, self._account.key_counts)
 
     def close(self) -> None:
         self._rooms.stop()

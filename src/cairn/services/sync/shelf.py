@@ -26,6 +26,10 @@ class Shelf(Generic[T]):
         self._resting: OrderedDict[Hashable, tuple[T, float]] = OrderedDict()
         front.tasks.repeat(self._close_idle, IDLE_S / 8)
 
+    def peek(self, key: Hashable) -> T | None:
+        resting = self._resting.get(key)
+        return None if resting is None else resting[0]
+
     def take(self, key: Hashable) -> T | None:
         resting = self._resting.pop(key, None)
         return None if resting is None else resting[0]

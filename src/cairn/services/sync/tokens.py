@@ -14,7 +14,9 @@ from cairn.protocol.errors import invalid_param
 PREFIX = "s1"
 """The format's version."""
 MAX_TOKEN_CHARS = 32 << 10
-ACCOUNT_STREAM, ISSUER = "a", "f"
+ACCOUNT_STREAM = "a"
+ISSUER = "f"
+"""Kept among the streams, though it names the front that gave the token out."""
 
 Position = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 
