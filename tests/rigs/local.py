@@ -50,6 +50,9 @@ class LogLink:
         self._check()
         return await self.log.read(spans)
 
+    def is_led_here(self):
+        return False
+
     def is_crowded(self):
         return self.log.is_crowded()
 

@@ -48,6 +48,10 @@ class Access:
         is_own = node.name == self.node and self._supervisor_socket
         return self._supervisor_socket if is_own else node.address()
 
+    def supervisor_of(self, name: str) -> str:
+        node = self.charter.roster.find(name)
+        return self.address_of(node) if node else ""
+
     @cached_property
     def log(self) -> Log:
         if not self.charter.has_etcd:

@@ -8,6 +8,7 @@ from cairn.cluster import directory
 from cairn.cluster.directory import Head
 from cairn.cluster.records import encode_record
 from cairn.cluster.replica import Replica, extend_digest
+from cairn.cluster.scribe import ScribeRoute
 from cairn.cluster.shard import Batch, Shard
 from cairn.storage.errors import Unavailable
 from cairn.storage.log import Change, Log, read_keys
@@ -16,6 +17,9 @@ FULL_ROUND_BYTES = 512 << 10
 """Small, as etcd keeps its last 5,000 transactions in memory. One more batch of any size fits."""
 BUSY_CALLERS = 5
 """With this many callers in and behind a round, rounds are spaced as widely as they get."""
+LEAST_SPACING_S = 0.001
+BUSY_SPACING_S, BUSY_SPACING_PER_WORKER_S = 0.006, 0.001
+MAX_SPACING_S, MAX_SPACING_WITHOUT_SCRIBE_S = 0.02, 0.04
 
 
 @dataclass(slots=True)
@@ -55,11 +59,10 @@ class _Attempt:
 
 
 class Committer:
-    def __init__(self, log: Log) -> None:
-        self.interval_s = 0.0
-        """The least time between transactions."""
-        self.busy_extra_s = 0.0
+    def __init__(self, log: Log, scribe: ScribeRoute) -> None:
+        self.worker_count = 1
         self._log = log
+        self._scribe = scribe
         self._waiting: dict[int, Holding] = {}
         self._wake = asyncio.Event()
         self._next_round = 0.0
@@ -80,7 +83,7 @@ class Committer:
                 self._next_round = started + self._spacing_s([each.batch for each in gathered])
 
     def _spacing_s(self, landed: list[Batch]) -> float:
-        """The log's cost follows the number of transactions, and every node pays for each.
+        """A round costs much the same whatever it holds, here and in the log.
 
         So rounds are spaced out while several callers share them. A lone caller would gain
         nothing by that, and neither would rounds that are large already.
@@ -88,8 +91,10 @@ class Committer:
         waiting = [holding.shard.batch for holding in self._waiting.values()]
         callers = sum(len(batch.replies) for batch in landed + waiting)
         if callers < 2 or sum(batch.size for batch in landed) > FULL_ROUND_BYTES:
-            return self.interval_s
-        return self.interval_s + self.busy_extra_s * min((callers - 1) / (BUSY_CALLERS - 1), 1)
+            return LEAST_SPACING_S
+        most_s = MAX_SPACING_S if self._scribe.is_open else MAX_SPACING_WITHOUT_SCRIBE_S
+        busy_s = min(BUSY_SPACING_S + BUSY_SPACING_PER_WORKER_S * self.worker_count, most_s)
+        return busy_s * min((callers - 1) / (BUSY_CALLERS - 1), 1)
 
     def _gather(self) -> list[_Attempt]:
         attempts: list[_Attempt] = []
@@ -123,7 +128,7 @@ class Committer:
         if not attempts or self._log.is_crowded():
             return attempts
         try:
-            outcomes = await self._log.commit([attempt.change() for attempt in attempts])
+            outcomes = await self._scribe.commit([attempt.change() for attempt in attempts])
         except Unavailable:
             return attempts
         refused = []

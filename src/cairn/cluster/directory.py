@@ -59,6 +59,8 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     """The shards that it owns, and the last record of each."""
     fronts: list[str]
     """Front workers that have been in touch with it lately."""
+    is_beside_leader: bool = False
+    """The log's leader is on its node."""
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):

@@ -40,6 +40,9 @@ class RemoteLog:
     async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
         return await self._answer(self._dialer.call(self._address, read, spans))
 
+    def is_led_here(self) -> bool:
+        return False
+
     def is_crowded(self) -> bool:
         """As of the latest answer to any call."""
         return self._is_crowded

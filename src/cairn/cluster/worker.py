@@ -24,6 +24,7 @@ from cairn.cluster.operations import OPERATIONS, Operation
 from cairn.cluster.receipts import run_once
 from cairn.cluster.relay import Relay
 from cairn.cluster.rpc import RELAY, Dialer, Server
+from cairn.cluster.scribe import ScribeRoute
 from cairn.cluster.settings import Seconds, Section, Settings
 from cairn.cluster.shard import Call, Shard
 from cairn.cluster.tasks import Tasks
@@ -37,9 +38,6 @@ from cairn.storage.vault import Vault
 
 logger = logging.getLogger(__name__)
 
-COMMIT_INTERVAL_PER_NODE_S = 0.001
-"""A worker's rest between commits grows with the cluster, since every node pays for each one."""
-BUSY_EXTRA_S, BUSY_EXTRA_PER_WORKER_S, MAX_BUSY_EXTRA_S = 0.005, 0.001, 0.03
 CUT_OFF_S = 10.0
 """After this long without the log, callers are sent away rather than held."""
 RECLAIM_INTERVAL_S = 5.0
@@ -78,6 +76,7 @@ class Worker:
         vault: Vault,
         engine: Engine,
         dialer: Dialer,
+        supervisor_of: Callable[[str], str] = lambda node: "",
     ) -> None:
         self.identity = identity
         self.server_name = identity.server_name
@@ -87,7 +86,8 @@ class Worker:
         self.log = log
         self.cluster = Cluster(identity.node, identity.shard_count, dialer)
         self._engine = engine
-        self._committer = Committer(log)
+        self._scribe = ScribeRoute(log, dialer, supervisor_of)
+        self._committer = Committer(log, self._scribe)
         self._heartbeat = Heartbeat(identity.name, log, identity.shard_count, self._close_shards)
         self._viewpoint = Viewpoint(self.cluster, self.has_lease)
         self.keepers = [
@@ -175,10 +175,8 @@ class Worker:
         self.cluster.adopt(view)
         for callback in self.on_view:
             callback()
-        nodes = {worker.node for worker in view.workers.values()}
-        self._committer.interval_s = COMMIT_INTERVAL_PER_NODE_S * len(nodes)
-        extra_s = BUSY_EXTRA_S + BUSY_EXTRA_PER_WORKER_S * len(view.workers)
-        self._committer.busy_extra_s = min(extra_s, MAX_BUSY_EXTRA_S)
+        self._scribe.follow(view)
+        self._committer.worker_count = len(view.workers)
         for keeper in self.keepers:
             running = self._tending.get(keeper.index)
             if (running is None or running.done()) and keeper.has_work():
@@ -197,6 +195,7 @@ class Worker:
             warm=[keeper.index for keeper in self.keepers if keeper.is_warm],
             serving={k.index: k.holding.sequence for k in self.keepers if k.holding},
             fronts=self._viewpoint.recent_fronts(),
+            is_beside_leader=self.log.is_led_here(),
         )
 
     def _on_renew(self, front: Connection, number: int, body: Raw) -> None:

@@ -46,7 +46,9 @@ async def serve(assignment: Assignment) -> None:
     path = NodeDirectory(access.home, assignment.node).engines / str(assignment.index)
     allowance_bytes = allowances(charter).engines // len(assignment.shard_sockets)
     engine = open_engine(charter.engine, path, allowance_bytes)
-    worker = Worker(identity, settings, access.log, access.vault, engine, access.dialer)
+    worker = Worker(
+        identity, settings, access.log, access.vault, engine, access.dialer, access.supervisor_of
+    )
     server, tasks = Server(), Tasks()
     follower = Follower(worker, server, access)
     worker.start(server)

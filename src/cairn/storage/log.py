@@ -48,6 +48,9 @@ class Log(Protocol):
     def is_crowded(self) -> bool:
         """Whether data writes should wait, to leave room for the writes that trim the log."""
 
+    def is_led_here(self) -> bool:
+        """Whether the log has several members, and its leader was lately on this node."""
+
     async def close(self) -> None: ...
 
 

@@ -54,6 +54,9 @@ class EmbeddedLog:
     async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
         return await self._submit(partial(self._read, spans), 0)
 
+    def is_led_here(self) -> bool:
+        return False
+
     def is_crowded(self) -> bool:
         return self._size_bytes > self._allowance_bytes // 2
 

@@ -90,6 +90,7 @@ class EtcdLog:
         self._current = endpoints()[0]
         self._term = 0
         self._used_bytes = 0
+        self._is_led_here = False
         self._calls: set[_Call] = set()
         self._check_at = 0.0
         self._avoid_until: dict[str, float] = {}
@@ -120,6 +121,9 @@ class EtcdLog:
 
     def is_crowded(self) -> bool:
         return self._used_bytes > self._quota_bytes // 2
+
+    def is_led_here(self) -> bool:
+        return self._is_led_here
 
     async def close(self) -> None:
         if self._watcher is not None:
@@ -180,6 +184,8 @@ class EtcdLog:
         self._current, status = chosen
         self._term = max(self._term, status.raftTerm)
         self._used_bytes = status.dbSizeInUse
+        is_leader = status.leader == status.header.member_id
+        self._is_led_here = is_leader and self._current == endpoints[0]
         serving = {self._current, *(endpoint for endpoint, _ in well)}
         for call in self._calls:
             is_lost = call.endpoint not in serving or 0 < call.term < self._term

@@ -1,0 +1,105 @@
+"""Many callers' commits as one, since etcd's cost follows transactions far more than bytes."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from cairn.storage.errors import Unavailable
+from cairn.storage.log import MAX_COMMIT_OPERATIONS, Change, Log
+from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
+
+FULL_GROUP_BYTES = 512 << 10
+"""Small, as etcd keeps its last 5,000 transactions in memory. A larger commit goes alone."""
+GROUPS_IN_FLIGHT = 2
+SPACING_S = 0.006
+"""The least time between the starts of two groups that overlap."""
+
+
+@dataclass(slots=True)
+class _Entry:
+    changes: Sequence[Change]
+    size: int
+    keys: set[bytes]
+    """Those that it writes."""
+    guarded: set[bytes]
+    stale_at: float
+    outcome: asyncio.Future[list[bool]]
+
+
+class GroupCommit:
+    """Holds no state that matters: each change still stands or falls by its own guards."""
+
+    def __init__(self, log: Log) -> None:
+        self._log = log
+        self._waiting: deque[_Entry] = deque()
+        self._lanes: set[asyncio.Task[None]] = set()
+        self._next_start = 0.0
+
+    async def commit(self, changes: Sequence[Change]) -> list[bool]:
+        """As `Log.commit`, for changes that delete nothing."""
+        if any(change.delete for change in changes):
+            raise ValueError("A grouped commit cannot delete")
+        entry = _Entry(
+            changes,
+            measure_commit(changes),
+            {key for change in changes for key, _ in change.put},
+            {key for change in changes for key, _ in change.expect},
+            time.monotonic() + ANSWER_TIMEOUT_S,
+            asyncio.get_running_loop().create_future(),
+        )
+        self._waiting.append(entry)
+        if len(self._lanes) < GROUPS_IN_FLIGHT:
+            self._lanes.add(asyncio.create_task(self._run_lane()))
+        return await entry.outcome
+
+    async def _run_lane(self) -> None:
+        try:
+            while self._waiting:
+                if len(self._lanes) > 1 and (early_s := self._next_start - time.monotonic()) > 0:
+                    await asyncio.sleep(max(early_s, 0.001))
+                elif group := self._take_group():
+                    self._next_start = time.monotonic() + SPACING_S
+                    await self._send(group)
+        finally:
+            self._lanes.discard(asyncio.current_task())
+
+    def _take_group(self) -> list[_Entry]:
+        """Guards see the log as it was before the group, so no member may touch another's keys."""
+        group: list[_Entry] = []
+        written: set[bytes] = set()
+        touched: set[bytes] = set()
+        size = operations = 0
+        while self._waiting:
+            entry = self._waiting[0]
+            size += entry.size
+            operations += sum(1 + len(each.expect) + len(each.put) for each in entry.changes)
+            is_full = size > FULL_GROUP_BYTES or operations > MAX_COMMIT_OPERATIONS
+            if group and (is_full or entry.keys & touched or entry.guarded & written):
+                break
+            self._waiting.popleft()
+            if time.monotonic() > entry.stale_at:
+                _fail([entry], Unavailable("The log is behind"))
+                continue
+            group.append(entry)
+            written |= entry.keys
+            touched |= entry.keys | entry.guarded
+        return group
+
+    async def _send(self, group: list[_Entry]) -> None:
+        try:
+            applied = iter(await self._log.commit([c for entry in group for c in entry.changes]))
+        except Exception as error:
+            _fail(group, error)
+            return
+        for entry in group:
+            own = [next(applied) for _ in entry.changes]
+            if not entry.outcome.done():
+                entry.outcome.set_result(own)
+
+
+def _fail(entries: list[_Entry], error: Exception) -> None:
+    for entry in entries:
+        if not entry.outcome.done():
+            entry.outcome.set_exception(error)
