@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from cairn.cluster import directory
 from cairn.cluster.directory import Head
@@ -33,6 +33,7 @@ class Holding:
     sequence: int
     logged_bytes: int = 0
     """Written to the log since the archiver last emptied it."""
+    opened_at: float = field(default_factory=time.monotonic)
 
 
 @dataclass(slots=True)

@@ -40,6 +40,17 @@ class Pressure(enum.IntEnum):
     NO_WRITES = 2
 
 
+class Strain(msgspec.Struct, array_like=True, frozen=True):
+    """How a worker has coped in the last seconds."""
+
+    late_s: float = 0.0
+    """The usual delay of its event loop."""
+    pace_s: float = 0.0
+    """The CPU time that a fixed sum takes on its machine."""
+    quota: int | None = None
+    """The most shards that it should own, if that is below an equal share."""
+
+
 class WorkerInfo(msgspec.Struct, frozen=True):
     """A shard worker's heartbeat."""
 
@@ -56,11 +67,12 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     warm: list[int]
     """Shards of which it has a copy that is nearly up to date."""
     serving: dict[int, int]
-    """The shards that it owns, and the last record of each."""
+    """The shards that it owns, the least busy first, and the last record of each."""
     fronts: list[str]
     """Front workers that have been in touch with it lately."""
     is_beside_leader: bool = False
     """The log's leader is on its node."""
+    strain: Strain = Strain()
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):

@@ -104,7 +104,8 @@ class Heartbeat:
                     del view.workers[name]
 
     async def _replan(self, view: View, stored_plan: bytes | None) -> View:
-        inputs = (stored_plan, [(w.name, w.is_draining, w.warm) for w in view.workers.values()])
+        wishes = [(w.name, w.is_draining, w.warm, w.strain.quota) for w in view.workers.values()]
+        inputs = (stored_plan, wishes)
         if inputs == self._settled_inputs:
             return view
         plan = replan(view.plan, view.workers, self._shard_count)

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Mapping
 
 from cairn.cluster.directory import Seat, WorkerInfo
+from cairn.cluster.strain import is_slow
 
 
 def replan(plan: list[Seat], workers: Mapping[str, WorkerInfo], shard_count: int) -> list[Seat]:
@@ -21,6 +22,7 @@ def replan(plan: list[Seat], workers: Mapping[str, WorkerInfo], shard_count: int
             name = min(staying, key=lambda name: (load[name], index not in workers[name].warm))
             seats[index] = Seat(seat.owner, name, True) if seat.owner else Seat(name)
             load[name] += 1
+    _relieve(seats, load, workers)
     _balance(seats, load, workers)
     _choose_standbys(seats, staying, workers)
     return seats
@@ -43,19 +45,45 @@ def _promote(index: int, seat: Seat, workers: Mapping[str, WorkerInfo]) -> Seat:
     return seat
 
 
+def _relieve(seats: list[Seat], load: Counter[str], workers: Mapping[str, WorkerInfo]) -> None:
+    """Take the lightest shards from each worker that is over its quota."""
+    strains = [worker.strain for worker in workers.values()]
+
+    def unfitness(name: str) -> tuple[int, float]:
+        strain = workers[name].strain
+        return load[name] + is_slow(strain, strains), strain.pace_s
+
+    for name in load:
+        quota = workers[name].strain.quota
+        for index in workers[name].serving:
+            if quota is None or load[name] <= quota:
+                break
+            if _heir(seats[index]) == name and (others := _with_room(load, workers)):
+                _send(seats, index, min(others, key=unfitness), load)
+
+
 def _balance(seats: list[Seat], load: Counter[str], workers: Mapping[str, WorkerInfo]) -> None:
     while True:
-        busiest, idlest = max(load, key=load.__getitem__), min(load, key=load.__getitem__)
+        busiest = max(load, key=load.__getitem__)
+        idlest = min(_with_room(load, workers), key=load.__getitem__, default=busiest)
         if load[busiest] <= load[idlest] + 1:
             return
         index = max(
             (index for index, seat in enumerate(seats) if _heir(seat) == busiest),
             key=lambda index: (seats[index].owner == idlest, index in workers[idlest].warm),
         )
-        owner = seats[index].owner
-        seats[index] = Seat(owner) if owner == idlest else Seat(owner, idlest, True)
-        load[busiest] -= 1
-        load[idlest] += 1
+        _send(seats, index, idlest, load)
+
+
+def _with_room(load: Counter[str], workers: Mapping[str, WorkerInfo]) -> list[str]:
+    quotas = {name: workers[name].strain.quota for name in load}
+    return [name for name, quota in quotas.items() if quota is None or load[name] < quota]
+
+
+def _send(seats: list[Seat], index: int, heir: str, load: Counter[str]) -> None:
+    load.update({_heir(seats[index]): -1, heir: 1})
+    owner = seats[index].owner
+    seats[index] = Seat(owner) if owner == heir else Seat(owner, heir, True)
 
 
 def _choose_standbys(

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from math import inf
 from typing import Any
 
 import msgspec
@@ -14,7 +15,7 @@ from msgspec import Raw
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.clock import elapsed_s
-from cairn.cluster.committer import Committer
+from cairn.cluster.committer import Committer, Holding
 from cairn.cluster.connection import Connection, pack
 from cairn.cluster.directory import WorkerInfo
 from cairn.cluster.heartbeat import BEAT_INTERVAL_S, Heartbeat
@@ -27,6 +28,7 @@ from cairn.cluster.rpc import RELAY, Dialer, Server
 from cairn.cluster.scribe import ScribeRoute
 from cairn.cluster.settings import Seconds, Section, Settings
 from cairn.cluster.shard import Call, Shard
+from cairn.cluster.strain import Gauge
 from cairn.cluster.tasks import Tasks
 from cairn.cluster.timetable import TICK_S, Timetable
 from cairn.cluster.topics import FRONT_LEASE_S, RENEW, grant_lease
@@ -100,6 +102,8 @@ class Worker:
         self._tending: dict[int, asyncio.Task[None]] = {}
         self._tasks = Tasks()
         self._lobbies = {kind: Lobby(kind) for kind in (INGEST, READS)}
+        self._gauge = Gauge()
+        self._tick_due = inf
         self._is_draining = False
 
     def start(self, server: Server) -> None:
@@ -155,9 +159,11 @@ class Worker:
 
     async def _tick(self) -> None:
         now = time.monotonic()
+        self._gauge.note_delay(now - min(now, self._tick_due))
         for keeper in self.keepers:
             if keeper.holding is not None:
                 keeper.holding.shard.local(Timetable).tick(now)
+        self._tick_due = time.monotonic() + TICK_S
 
     def _close_shards(self) -> None:
         for keeper in self.keepers:
@@ -176,6 +182,8 @@ class Worker:
         for callback in self.on_view:
             callback()
         self._scribe.follow(view)
+        others = [each.strain for each in view.workers.values() if each.name != self.identity.name]
+        self._gauge.review(others, sum(keeper.holding is not None for keeper in self.keepers))
         self._committer.worker_count = len(view.workers)
         for keeper in self.keepers:
             running = self._tending.get(keeper.index)
@@ -183,6 +191,7 @@ class Worker:
                 self._tending[keeper.index] = self._tasks.spawn(keeper.tend())
 
     def _describe(self, incarnation: str, beat: int) -> WorkerInfo:
+        held = sorted(filter(None, (keeper.holding for keeper in self.keepers)), key=_busy_share)
         return WorkerInfo(
             name=self.identity.name,
             node=self.identity.node,
@@ -193,9 +202,10 @@ class Worker:
             timeout_s=float(self.settings.of(FailoverSettings).timeout),
             is_draining=self._is_draining,
             warm=[keeper.index for keeper in self.keepers if keeper.is_warm],
-            serving={k.index: k.holding.sequence for k in self.keepers if k.holding},
+            serving={holding.shard.index: holding.sequence for holding in held},
             fronts=self._viewpoint.recent_fronts(),
             is_beside_leader=self.log.is_led_here(),
+            strain=self._gauge.strain,
         )
 
     def _on_renew(self, front: Connection, number: int, body: Raw) -> None:
@@ -238,3 +248,7 @@ class Worker:
                 caller.refuse(number, error)
 
         shard.start(Call(work, done, caller))
+
+
+def _busy_share(holding: Holding) -> float:
+    return holding.shard.busy_s / (time.monotonic() - holding.opened_at + 1)

@@ -1,0 +1,74 @@
+"""Whether a worker should hold fewer shards than its equal share, judged by its own delays.
+
+One busy room, a slow machine and the log's leader next door all show up the same way: the event
+loop runs late. A worker that is much later than most lowers its quota by one shard at a time, and
+`placement` moves the lightest away. When all are late nothing moves, since no move would help.
+"""
+
+import time
+from collections.abc import Collection
+from statistics import median
+
+from cairn.cluster.directory import Strain
+
+WINDOW_S = 2.0
+LATE_S, LATE_FACTOR = 0.005, 3.0
+WINDOWS_TO_SHED = 3
+WINDOWS_TO_RECOVER = 300
+OWN_DOING = 0.6
+"""Of a core. A worker that uses less and is late is being kept waiting by its machine."""
+SLOW_FACTOR = 1.4
+_YARDSTICK = range(2000)
+
+
+class Gauge:
+    def __init__(self) -> None:
+        self.strain = Strain()
+        self._started, self._cpu_at_start = time.monotonic(), time.thread_time()
+        self._delays: list[float] = []
+        self._paces: list[float] = []
+        self._quota = Quota()
+
+    def note_delay(self, late_s: float) -> None:
+        """Call when a timer fires, with how late it was."""
+        started = time.thread_time()
+        sum(number * number for number in _YARDSTICK)
+        self._paces.append(time.thread_time() - started)
+        self._delays.append(late_s)
+
+    def review(self, others: Collection[Strain], owned: int) -> None:
+        now, cpu = time.monotonic(), time.thread_time()
+        if now < self._started + WINDOW_S or not self._delays:
+            return
+        own = Strain(median(self._delays), median(self._paces))
+        share = (cpu - self._cpu_at_start) / (now - self._started)
+        self.strain = Strain(own.late_s, own.pace_s, self._quota.next(own, share, others, owned))
+        self._started, self._cpu_at_start, self._delays, self._paces = now, cpu, [], []
+
+
+class Quota:
+    def __init__(self) -> None:
+        self._most: int | None = None
+        self._late_windows = self._calm_windows = 0
+
+    def next(
+        self, own: Strain, cpu_share: float, others: Collection[Strain], owned: int
+    ) -> int | None:
+        """The most shards wanted after one more window, or None for an equal share."""
+        if not others:
+            return None
+        if own.late_s <= max(LATE_S, LATE_FACTOR * median(each.late_s for each in others)):
+            self._late_windows, self._calm_windows = 0, self._calm_windows + 1
+            if self._most is not None and self._calm_windows >= WINDOWS_TO_RECOVER:
+                self._most, self._calm_windows = self._most + 1 if owned >= self._most else None, 0
+            return self._most
+        self._late_windows, self._calm_windows = self._late_windows + 1, 0
+        # A shard that would fill any worker stays where its caches are warm.
+        is_better_elsewhere = cpu_share < OWN_DOING or is_slow(own, others)
+        if self._late_windows >= WINDOWS_TO_SHED and owned > (0 if is_better_elsewhere else 1):
+            self._most, self._late_windows = owned - 1, 0
+        return self._most
+
+
+def is_slow(one: Strain, everyone: Collection[Strain]) -> bool:
+    return one.pace_s > SLOW_FACTOR * median(each.pace_s for each in everyone)
