@@ -16,6 +16,7 @@ from cairn.storage.errors import Unavailable
 from cairn.storage.log import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, Change, Span, read_key
 from cairn.storage.logs.embedded import EmbeddedLog
 from cairn.storage.logs.etcd import REQUIRED_FLAGS, EtcdLog, EtcdTls
+from cairn.storage.logs.grouping import GroupCommit
 from sim.servers.ports import free_port
 
 ALLOWANCE = 8 << 20
@@ -94,6 +95,24 @@ async def test_each_change_stands_on_its_own_guards(log):
     assert await log.commit(second) == [False, False, True]
     spans = [Span(*ALL), Span(*ALL, 1), Span(b"c", b"a"), Span(b"", b"\0"), Span(b"a", b"")]
     assert await log.read(spans) == [[(b"a", b""), (b"c", b"3")], [(b"a", b"")], [], [], []]
+
+
+async def test_grouped_commits_share_transactions_and_rivals_still_have_one_winner(log):
+    sizes, commit = [], log.commit
+
+    async def counted(changes):
+        sizes.append(len(changes))
+        return await commit(changes)
+
+    log.commit, groups = counted, GroupCommit(log)
+    apart = [[Change([(b"seal", None)], [(b"%d" % number, b"")])] for number in range(40)]
+    rivals = [[Change([(b"k", None)], [(b"k", b"%d" % number)])] for number in range(5)]
+    refused = [Change([(b"absent", b"")], [(b"x", b"")]), Change(put=[(b"y", b"")])]
+    outcomes = await asyncio.gather(*map(groups.commit, [*apart, refused, *rivals]))
+    assert outcomes[:41] == [[True]] * 40 + [[False, True]]
+    assert outcomes[41:].count([True]) == 1
+    assert await read_key(log, b"k") == b"%d" % outcomes[41:].index([True])
+    assert sizes == [43, 1, 1, 1, 1]
 
 
 async def test_only_one_of_many_rivals_wins(log):

@@ -16,7 +16,7 @@ from cairn.cluster.blobs import Condemned, Staging, epoch_of, folder_of, listed_
 from cairn.cluster.committer import Holding
 from cairn.cluster.directory import Manifest, Segment
 from cairn.cluster.overlay import Writes
-from cairn.cluster.records import encode_record, encode_segment
+from cairn.cluster.records import encode_large_record, encode_segment
 from cairn.cluster.replica import RECORDS_PER_READ
 from cairn.cluster.shard import now_ms
 from cairn.cluster.timetable import Timetable
@@ -145,10 +145,10 @@ class Archiver:
                 rows.update(page)
                 size += sum(len(key) + len(value) for key, value in page)
                 if size > SNAPSHOT_BLOB_BYTES:
-                    stored += await self._put(names, encode_record(rows))
+                    stored += await self._put(names, await encode_large_record(rows))
                     rows, size = {}, 0
             if rows:
-                stored += await self._put(names, encode_record(rows))
+                stored += await self._put(names, await encode_large_record(rows))
             async with self._manifest_lock:
                 later = [segment for segment in self.manifest.segments if segment.last > sequence]
                 await self._publish(

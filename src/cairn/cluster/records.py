@@ -5,6 +5,9 @@ nil for a deletion. A snapshot blob is a record. A segment is a version byte and
 list of consecutive records.
 """
 
+import asyncio
+from functools import partial
+
 import msgspec
 import zstandard
 
@@ -15,7 +18,8 @@ from cairn.storage.errors import UnknownFormat
 _VERSION = bytes([FORMAT_VERSION])
 _MAX_RATIO = (128 << 10) // 4
 """Zstandard takes at least 4 bytes for a block, which holds at most 128 KiB."""
-_compress = zstandard.ZstdCompressor(level=1, write_checksum=True).compress
+_compressor = partial(zstandard.ZstdCompressor, level=1, write_checksum=True)
+_compress = _compressor().compress
 _decompress = zstandard.ZstdDecompressor().decompress
 _decode_writes = msgspec.msgpack.Decoder(Writes).decode
 _decode_records = msgspec.msgpack.Decoder(list[bytes]).decode
@@ -23,6 +27,12 @@ _decode_records = msgspec.msgpack.Decoder(list[bytes]).decode
 
 def encode_record(writes: Writes) -> bytes:
     return _VERSION + _compress(msgspec.msgpack.encode(writes))
+
+
+async def encode_large_record(writes: Writes) -> bytes:
+    """Compresses on a thread, with a compressor of its own."""
+    packed = msgspec.msgpack.encode(writes)
+    return _VERSION + await asyncio.to_thread(_compressor().compress, packed)
 
 
 def decode_record(record: bytes) -> Writes:
