@@ -3,6 +3,7 @@
 A worker is removed only by a write guarded on a heartbeat that someone saw unchanged for the whole
 timeout, and its lease ends a little sooner, counted from before that heartbeat was sent. So a
 lease and a successor never overlap, given only that monotonic clocks run at about the same rate.
+No heartbeat is sent twice, or a late copy could hide the one after it.
 """
 
 import logging
@@ -15,6 +16,7 @@ from cairn.cluster import directory
 from cairn.cluster.clock import elapsed_s
 from cairn.cluster.directory import View, WorkerInfo
 from cairn.cluster.placement import replan
+from cairn.cluster.scribe import ScribeRoute
 from cairn.storage.log import Change, Log, single
 
 logger = logging.getLogger(__name__)
@@ -27,13 +29,19 @@ BLIND_S = 1.0
 
 class Heartbeat:
     def __init__(
-        self, name: str, log: Log, shard_count: int, on_removed: Callable[[], None]
+        self,
+        name: str,
+        log: Log,
+        scribe: ScribeRoute,
+        shard_count: int,
+        on_removed: Callable[[], None],
     ) -> None:
         self.incarnation = secrets.token_hex(8)
         self.is_member = False
         self.lease_end = 0.0
         self._name = name
         self._log = log
+        self._scribe = scribe
         self._shard_count = shard_count
         self._on_removed = on_removed
         self._beats = 0
@@ -50,7 +58,7 @@ class Heartbeat:
         """Say that we are alive, do our part in running the cluster, and return its state."""
         if self.is_member:
             await self._renew(describe, [self.guard()], [])
-        rows, holder = await self._log.read([directory.VIEW_SPAN, single(self.guard()[0])])
+        rows, holder = await self._scribe.read([directory.VIEW_SPAN, single(self.guard()[0])])
         view = directory.parse_view(rows)
         if not self.is_member:
             if not holder:
@@ -80,7 +88,7 @@ class Heartbeat:
         self._beats += 1
         info, sent = describe(self.incarnation, self._beats), elapsed_s()
         beat = (directory.worker_key(self._name), directory.encode(info))
-        if (await self._log.commit([Change(expect, [beat, *put])]))[0]:
+        if (await self._scribe.commit([Change(expect, [beat, *put])]))[0]:
             self.is_member, self.lease_end = True, sent + info.timeout_s * LEASE_SHARE
         elif self.is_member:
             logger.warning("Worker %s was declared dead, and is rejoining", self._name)

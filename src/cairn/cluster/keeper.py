@@ -25,6 +25,8 @@ logger = logging.getLogger(__name__)
 
 SPARE_COPY_S = 10.0
 """An unassigned copy is kept this long, as a restarted worker often gets its shards back."""
+STANDBY_REST_S = 0.7
+"""Between a standby's reads, each of which every member of the log pays for."""
 
 
 class Keeper:
@@ -110,6 +112,8 @@ class Keeper:
     def _lags(self, seat: Seat) -> bool:
         if self._cluster.view.seal is not None:
             return True
+        if not seat.is_moving and time.monotonic() < self._needed_at + STANDBY_REST_S:
+            return False
         owner = self._cluster.view.workers.get(seat.owner)
         return owner is not None and owner.serving.get(self.index, 0) > (self.replica.sequence or 0)
 

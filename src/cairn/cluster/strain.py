@@ -13,7 +13,7 @@ from cairn.cluster.directory import Strain
 
 WINDOW_S = 2.0
 LATE_S, LATE_FACTOR = 0.005, 3.0
-WINDOWS_TO_SHED = 3
+WINDOWS_TO_SHED = 4
 WINDOWS_TO_RECOVER = 300
 OWN_DOING = 0.6
 """Of a core. A worker that uses less and is late is being kept waiting by its machine."""

@@ -44,6 +44,7 @@ CUT_OFF_S = 10.0
 """After this long without the log, callers are sent away rather than held."""
 RECLAIM_INTERVAL_S = 5.0
 DRAIN_POLL_S = 0.05
+TIMER_SLACK_S = 0.002
 
 _decode_call = msgspec.msgpack.Decoder(tuple[int, bytes, Raw]).decode
 
@@ -90,7 +91,9 @@ class Worker:
         self._engine = engine
         self._scribe = ScribeRoute(log, dialer, supervisor_of)
         self._committer = Committer(log, self._scribe)
-        self._heartbeat = Heartbeat(identity.name, log, identity.shard_count, self._close_shards)
+        self._heartbeat = Heartbeat(
+            identity.name, log, self._scribe, identity.shard_count, self._close_shards
+        )
         self._viewpoint = Viewpoint(self.cluster, self.has_lease)
         self.keepers = [
             Keeper(index, identity.name, self, self.cluster, self._heartbeat, engine, log)
@@ -115,7 +118,7 @@ class Worker:
         server.handlers[RELAY] = Relay(self.cluster, self._tasks).handle
         server.provide(self._viewpoint, current_view)
         self._tasks.repeat(self._committer.run, 0)
-        self._tasks.repeat(self.beat, BEAT_INTERVAL_S)
+        self._tasks.repeat(self._beat_in_step, TIMER_SLACK_S)
         self._tasks.repeat(self._tick, TICK_S)
         self._tasks.repeat(self._engine.reclaim, RECLAIM_INTERVAL_S)
 
@@ -173,6 +176,12 @@ class Worker:
         """Renew the lease and follow the plan. Call it to act on a change without delay."""
         async with self._beating:
             await self._beat()
+
+    async def _beat_in_step(self) -> None:
+        """Workers whose clocks agree beat together, and so share their calls to the log."""
+        with suppress(Unavailable):
+            await self.beat()
+        await asyncio.sleep(BEAT_INTERVAL_S - time.time() % BEAT_INTERVAL_S)
 
     async def _beat(self) -> None:
         if elapsed_s() > self._heartbeat.lease_end + CUT_OFF_S:

@@ -7,7 +7,7 @@ import os
 
 
 def reply_before_commit():
-    from cairn.cluster import worker
+    from cairn.cluster import committer, worker
 
     wants_commit = worker.Worker.wants_commit
 
@@ -18,7 +18,8 @@ def reply_before_commit():
         wants_commit(self, shard)
 
     worker.Worker.wants_commit = reply_at_once
-    worker.COMMIT_INTERVAL_PER_NODE_S = 0.1  # So that a kill is sure to fall before some commit.
+    # So that a kill is sure to fall before some commit.
+    committer.Committer._spacing_s = lambda self, landed: 0.3
 
 
 def no_fencing():

@@ -14,7 +14,7 @@ from cairn.cluster.access import Access
 from cairn.cluster.allowances import allowances
 from cairn.cluster.roster import ROSTER_KEY, NodeEntry
 from cairn.cluster.rpc import Server
-from cairn.cluster.scribe import commit_in_group
+from cairn.cluster.scribe import serve_as_scribe
 from cairn.cluster.tasks import Tasks
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd import standing as calls
@@ -25,7 +25,6 @@ from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each
 from cairn.node.etcd.upkeep import purge_released_files, shrink_database
 from cairn.node.etcd.warden import Warden
 from cairn.storage.errors import Unavailable
-from cairn.storage.logs.grouping import GroupCommit
 
 logger = logging.getLogger(__name__)
 
@@ -68,7 +67,7 @@ class Member:
     def start(self, server: Server) -> None:
         server.provide(self, calls.standing, calls.testimony, calls.endorse, calls.declare_lost)
         server.provide(self._warden, calls.admit, calls.promote)
-        server.provide(GroupCommit(self._access.log), commit_in_group)
+        serve_as_scribe(server, self._access.log)
         self._tasks.repeat(self._live_once, RETRY_S)
         self._tasks.repeat(self._keep_small, UPKEEP_INTERVAL_S)
         self._tasks.repeat(self._warden.tend, UPKEEP_INTERVAL_S)

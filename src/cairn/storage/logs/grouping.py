@@ -1,4 +1,4 @@
-"""Many callers' commits as one, since etcd's cost follows transactions far more than bytes."""
+"""Many callers' calls as one, since etcd's cost follows its calls far more than their bytes."""
 
 import asyncio
 import time
@@ -6,15 +6,16 @@ from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from cairn.storage.engine import Row
 from cairn.storage.errors import Unavailable
-from cairn.storage.log import MAX_COMMIT_OPERATIONS, Change, Log
+from cairn.storage.log import MAX_COMMIT_OPERATIONS, Change, Log, Span
 from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
 
 FULL_GROUP_BYTES = 512 << 10
 """Small, as etcd keeps its last 5,000 transactions in memory. A larger commit goes alone."""
 GROUPS_IN_FLIGHT = 2
-SPACING_S = 0.006
-"""The least time between the starts of two groups that overlap."""
+SPACING_S = 0.01
+"""The least time between the starts of two groups. A lone caller does not wait for it."""
 
 
 @dataclass(slots=True)
@@ -36,6 +37,7 @@ class GroupCommit:
         self._waiting: deque[_Entry] = deque()
         self._lanes: set[asyncio.Task[None]] = set()
         self._next_start = 0.0
+        self._was_shared = False
 
     async def commit(self, changes: Sequence[Change]) -> list[bool]:
         """As `Log.commit`, for changes that delete nothing."""
@@ -57,10 +59,12 @@ class GroupCommit:
     async def _run_lane(self) -> None:
         try:
             while self._waiting:
-                if len(self._lanes) > 1 and (early_s := self._next_start - time.monotonic()) > 0:
+                is_shared = self._was_shared or len(self._lanes) > 1
+                if is_shared and (early_s := self._next_start - time.monotonic()) > 0:
                     await asyncio.sleep(max(early_s, 0.001))
                 elif group := self._take_group():
                     self._next_start = time.monotonic() + SPACING_S
+                    self._was_shared = len(group) > 1
                     await self._send(group)
         finally:
             self._lanes.discard(asyncio.current_task())
@@ -97,6 +101,28 @@ class GroupCommit:
             own = [next(applied) for _ in entry.changes]
             if not entry.outcome.done():
                 entry.outcome.set_result(own)
+
+
+class GroupRead:
+    """Callers share the next read to start, and never one that began before they called."""
+
+    def __init__(self, log: Log) -> None:
+        self._log = log
+        self._turn = asyncio.Lock()
+        self._spans: set[Span] = set()
+        self._next: asyncio.Task[dict[Span, list[Row]]] | None = None
+
+    async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
+        if self._next is None:
+            self._next = asyncio.create_task(self._read_for_all())
+        self._spans.update(spans)
+        found = await asyncio.shield(self._next)
+        return [found[span] for span in spans]
+
+    async def _read_for_all(self) -> dict[Span, list[Row]]:
+        async with self._turn:
+            spans, self._spans, self._next = list(self._spans), set(), None
+            return dict(zip(spans, await self._log.read(spans), strict=True))
 
 
 def _fail(entries: list[_Entry], error: Exception) -> None:
