@@ -96,8 +96,9 @@ def _choose_standbys(
         others = [name for name in staying if workers[name].node != workers[seat.owner].node]
         if seat.is_moving or not others:
             continue
+        others = [name for name in others if workers[name].strain.quota != 0] or others
         best = min(others, key=lambda name: (load[name] + pairs[seat.owner, name], load[name]))
-        if not seat.standby or load[seat.standby] > load[best] + 2:
+        if seat.standby not in others or load[seat.standby] > load[best] + 2:
             seats[index] = Seat(seat.owner, best)
             load.update({best: 1, seat.standby: -1})
             pairs.update({(seat.owner, best): 1, (seat.owner, seat.standby): -1})

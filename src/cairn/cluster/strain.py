@@ -1,15 +1,18 @@
 """Whether a worker should hold fewer shards than its equal share, judged by its own delays.
 
-One busy room, a slow machine and the log's leader next door all show up the same way: the event
-loop runs late. A worker that is much later than most lowers its quota by one shard at a time, and
-`placement` moves the lightest away. When all are late nothing moves, since no move would help.
+One busy room and a slow machine show up the same way: the event loop runs late. A worker that is
+much later than most lowers its quota by one shard at a time, and `placement` moves the lightest
+away. When all are late nothing moves, since no move would help.
+
+Every commit waits for the machine of the log's leader, whose work grows with the cluster. So in a
+large cluster that is busy, the workers there give up all their shards.
 """
 
 import time
 from collections.abc import Collection
 from statistics import median
 
-from cairn.cluster.directory import Strain
+from cairn.cluster.directory import Strain, View
 
 WINDOW_S = 2.0
 LATE_S, LATE_FACTOR = 0.005, 3.0
@@ -18,6 +21,7 @@ WINDOWS_TO_RECOVER = 300
 OWN_DOING = 0.6
 """Of a core. A worker that uses less and is late is being kept waiting by its machine."""
 SLOW_FACTOR = 1.4
+LARGE_CLUSTER_NODES, BUSY_SHARE = 9, 0.12
 _YARDSTICK = range(2000)
 
 
@@ -28,6 +32,7 @@ class Gauge:
         self._delays: list[float] = []
         self._paces: list[float] = []
         self._quota = Quota()
+        self._is_making_way = False
 
     def note_delay(self, late_s: float) -> None:
         """Call when a timer fires, with how late it was."""
@@ -36,13 +41,18 @@ class Gauge:
         self._paces.append(time.thread_time() - started)
         self._delays.append(late_s)
 
-    def review(self, others: Collection[Strain], owned: int) -> None:
+    def review(self, view: View, name: str) -> None:
         now, cpu = time.monotonic(), time.thread_time()
-        if now < self._started + WINDOW_S or not self._delays:
+        if now < self._started + WINDOW_S or not self._delays or name not in view.workers:
             return
         own = Strain(median(self._delays), median(self._paces))
         share = (cpu - self._cpu_at_start) / (now - self._started)
-        self.strain = Strain(own.late_s, own.pace_s, self._quota.next(own, share, others, owned))
+        worker, nodes = view.workers[name], {each.node for each in view.workers.values()}
+        others = [each.strain for each in view.workers.values() if each is not worker]
+        quota = self._quota.next(own, share, others, len(worker.serving))
+        may_make_way = worker.is_beside_leader and len(nodes) >= LARGE_CLUSTER_NODES
+        self._is_making_way = may_make_way and (self._is_making_way or share > BUSY_SHARE)
+        self.strain = Strain(own.late_s, own.pace_s, 0 if self._is_making_way else quota)
         self._started, self._cpu_at_start, self._delays, self._paces = now, cpu, [], []
 
 

@@ -191,8 +191,7 @@ class Worker:
         for callback in self.on_view:
             callback()
         self._scribe.follow(view)
-        others = [each.strain for each in view.workers.values() if each.name != self.identity.name]
-        self._gauge.review(others, sum(keeper.holding is not None for keeper in self.keepers))
+        self._gauge.review(view, self.identity.name)
         self._committer.worker_count = len(view.workers)
         for keeper in self.keepers:
             running = self._tending.get(keeper.index)

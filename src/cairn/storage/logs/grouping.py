@@ -13,7 +13,7 @@ from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
 
 FULL_GROUP_BYTES = 512 << 10
 """Small, as etcd keeps its last 5,000 transactions in memory. A larger commit goes alone."""
-GROUPS_IN_FLIGHT = 2
+GROUPS_IN_FLIGHT = 5
 SPACING_S = 0.01
 """The least time between the starts of two groups. A lone caller does not wait for it."""
 
