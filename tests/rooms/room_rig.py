@@ -177,11 +177,12 @@ def full_resolution(room):
 
 def crash_at_pause(number, work, shard):
     """Commit what came before that pause, and stop there. True if the work ended first."""
-    pause, pauses = shard.pause, count()
+    pause, pauses, call = shard.pause, count(), shard.call
 
     def stop():
         pause()
-        if next(pauses) == number:
+        # A background job may pause meanwhile, and must not take the crash in its place.
+        if shard.call is call and next(pauses) == number:
             raise Unavailable("Crashed")
 
     shard.pause = stop

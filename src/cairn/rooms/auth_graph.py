@@ -40,8 +40,8 @@ class Node(Struct, array_like=True, gc=False):
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Node).decode
-_nodes: Cache[int, Node] = Cache(60_000)
-_counts: Cache[int, int] = Cache(60_000)
+_nodes: Cache[int, Node] = Cache(12 << 20, lambda node: 400 + len(node.key[0]) + len(node.key[1]))
+_counts: Cache[int, int] = Cache(40_000)
 _cited_keys: Cache[tuple[int, StateKey], bool] = Cache(20_000)
 
 

@@ -19,6 +19,8 @@ from cairn.storage.engine import Row
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
+Window = dict[bytes, bytes | None]
+
 _Item = tuple[bytes, int, bytes | None]
 """A key, the precedence of its source and a value. Precedence 0 marks a mere bound on what its
 source yields next, which puts off each fetch until the merge has really got that far."""
@@ -44,8 +46,11 @@ class Reading:
                 return rows
         return self._settled(self._scan, start, end, limit, reverse)
 
-    def window(self, start: bytes, end: bytes) -> dict[bytes, bytes | None]:
-        return self._settled(self._window, start, end)
+    def window(self, start: bytes, end: bytes) -> Window:
+        rows, finished = self._settled(self._window, start, end)
+        for block in finished:
+            self._tree.forget_block(*block)
+        return rows
 
     def _settled(self, read: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         store = self._tree.shard.store
@@ -102,8 +107,10 @@ class Reading:
                         break
         return rows
 
-    def _window(self, start: bytes, end: bytes) -> dict[bytes, bytes | None]:
-        rows: dict[bytes, bytes | None] = {}
+    def _window(self, start: bytes, end: bytes) -> tuple[Window, list[tuple[Part, Index, int]]]:
+        """Also gives the blocks that hold nothing lower."""
+        rows: Window = {}
+        finished = []
         for run in self._tree.manifest.runs[::-1]:
             for part in parts_in(run, start, end):
                 index = self._index(part)
@@ -114,10 +121,10 @@ class Reading:
                         span = slice(bisect_left(block.keys, low), bisect_left(block.keys, high))
                         rows.update(zip(block.keys[span], block.values[span], strict=True))
                         if not span.start:
-                            self._tree.forget_block(part, index, number)
+                            finished.append((part, index, number))
         for page in self._tree.hot_pages(start, end):
             rows.update(page)
-        return rows
+        return rows, finished
 
     def _run_items(
         self, run: Run, precedence: int, start: bytes, end: bytes | None

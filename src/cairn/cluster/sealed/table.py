@@ -5,7 +5,7 @@ from functools import partial
 
 from cairn.cluster.sealed.blocks import COLUMNS, Codec
 from cairn.cluster.sealed.packing import RowTest
-from cairn.cluster.sealed.reading import Reading
+from cairn.cluster.sealed.reading import Reading, Window
 from cairn.cluster.sealed.rewriting import merge, seal
 from cairn.cluster.sealed.tree import Shape, Tree
 from cairn.cluster.shard import Shard
@@ -64,7 +64,7 @@ class SealedTable(Table):
             return []
         return Reading(self.tree(shard)).scan(start, end, limit, reverse)
 
-    def window(self, shard: Shard, start: bytes, end: bytes) -> dict[bytes, bytes | None]:
+    def window(self, shard: Shard, start: bytes, end: bytes) -> Window:
         """A short range, for a long read downwards: it fetches ahead, and leaves nothing cached.
 
         Deleted rows may be there, as None.

@@ -98,7 +98,8 @@ class Lineages:
                 node = node_of((lineage := waiting.pop()).unread)
                 if not self._take(lineage, node):
                     continue
-                if lineage.unread and (is_whole or not lineage.has_met):
+                goes_on = is_whole if lineage.has_met else lineage.unread >= lineage.forked
+                if lineage.unread and goes_on:
                     windows[lineage.unread // WINDOW].append(lineage)
                 elif (lineage.has_met or not lineage.forked) and self._add_form(
                     lineage, node, UNREAD if lineage.unread else None
