@@ -257,13 +257,14 @@ async def stalls(bench, options):
         await asyncio.sleep((due := started + at / STEADY_RATE) - time.monotonic())
         sending.append(asyncio.ensure_future(bench._receive(events[at : at + STEADY_BATCH])))
         sending[-1].add_done_callback(lambda _, due=due: replies.append(time.monotonic() - due))
-    await asyncio.gather(*sending)
     for task in tasks:
         task.cancel()
+    await asyncio.gather(*sending)
+    tables = await bench.local.on_shard(0, usage)
     figures = {f"over_{ms}_ms": sum(turn > ms for turn in turns) for ms in (5, 10, 20, 50)}
     figures["longest_ms"] = round(max(turns), 1)
     figures["reply_p99_ms"] = round(sorted(replies)[len(replies) * 99 // 100] * 1000, 1)
-    report("stalls", figures)
+    report("stalls", figures | {"sealed_rows": sum(each.sealed_rows for each in tables.values())})
 
 
 async def main():
