@@ -22,6 +22,7 @@ class Script:
     def __init__(self, room, chance, users, upheaval):
         self.room, self.chance, self.users, self.upheaval = room, chance, users, upheaval
         self.branch = Branch(room)
+        self.first_levels = self.branch.state[LEVELS, ""]
 
     def step(self):
         branch, room = self.branch, self.room
@@ -40,7 +41,7 @@ class Script:
     def _upset(self):
         branch, chance = self.branch, self.chance
         user, moderator = chance.choice(USERS), chance.choice([BEN, CY])
-        match chance.randrange(9):
+        match chance.randrange(10):
             case 0 | 1:
                 users = {BEN: chance.choice([0, 50, 60]), CY: 50, user: chance.choice([0, 55])}
                 return branch.event(ADA, LEVELS, levels(self.room, users), "")
@@ -55,6 +56,11 @@ class Script:
                 return branch.event(user, "m.room.topic", {"topic": str(branch.depth)}, "")
             case 7:
                 return branch.member(moderator, chance.choice(["ban", "leave"]), ADA)
+            case 8:
+                present, branch.state[LEVELS, ""] = branch.state[LEVELS, ""], self.first_levels
+                event = self._ordinary()
+                branch.state[LEVELS, ""] = present
+                return event
         branch.clock += chance.randint(-200, 200)
         return self._ordinary()
 

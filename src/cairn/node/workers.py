@@ -25,7 +25,14 @@ from cairn.protocol.identifiers import split_server_name
 
 EXIT_PATIENCE_S = 6.0
 _NATIVE_CRASHES = (signal.SIGSEGV, signal.SIGBUS, signal.SIGABRT)
-_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "2", "GRPC_VERBOSITY": "NONE"}
+_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",
+    "GRPC_VERBOSITY": "NONE",
+    "MALLOC_ARENA_MAX": "2",
+    # Left alone, glibc raises these until every freed blob leaves a hole in the heap.
+    "MALLOC_MMAP_THRESHOLD_": str(512 << 10),
+    "MALLOC_TRIM_THRESHOLD_": str(4 << 20),
+}
 
 
 class Workers:

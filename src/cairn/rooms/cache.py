@@ -41,5 +41,9 @@ class Cache(Generic[K, V]):
         if self._room_left < 0:
             self._old, self._young, self._room_left = self._young, {}, self._weight
 
+    def charge(self, weight: int) -> None:
+        """For a value that has grown since it was put."""
+        self._room_left -= weight
+
     def clear(self) -> None:
         self._old, self._young, self._room_left = {}, {}, self._weight

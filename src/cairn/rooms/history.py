@@ -35,6 +35,7 @@ _VALUE = struct.Struct(">QI")
 """An event number, and the trunk version since which the key has had it."""
 _ABSENT = (0, 0)
 _FEW_NUMBERS = 64
+_LINE_BYTES, _VALUE_BYTES = 600, 300
 
 Difference = dict[StateKey, tuple[int, int]]
 
@@ -64,8 +65,12 @@ class _Line:
         """Its last version, if that was written while this object was cached."""
         self.values: dict[StateKey, list[tuple[StateVersion, int]]] = {}
 
+    def weight(self) -> int:
+        """Capped, so that using one long line does not keep turning out all the others."""
+        return min(_LINE_BYTES + _VALUE_BYTES * len(self.values), 1 << 20)
 
-_lines: Cache[int, _Line] = Cache(4096)
+
+_lines: Cache[int, _Line] = Cache(8 << 20, _Line.weight)
 _recent_changes: Cache[int, list[int]] = Cache(20_000)
 _newest: Cache[tuple[int, StateKey], Newest] = Cache(60_000)
 
@@ -319,6 +324,7 @@ class StateHistory:
                 # Another reader may have got here while those reads were suspended.
                 if at > line.indexed:
                     line.indexed = at
+                    _lines.charge(_VALUE_BYTES * len(values))
                     for key, new in values:
                         line.values.setdefault(key, []).append((at, new))
         return line
