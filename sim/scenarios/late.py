@@ -110,6 +110,8 @@ async def run(setting: Setting, size: Size) -> Outcome:
         outcome.figures[mode] = figures
         rig.progress(f"{mode}: {figures}")
         outcome.limit(f"{mode}: the drain in s", figures["drain_seconds"], MAX_DRAIN_SECONDS)
+        growth = figures["owner_memory_growth_bytes"]
+        outcome.limit(f"{mode}: the owner's added memory", growth, large_room.MAX_MEMORY_BYTES)
         for rooms in ("other_rooms", "large_room"):
             outcome.limit(f"{mode}: p99 in {rooms}", figures["during"][rooms]["p99_ms"], MAX_P99_MS)
     return outcome
@@ -143,6 +145,7 @@ async def _trial(copy: Copy, size: Size, queue: Queue, mode: str, outcome: Outco
         "drain_seconds": round(ended - started, 1),
         "owner_cpu_seconds": round(cpu, 1),
         "owner_memory_bytes": {"before": memory[0], "most": max(memory)},
+        "owner_memory_growth_bytes": max(memory) - copy.seed.figures["owner_memory_at_start_bytes"],
         "calm": live.between(calm, started),
         "during": live.between(started, ended) | {"own_sends": traffic.quantiles(own_sends)},
     }
