@@ -243,7 +243,14 @@ async def stalls(bench, options):
     branch, turns, sending = await bench.start(), [], []
     changes = churn(branch, bench.chance, 0, options.events // 10)
     events = [branch.say() if n % 4 else next(changes) for n in range(options.events)]
+    waiting = iter(events)
     gc.freeze()
+
+    def take_next(room):
+        """Calls can overtake each other, so each takes the oldest events."""
+        with room.writing():
+            outcomes = receive(room, *islice(waiting, STEADY_BATCH))
+        assert all(each.verdict is Verdict.ACCEPTED for each in outcomes)
 
     async def watch():
         while True:
@@ -255,7 +262,7 @@ async def stalls(bench, options):
     started, replies = time.monotonic(), []
     for at in range(0, len(events), STEADY_BATCH):
         await asyncio.sleep((due := started + at / STEADY_RATE) - time.monotonic())
-        sending.append(asyncio.ensure_future(bench._receive(events[at : at + STEADY_BATCH])))
+        sending.append(asyncio.ensure_future(bench.on_room(take_next)))
         sending[-1].add_done_callback(lambda _, due=due: replies.append(time.monotonic() - due))
     for task in tasks:
         task.cancel()
