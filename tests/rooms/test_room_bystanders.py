@@ -7,10 +7,12 @@ import pytest
 
 from cairn.rooms.resolution import resolver
 from cairn.rooms.resolution.bystanders import Bystanders
+from cairn.rooms.resolution.ranking import PowerOrder
+from cairn.rooms.resolution.subgraph import Subgraph
 from tests.rooms.room_benchmark import churn
 from tests.rooms.room_rig import ADA, BEN, Branch, full_resolution, new_room, receive, state_ids
 
-SEEDS = 12
+SEEDS = 25
 CY = "@cy:cairn.test"
 USERS = [f"@user{number}:server{number % 3}.test" for number in range(25)]
 LEVELS, RULES = "m.room.power_levels", "m.room.join_rules"
@@ -88,6 +90,22 @@ def play(shard, version, seed):
         if chance.random() < 0.1:
             receive(room, Branch(room).say(also=room.extremities[:-1]))
         assert state_ids(room) == full_resolution(room)
+        check_replay(room)
+
+
+def check_replay(room):
+    """Everyone else must be replayed just as with no bystanders, even where no state shows it."""
+    states = {tip.state for tip in room.head.tips}
+    for kept in room.resolvers._resolvers:
+        if kept.bystanders.members and {fork.version for fork in kept.forks} == states:
+            plain = resolver.Resolver(room.events, room.graph, room.history, room.shard.pause)
+            plain.update(states)
+            assert replayed(kept, ()) == replayed(plain, kept.bystanders.members)
+
+
+def replayed(of, left_out):
+    steps = sorted(of._replay.steps.values(), key=lambda step: step.rank)
+    return [(each.number, each.is_allowed) for each in steps if each.key[1] not in left_out]
 
 
 @pytest.fixture(autouse=True)
@@ -111,14 +129,34 @@ def test_every_state_is_that_of_a_full_resolution(on_shard, monkeypatch, version
     assert counts["chosen"] > counts["woken"] > SEEDS
 
 
-@pytest.mark.parametrize(
-    ("owner", "name", "fault"),
-    [(Bystanders, "in_doubt", lambda *_: []), (resolver.Resolver, "lacks_pasts", False)],
-)
-def test_trusting_bystanders_too_far_is_caught(on_shard, monkeypatch, owner, name, fault):
-    monkeypatch.setattr(owner, name, fault)
+FAULTS = {
+    "waking nobody": (Bystanders, "in_doubt", lambda *_: []),
+    "reading no pasts": (resolver.Resolver, "lacks_pasts", False),
+    "no roots in the subgraph": (Subgraph, "toggle_root", lambda *_: None),
+    "no roots in the power order": (PowerOrder, "toggle_root", lambda *_: None),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_planted_fault_is_caught(on_shard, monkeypatch, fault):
+    monkeypatch.setattr(*FAULTS[fault])
     with pytest.raises(AssertionError):
-        on_shard(lambda shard: [play(shard, "12", seed) for seed in range(200)])
+        on_shard(lambda shard: [play(shard, "12", seed) for seed in range(SEEDS)])
+
+
+def test_a_member_who_cites_older_power_levels_is_replayed(on_shard):
+    """That puts the later event first, so the earlier one wins."""
+
+    def work(shard):
+        room = new_room(shard)
+        late, main = Branch(room), Branch(room)
+        receive(room, main.event(ADA, LEVELS, levels(room, {BEN: 50}), ""), join := main.member(CY))
+        main.state[LEVELS, ""] = late.state[LEVELS, ""]
+        receive(room, main.member(CY, displayname="Cy"), *map(main.member, USERS), late.say())
+        assert state_ids(room) == full_resolution(room)
+        assert state_ids(room)[join.key] == join.event_id
+
+    on_shard(work)
 
 
 @pytest.mark.parametrize("version", ["10", "12"])
