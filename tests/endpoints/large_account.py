@@ -151,6 +151,8 @@ async def run(directory, huge_members, nodes):
         scene = Scene(server)
         await (scene.resume(notes) if notes else scene.build(huge_members))
         file.write_text(json.dumps(scene.notes()))
+        # It drops nothing, but seals every event into the vault, where reading costs the most.
+        await asyncio.to_thread(server.run, "compact", "--older-than", "1000d")
         return await measure(scene)
 
 

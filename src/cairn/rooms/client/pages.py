@@ -10,7 +10,7 @@ from cairn.protocol import names
 from cairn.rooms.client.cursors import cursor_from, cursor_token
 from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.rendering import render_state, with_room_id
+from cairn.rooms.client.rendering import render_member, render_state, with_room_id
 from cairn.rooms.client.sight import Sight, look_into, visibility_at
 from cairn.rooms.client.trails import Trail
 from cairn.rooms.model import (
@@ -215,8 +215,9 @@ def _finish(sight: Sight, chunk: Chunk, shown: list[Entry], end: Cursor) -> Chun
 def _members_of(sight: Sight, entries: list[Entry]) -> list[bytes]:
     room = sight.room
     states = {entry.event.sender: entry.state_after for entry in reversed(entries)}
-    numbers = [room.state_number((names.MEMBER, user), state) for user, state in states.items()]
-    return [with_room_id(render_state(room, n).json, room.room_id) for n in numbers if n]
+    numbers = {user: room.state_number((names.MEMBER, user), at) for user, at in states.items()}
+    members = (render_member(room, user, number) for user, number in numbers.items() if number)
+    return [with_room_id(member.json, room.room_id) for member in members]
 
 
 def _state(

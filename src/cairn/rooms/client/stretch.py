@@ -14,7 +14,7 @@ from cairn.protocol import names
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.cursors import cursor_token
 from cairn.rooms.client.news import ANY, News, View
-from cairn.rooms.client.rendering import render_state
+from cairn.rooms.client.rendering import render_member, render_state
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.summary import SUMMARY_TYPES, heroes_for
 from cairn.rooms.client.trails import Trail
@@ -193,7 +193,10 @@ class Stretch:
     def _add(self, key: StateKey, number: int) -> None:
         view = self._view
         if view.wants_key(*key) and view.state.allows_type(key[0]):
-            event = render_state(self._room, number)
+            if key[0] == names.MEMBER and view.state.lazy_load_members:
+                event = render_member(self._room, key[1], number)
+            else:
+                event = render_state(self._room, number)
             if view.state.allows(key[0], event.sender):
                 self._news.state.append(event.json)
 
@@ -205,5 +208,5 @@ class Stretch:
             if (key := (names.MEMBER, user_id)) not in self._sent:
                 self._sent.add(key)
                 if number := self._room.state_number(key, self._state):
-                    member = render_state(self._room, number)
+                    member = render_member(self._room, user_id, number)
                     self._news.members[member.event_id] = member.json
