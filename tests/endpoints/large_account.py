@@ -26,7 +26,7 @@ from tests.endpoints.room_cases import TEXT, WINDOW
 from tests.endpoints.world import crowd, each
 
 ROOMS, HUGE_ROOMS, READERS = 1000, 10, 5
-SHARDS, BATCH = 4, 1000
+BATCH = 1000
 FILTER = room_filter(state=LAZY)
 SYNC = "/_matrix/client/v3/sync"
 WINDOW_LIMIT_MS, SYNC_LIMIT_MS = 100, 1000
@@ -144,10 +144,9 @@ async def run(directory, huge_members, nodes):
     """Builds the scene, unless an earlier run left one in `directory`."""
     file = directory / "scene.json"
     notes = json.loads(file.read_text()) if file.exists() else {}
-    settings = {"processes.fronts": "1", "processes.shard_workers": str(SHARDS // nodes or 1)}
-    options = {"nodes": nodes, "shards": SHARDS, "server_name": notes.get("server_name")}
+    options = {"nodes": nodes, "server_name": notes.get("server_name")}
     authority = Authority(directory / "authority")
-    with Cairn(directory / "cairn", authority, settings=settings, **options) as server:
+    with Cairn(directory / "cairn", authority, **options) as server:
         scene = Scene(server)
         await (scene.resume(notes) if notes else scene.build(huge_members))
         file.write_text(json.dumps(scene.notes()))

@@ -160,9 +160,9 @@ class EventStore:
             body = _BODIES[kind].get(self._shard, key)
         return body or schema.PINNED.get(self._shard, key)
 
-    def read(self, number: int) -> tuple[str, bytes]:
+    def read(self, number: int, may_authorise: bool = True) -> tuple[str, bytes]:
         """The ID and JSON of an event that must be there, from disk."""
-        body = schema.AUTH_EVENTS.get(self._shard, self.key(number))
+        body = schema.AUTH_EVENTS.get(self._shard, self.key(number)) if may_authorise else None
         body = body or self.stored_body(self.kept_record(number))
         if body is None and (body := schema.LAPSED.get(self._shard, self.key(number))) is None:
             raise MissingEventError(f"{self._head.room_id} lacks the body of event {number}")
@@ -181,6 +181,11 @@ class EventStore:
 
     def event(self, number: int) -> Event:
         return _events.get(self._owner + number) or self._load(number, *self.read(number))
+
+    def event_of_type(self, kind: str, number: int) -> Event:
+        """Like `event`, but opens no pack of auth events just to find that it is not there."""
+        event = _events.get(self._owner + number)
+        return event or self._load(number, *self.read(number, kind in _AUTH_TYPES))
 
     def original(self, number: int) -> Event:
         """For resolution alone: an auth event as it was before any recent redaction."""

@@ -47,7 +47,7 @@ class Ground(dict[StateKey, Held]):
     def __missing__(self, key: StateKey) -> Held:
         while True:
             changes, number = self._changes, self._history.newest(key).number
-            held = Held(number, self._events.event(number) if number else None)
+            held = Held(number, self._events.event_of_type(key[0], number) if number else None)
             if changes == self._changes:
                 self[key] = held
                 return held

@@ -274,7 +274,7 @@ class Room:
         if state is None and key in GROUND_KEYS:
             return self.ground[key].event
         number = self.state_number(key, state)
-        return self.events.event(number) if number else None
+        return self.events.event_of_type(key[0], number) if number else None
 
     def state_lookup(self, state: StateVersion | None = None) -> StateLookup:
         version = self._or_current(state)

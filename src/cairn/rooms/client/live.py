@@ -54,7 +54,7 @@ def _has_just_arrived(room: Room, number: int) -> bool:
 
 
 def _correct(room: Room, key: StateKey, number: int) -> None:
-    event = render_state(room, number) if number else StateEvent("", "", b"")
+    event = render_state(room, key[0], number) if number else StateEvent("", "", b"")
     summary = summary_of(room) if key[0] in SUMMARY_TYPES else None
     correction = Correction(room.position, *key, event.sender, event.event_id, event.json, summary)
     ROOM.publish(room.shard, room.room_id, correction)

@@ -236,7 +236,7 @@ def _state(
             room.shard.pause()
     events = []
     for (kind, _), number in sorted(items.items(), key=itemgetter(1)):  # As they are stored.
-        event = render_state(room, number)
+        event = render_state(room, kind, number)
         if wanted.allows(kind, event.sender):
             events.append(with_room_id(event.json, room.room_id))
         room.shard.pause()

@@ -46,11 +46,11 @@ class _Cache:
         """For a reader who is a little behind, and so pages through what was lately pushed."""
 
 
-def render_state(room: Room, number: int) -> StateEvent:
+def render_state(room: Room, kind: str, number: int) -> StateEvent:
     """An event as a part of some state, with no room ID."""
     cache, key = room.shard.local(_Cache).events, (room.prefix, number)
     if (rendered := cache.get(key)) is None:
-        event = room.event(number)
+        event = room.events.event_of_type(kind, number)
         rendered = StateEvent(event.event_id, event.sender, client_json(event, with_room_id=False))
         if len(rendered.json) <= MAX_CACHED_EVENT_BYTES:
             cache[key] = rendered

@@ -6,9 +6,10 @@ from cairn.accounts.memberships import PENDING, Membership, record
 from cairn.cluster.outbox import post
 from cairn.cluster.tables import Keep, Records, Retention
 from cairn.protocol import names
-from cairn.protocol.client_format import stripped_event
+from cairn.protocol.client_format import gist_of, stripped_event
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
+from cairn.rooms.client.gists import keep_gist
 from cairn.rooms.client.successors import carry_over, predecessor
 from cairn.rooms.model import EMPTY_STATE, StateChange, StateVersion
 from cairn.rooms.observers import on_state_change
@@ -47,12 +48,13 @@ def standing_of(room: Room, user_id: str) -> Standing:
 def _track_local_members(room: Room, changes: list[StateChange]) -> None:
     for change in changes:
         kind, user_id = change.key
-        if (
-            kind == names.MEMBER
-            and server_of(user_id) == room.shard.server_name
-            and (change.old_membership, change.new_membership) != ("join", "join")
-        ):
+        if kind != names.MEMBER or server_of(user_id) != room.shard.server_name:
+            continue
+        if (change.old_membership, change.new_membership) != ("join", "join"):
             _move(room, user_id, change)
+        if change.new_membership == "join":
+            # Every first sync shows its reader's own member event.
+            keep_gist(room, user_id, change.new, gist_of(room.event(change.new)))
 
 
 def _move(room: Room, user_id: str, change: StateChange) -> None:

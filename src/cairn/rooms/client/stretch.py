@@ -193,10 +193,10 @@ class Stretch:
     def _add(self, key: StateKey, number: int) -> None:
         view = self._view
         if view.wants_key(*key) and view.state.allows_type(key[0]):
-            if key[0] == names.MEMBER and view.state.lazy_load_members:
+            if key[0] == names.MEMBER and (view.state.lazy_load_members or key == self._own_key):
                 event = render_member(self._room, key[1], number)
             else:
-                event = render_state(self._room, number)
+                event = render_state(self._room, key[0], number)
             if view.state.allows(key[0], event.sender):
                 self._news.state.append(event.json)
 

@@ -1,7 +1,10 @@
-"""The short way to a room's alerts gives what reading every event would."""
+"""A first sync reads little of a room that is not cached, and shows the same."""
 
 from cairn.rooms.client.alerts import alert_of
 from cairn.rooms.client.recent import alerts_after
+from cairn.rooms.client.rendering import render_member
+from cairn.rooms.registry import open_room, room_ids
+from cairn.rooms.schema import AUTH_EVENTS
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, whole_timeline
 
 
@@ -26,3 +29,20 @@ def test_alerts_are_the_same_without_the_bodies_of_joins_and_leaves(on_shard):
         assert read.isdisjoint(plain)
 
     on_shard(work)
+
+
+def test_a_rooms_name_and_a_local_member_are_shown_without_its_auth_events(on_shard, monkeypatch):
+    def before(shard):
+        room = new_room(shard)
+        with room.writing():
+            room.send(ADA, "m.room.name", {"name": "Hall"}, "")
+
+    def after_a_restart(shard):
+        room = open_room(shard, next(room_ids(shard)))
+        read, get = [], AUTH_EVENTS.get
+        monkeypatch.setattr(AUTH_EVENTS, "get", lambda *key: read.append(key) or get(*key))
+        assert room.state_event(("m.room.name", "")).content == {"name": "Hall"}
+        assert render_member(room, ADA, room.state_number(("m.room.member", ADA))).sender == ADA
+        assert not read
+
+    on_shard(before, after_a_restart)
