@@ -39,8 +39,8 @@ def lines(monkeypatch):
 def bodies_read(monkeypatch):
     read, original = [], event_store.EventStore.read
 
-    def noting(store, number):
-        found = original(store, number)
+    def noting(store, *arguments):
+        found = original(store, *arguments)
         read.append(json.loads(found[1]).get("state_key"))
         return found
 
@@ -76,21 +76,20 @@ def test_a_live_event_reads_no_old_member_event(on_shard, lines, bodies_read):
 
 def test_a_gist_that_is_out_of_date_is_replaced(on_shard, lines, bodies_read, monkeypatch):
     """A remote member's, since a local member's is always kept up."""
-    eve = "@eve:b.test"
 
     def rename_unheard(shard):
         room = new_room(shard)
         branch = Branch(room)
-        receive(room, branch.member(eve))
+        receive(room, branch.member(GUEST))
         with monkeypatch.context() as patch:
             patch.setattr(live.ROOM, "is_followed", lambda *_: False)
-            receive(room, branch.member(eve, displayname="New"))
-        said.extend([branch.say(eve), branch.say(eve)])
+            receive(room, branch.member(GUEST, displayname="New"))
+        said.extend([branch.say(GUEST), branch.say(GUEST)])
 
     said = []
     on_shard(rename_unheard, *[lambda s, n=n: receive(the_room(s), said[n]) for n in range(2)])
     assert [json.loads(line.member)["content"]["displayname"] for line in lines[-2:]] == ["New"] * 2
-    assert bodies_read.count(eve) == 1
+    assert bodies_read.count(GUEST) == 1
 
 
 def test_a_redacted_name_leaves_the_gists(on_shard, lines):
