@@ -50,6 +50,7 @@ shows how the parts fit.
 | [keys-derived-from-the-first](keys-derived-from-the-first.md) | Rotating the signing key on machines that may be down |
 | [outbound-cursors](outbound-cursors.md) | Sending to thousands of servers with one row for each event |
 | [closing-gaps](closing-gaps.md) | An inbox and a walk back, for events whose parents are missing |
+| [gaps-side-by-side](gaps-side-by-side.md) | Fetching every missing parent at once, so that a busy room recovers |
 | [large-transactions-in-pieces](large-transactions-in-pieces.md) | Checking the signature of a huge body in bounded memory |
 
 ## Clients and accounts

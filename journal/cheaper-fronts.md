@@ -66,4 +66,4 @@ if each had a home, and routing could only add to the figures above. That is rea
   for about 5 s. One was after that fix. Four attempts did not repeat it, and its cause is unknown.
 - Under threefold overload a room stopped for good, as the scripted servers had forgotten the parent that
   Cairn asked for late. They now keep 50,000 events. Cairn rightly kept the children, but asked again and
-  again, about 1,300 requests a second in all; that is not fixed.
+  again, about 1,300 requests a second in all; [it now backs off](gaps-side-by-side.md).

@@ -1,5 +1,7 @@
 # Events whose parents we lack
 
+The inbox is as described here. [How its gaps are scheduled](gaps-side-by-side.md) has since changed.
+
 **Problem.** A Synapse that was away for four days sends its newest events, not the 50,000 before them,
 and never resends what got a 200. So we must own an event before we can judge it, and then get the rest
 quickly, from a peer that may refuse to give old state.

@@ -51,5 +51,5 @@ higher. At 50/s of `bulk` it lost events and gave some twice, in all three runs.
 - **The fronts cost more than the shards,** 2.8 cores against 1.2 at 1,000/s. Most of that was hand-offs
   between threads and small messages: see [cheaper-fronts.md](cheaper-fronts.md).
 - **One run gave wrong answers,** in two stages of overload: 456 deliveries of a child before its parent.
-  We did not find out why. At the time the scripted servers forgot all but 2,000 events of a room, so a
-  server that had fallen behind could not fetch a parent; that is the likely cause, and is not proven.
+  We blamed the scripted servers for forgetting parents. [That was wrong](gaps-side-by-side.md#children-before-their-parents):
+  the likely cause is that `--compact 10s` overtook slow readers, though that is not proven for this run.

@@ -21,5 +21,7 @@ checked by decoding it as a struct of 100 fields, which refuses three million it
 `orjson.dumps` keeps its whole buffer: 8.3 MB of address space for 126 kB of output, and 8 kB resident
 for 626 bytes. A hundred were held in a list. Each is now copied out at once.
 
-**Still open.** Once the signature is right, the body is parsed whole. So a server with a real key can
-make a front use a few hundred megabytes for each such transaction.
+**After the signature.** At first the body was then parsed whole, so a server with a real key could still make a
+front use hundreds of megabytes. It is now handled 256 KiB at a time, in the usual order. The price is a commit for
+each part, and EDUs that are parsed twice. Keeping all the parsed pieces would not have helped: 150 valid ones can be as large.
+A signed 12 MB body of empty objects now raises the fronts' peak memory by 76 MB (one run).

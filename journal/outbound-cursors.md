@@ -52,3 +52,27 @@ We expected a visible saving in CPU, and at this size there is none: with 60 ser
 only every 0.1 s and sending one transaction at a time already batch a good deal. The case for lingering
 is the full 3,000 servers, where it bounds the rate whatever the traffic. That has not been measured.
 A [later trial](cheaper-fronts.md#sending-at-once-or-lingering) at 1,000 events/s did show a saving.
+
+## One beat for reading and sending: not kept
+
+With 24 fronts and 48 shards the logs are read up to 2,880 times a second, and an event waits twice: 0.4 s to be
+read, and up to 1.9 s to be sent. We tried one beat of up to 1.9 s for each front, on which every shard answers and
+every server then gets a transaction. By arithmetic that is a quarter of the reads for the same delay.
+
+`python -m sim run everyday --scale 0.15 --rate 400 --seconds 20 --processes 2 --set processes.fronts=10`, one node,
+with server and load sharing four nearly full AMD EPYC cores. Two runs each, taking turns.
+
+| | CPU for each event, ms | Transactions | Reply p99, ms | Remote p99, ms |
+|---|---|---|---|---|
+| Lingering | 7.3, 7.8 | 5,655, 5,736 | 116, 164 | 2,116, 2,116 |
+| One beat | 7.5, 7.8 | 5,070, 5,262 | 172, 264 | 2,181, 2,181 |
+
+It saved nothing that we could see, and replies got slower, probably because the work comes in bursts. It was not tried
+on separate machines, where a frame costs more. The code is `alternatives/sending_beat.py`, and last ran at `36a6eac`.
+
+## What a cut keeps for a slow server
+
+A peer gets our events from the log, but may lack their parents from other servers. Pinning those for every row in
+the log failed a test at once: rows stay about 4 s after delivery, so `--keep-newest 2` kept events that nobody needed.
+A cut now pins only for servers that a front has reported as behind. A cut that keeps less than those 4 s can still
+take a parent that a peer is about to ask for. Making the cut wait for the report would close that, and was not built.

@@ -3,6 +3,8 @@
 A read and a transaction each cost much the same however little they carry. So on each beat every
 shard answers once, and then every server gets one transaction. An event waits for one beat, not
 once to be read and again to be sent. Beats lengthen with the number of servers that are sent to.
+
+It lost to lingering (see ../outbound-cursors.md), and last ran at 36a6eac.
 """
 
 import random

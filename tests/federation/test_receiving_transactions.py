@@ -1,7 +1,9 @@
 import copy
 import dataclasses
+from pathlib import Path
 
 import orjson
+import psutil
 import pytest
 
 from sim.matrix.signing import Signer
@@ -68,6 +70,24 @@ async def test_a_large_transaction_is_taken_in_parts(scene):
     assert await bodies(scene.alice, scene.room.id) == [e.pdu["content"]["body"] for e in events]
     assert (await scene.alice.sync(0))["to_device"]["events"][0]["content"] == {"n": 1}
     assert (await put(scene.link, [events[0].pdu] * 51)).status == 400
+
+
+async def test_a_signed_transaction_of_empty_objects_takes_little_memory(
+    start_cairn, authority, new_user
+):
+    cairn = start_cairn()
+
+    def peak_bytes():
+        statuses = (Path(f"/proc/{p.pid}/status").read_text() for p in fronts)
+        return sum(int(status.split("VmHWM:")[1].split()[0]) for status in statuses) << 10
+
+    with Federation(authority.issue(), Target.of(cairn)) as peers:
+        scene = await Scene.set(await new_user(cairn), peers)
+        family = psutil.Process(cairn.status()["nodes"][0]["pid"]).children(recursive=True)
+        fronts = [process for process in family if "front_worker" in process.cmdline()[-1]]
+        before, junk = peak_bytes(), {"edu_type": "m.typing", "content": {"a": [{}] * 40_000}}
+        (await put(scene.link, [], [junk] * 100)).ok()
+        assert 0 < peak_bytes() - before < 150 << 20
 
 
 async def test_an_acl_shuts_a_server_out(cairn, peers, new_user):
