@@ -23,8 +23,13 @@ class Subgraph:
         self._conflicted = conflicted
         self._tick = tick
         self._floor = _NEVER
+        """No event below it can descend from a conflicted one under another key."""
+        self._sources: set[int] = set()
+        """The conflicted events under keys that are cited across."""
         self._key_floors: dict[StateKey, int] = {}
-        """Floors only fall. One that is too low costs time, and changes no answer."""
+        """These only fall. A floor that is too low costs time, and changes no answer."""
+        self._cited_floor = _NEVER
+        """Stands in for the events of keys that were first cited after they had a conflict."""
         self._walked: set[int] = set()
         self._citers = Citers()
         """Among the walked events."""
@@ -33,10 +38,7 @@ class Subgraph:
         self._woken: list[int] = []
 
     def note_cited(self, key: StateKey) -> None:
-        if (floor := self._key_floors.get(key, _NEVER)) < self._floor:
-            self._floor = floor
-            self._woken += (number for each in self._beneath.values() for number in each)
-            self._beneath.clear()
+        self._cited_floor = min(self._cited_floor, self._key_floors.get(key, _NEVER))
 
     def toggle_root(self, cited: int, citer: int) -> None:
         """Note or forget a citation by conflicted events that are not walked."""
@@ -48,12 +50,19 @@ class Subgraph:
         changed = sorted(changed)
         for number in changed:
             self._tick()
+            if number not in self._conflicted:
+                self._sources.discard(number)
+                continue
             key = self._graph.node(number).key
-            if number in self._conflicted and number < self._key_floors.get(key, _NEVER):
+            if number < self._key_floors.get(key, _NEVER):
                 self._key_floors[key] = number
                 self._woken += self._beneath.pop(key, ())
-                if number < self._floor and self._graph.is_cited_across(key):
-                    self.note_cited(key)
+            if self._graph.is_cited_across(key):
+                self._sources.add(number)
+        before, self._floor = self._floor, min((self._cited_floor, *self._sources))
+        if self._floor < before:
+            self._woken += (number for each in self._beneath.values() for number in each)
+            self._beneath.clear()
         pending, self._woken = changed + self._woken, []
         return self._descend({*changed, *self._walk(pending)})
 
