@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Mapping
+from functools import partial
 
 from cairn.cluster.directory import Seat, WorkerInfo
 from cairn.cluster.strain import is_slow
@@ -49,9 +50,10 @@ def _relieve(seats: list[Seat], load: Counter[str], workers: Mapping[str, Worker
     """Take the lightest shards from each worker that is over its quota."""
     strains = [worker.strain for worker in workers.values()]
 
-    def unfitness(name: str) -> tuple[int, float]:
-        strain = workers[name].strain
-        return load[name] + is_slow(strain, strains), strain.pace_s
+    def unfitness(index: int, name: str) -> tuple[int, float]:
+        """A warm copy spares a restore, which would come just when there is no time for one."""
+        strain, is_cold = workers[name].strain, index not in workers[name].warm
+        return load[name] + 2 * is_slow(strain, strains) + 2 * is_cold, strain.pace_s
 
     for name in load:
         quota = workers[name].strain.quota
@@ -59,7 +61,7 @@ def _relieve(seats: list[Seat], load: Counter[str], workers: Mapping[str, Worker
             if quota is None or load[name] <= quota:
                 break
             if _heir(seats[index]) == name and (others := _with_room(load, workers)):
-                _send(seats, index, min(others, key=unfitness), load)
+                _send(seats, index, min(others, key=partial(unfitness, index)), load)
 
 
 def _balance(seats: list[Seat], load: Counter[str], workers: Mapping[str, WorkerInfo]) -> None:
@@ -68,8 +70,10 @@ def _balance(seats: list[Seat], load: Counter[str], workers: Mapping[str, Worker
         idlest = min(_with_room(load, workers), key=load.__getitem__, default=busiest)
         if load[busiest] <= load[idlest] + 1:
             return
+        held = [index for index, seat in enumerate(seats) if _heir(seat) == busiest]
+        heaviest = next(reversed(workers[busiest].serving), None)
         index = max(
-            (index for index, seat in enumerate(seats) if _heir(seat) == busiest),
+            (index for index in held if index != heaviest),
             key=lambda index: (seats[index].owner == idlest, index in workers[idlest].warm),
         )
         _send(seats, index, idlest, load)

@@ -127,5 +127,4 @@ class Replica:
             self.apply(sequence, extend_digest(self.digest, record), writes)
             if self.on_replay is not None:
                 self.on_replay(writes)
-            if sequence % 8 == 0:
-                await asyncio.sleep(0)
+            await asyncio.sleep(0)

@@ -20,7 +20,7 @@ WINDOWS_TO_SHED = 4
 WINDOWS_TO_RECOVER = 300
 OWN_DOING = 0.6
 """Of a core. A worker that uses less and is late is being kept waiting by its machine."""
-SLOW_FACTOR = 1.4
+SLOW_FACTOR = 1.5
 LARGE_CLUSTER_NODES, BUSY_SHARE = 9, 0.12
 _YARDSTICK = range(2000)
 
@@ -81,4 +81,4 @@ class Quota:
 
 
 def is_slow(one: Strain, everyone: Collection[Strain]) -> bool:
-    return one.pace_s > SLOW_FACTOR * median(each.pace_s for each in everyone)
+    return one.pace_s > SLOW_FACTOR * sorted(each.pace_s for each in everyone)[len(everyone) // 4]
