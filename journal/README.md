@@ -12,6 +12,8 @@ shows how the parts fit.
 | Entry | Subject |
 |---|---|
 | [commit-log](commit-log.md) | etcd against a quorum log of our own. Both were built, and the slower one runs |
+| [one-scribe](one-scribe.md) | Why twelve machines were slower than three, and one etcd transaction for all workers |
+| [placing-by-lateness](placing-by-lateness.md) | Moving shards off a busy or slow worker |
 | [when-a-disk-may-vote](when-a-disk-may-vote.md) | Stock etcd loses a write when a disk is rolled back. What a returning node does instead |
 | [operations-on-uncommitted-state](operations-on-uncommitted-state.md) | Synchronous state machines on greenlets, with replies held until the commit |
 | [leased-pushes](leased-pushes.md) | How fronts answer without a call and are never stale, and ownership without a coordinator |

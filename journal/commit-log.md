@@ -55,8 +55,8 @@ python -m sim run WORKLOAD --nodes 12 --cores 24 --processes 8 --scale 0.05 --se
 The win is in latency. The saving of CPU is only an eighth to a third, since ledgers are Python and etcd still
 carries heartbeats.
 
-On twelve real machines only etcd was run, and it missed both targets with CPU to spare: see
-[Performance](../docs/performance.md#twelve-machines). The direct log was not measured there.
+On twelve real machines only etcd was run. What limited it there was the number of packets, which the direct log
+does not lower, and [a scribe](one-scribe.md) did.
 
 ## Why it is not the default
 
