@@ -17,8 +17,15 @@ THROTTLE_POLL_S = 0.05
 class Pipe:
     """One worker's share of the bandwidth between the clusters."""
 
-    def __init__(self, peer: Peer, vault: Vault, bytes_per_s: Callable[[], float | None]) -> None:
-        """`bytes_per_s` gives None while there is to be no limit."""
+    def __init__(
+        self,
+        peer: Peer,
+        vault: Vault,
+        bytes_per_s: Callable[[], float],
+        is_hurried: Callable[[], bool],
+    ) -> None:
+        self.is_hurried = is_hurried
+        """Whether a cutover is near, which lifts the limit."""
         self.peer = peer
         self.vault = vault
         self.carried_bytes = 0
@@ -42,9 +49,10 @@ class Pipe:
         return len(data)
 
     async def _pay(self, size: int) -> None:
-        if rate := self._bytes_per_s():
+        if not self.is_hurried():
+            rate = self._bytes_per_s()
             due = self._paid_until = max(self._paid_until, time.monotonic()) + size / rate
-            while self._bytes_per_s() and (left_s := due - time.monotonic()) > 0:
+            while not self.is_hurried() and (left_s := due - time.monotonic()) > 0:
                 await asyncio.sleep(min(left_s, THROTTLE_POLL_S))
         self.carried_bytes += size
 

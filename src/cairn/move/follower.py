@@ -14,7 +14,7 @@ from cairn.move import inspection
 from cairn.move.blob_copy import Pipe
 from cairn.move.channel import Peer
 from cairn.move.mirror import Mirror, Progress
-from cairn.move.pairing import Terms, derive, stored_terms
+from cairn.move.pairing import derive, stored_terms
 from cairn.move.state import ARRIVING, HURRIED_POLL_S, Watch
 from cairn.storage.errors import Unavailable
 
@@ -33,7 +33,7 @@ class Follower:
         self.mirrors: dict[int, Mirror] = {}
         self._worker = worker
         self._access = access
-        self._terms: Terms | None = None
+        self._bytes_per_s = 1
         self._pipe: Pipe | None = None
         self._samples: deque[tuple[float, int]] = deque(maxlen=RATE_SAMPLES)
         self._watch = Watch(lambda: worker.log, lambda: worker.cluster.view, worker.beat)
@@ -62,17 +62,17 @@ class Follower:
             return
         if (terms := await stored_terms(self._worker.log)) is None:
             return
-        self._terms = terms
+        self._bytes_per_s = terms.bytes_per_s
         if self._pipe is None:
             peer = Peer(terms.addresses, derive(self._access.home, b"channel"))
-            self._pipe = Pipe(peer, self._worker.vault, self._allowed_rate)
+            self._pipe = Pipe(
+                peer, self._worker.vault, self._allowed_rate, lambda: self._watch.is_hurried
+            )
         self._pipe.peer.addresses = terms.addresses
         self._samples.append((time.monotonic(), self._pipe.carried_bytes))
 
-    def _allowed_rate(self) -> float | None:
-        if self._terms is None or self._watch.is_hurried:
-            return None
-        return self._terms.bytes_per_s / max(1, len(self._worker.cluster.view.workers))
+    def _allowed_rate(self) -> float:
+        return self._bytes_per_s / max(1, len(self._worker.cluster.view.workers))
 
     def _match_plan(self) -> None:
         """Runs before the worker acts on a view, so a mirror never touches a shard in service."""

@@ -25,6 +25,9 @@ from cairn.storage.log import Log, read_key
 logger = logging.getLogger(__name__)
 
 FOLLOW_INTERVAL_S = 0.25
+CALM_EXTRA_S = 0.6
+"""More rest between steps while no cutover is near, as each step costs every node of both logs.
+With it, a step still comes before the old cluster trims the records that it wants."""
 BLOB_INTERVAL_S = 0.05
 PREFETCH_INTERVAL_S = 1.0
 PIN_INTERVAL_S = 5.0
@@ -128,6 +131,8 @@ class Mirror:
             self._obstacle = str(error)
             raise
         self._obstacle = ""
+        if self._verifier.start is None and not self._pipe.is_hurried():
+            await asyncio.sleep(CALM_EXTRA_S)
 
     async def _follow(self) -> None:
         async with self._stepping:
@@ -144,7 +149,8 @@ class Mirror:
                     logger.error("Shard %d is being rebuilt: %s", self._index, error)
                     self._mismatches += 1
                     self._replica.erase()
-            await self._replica.catch_up()
+            if self._replica.sequence != self._copy.head.sequence:
+                await self._replica.catch_up()
             await self._list_blobs()
             self._applied_at = asked_at
 
