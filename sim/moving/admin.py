@@ -59,7 +59,8 @@ class Caller:
     async def call(self, method: str, path: str, body: Json | None = None) -> Any:
         content, bearer = b"" if body is None else orjson.dumps(body), f"Bearer {self.token}"
         response = await persist(
-            lambda: self._http.request(method, path, content, bearer, PATIENCE_SECONDS), 60.0
+            lambda: self._http.request(method, path, content, bearer, PATIENCE_SECONDS),
+            PATIENCE_SECONDS,
         )
         return response.ok()
 

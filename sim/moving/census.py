@@ -19,7 +19,7 @@ _AT_ONCE = 8
 @dataclass(frozen=True, slots=True)
 class Entry:
     state: dict[StateKey, tuple[str, int]]
-    """Each key's event ID and timestamp."""
+    """Each key's event ID and timestamp. Empty if it was not read."""
     checkpoints: list[Json]
 
 
@@ -27,23 +27,26 @@ class Census:
     def __init__(self) -> None:
         self._tokens: dict[str, asyncio.Task[str]] = {}
 
-    async def take(self, admin: Caller) -> dict[str, Entry]:
+    async def take(self, admin: Caller, stateless: str = "") -> dict[str, Entry]:
+        """Of the room `stateless`, only the checkpoints are read."""
         entries: dict[str, Entry] = {}
         remaining = iter(await admin.rooms())
 
         async def take_turns() -> None:
             for room_id in remaining:
-                entries[room_id] = await self._read(admin, quote(room_id, safe=""))
+                entries[room_id] = await self._read(admin, room_id, room_id != stateless)
 
         await asyncio.gather(*(take_turns() for _ in range(_AT_ONCE)))
         return entries
 
-    async def _read(self, admin: Caller, room: str) -> Entry:
+    async def _read(self, admin: Caller, room_id: str, wants_state: bool) -> Entry:
+        room = quote(room_id, safe="")
         creator = (await admin.call("GET", f"{SYNAPSE_ADMIN}/v1/rooms/{room}"))["creator"]
         if creator not in self._tokens:
             self._tokens[creator] = asyncio.create_task(_sign_in(admin, creator))
         member = admin.acting_as(await self._tokens[creator])
-        events = await member.call("GET", f"/_matrix/client/v3/rooms/{room}/state")
+        path = f"/_matrix/client/v3/rooms/{room}/state"
+        events = await member.call("GET", path) if wants_state else []
         state = {
             (e["type"], e["state_key"]): (e["event_id"], e["origin_server_ts"]) for e in events
         }
@@ -73,7 +76,7 @@ def differences(before: dict[str, Entry], after: dict[str, Entry], since_ms: int
             continue
         if new.checkpoints[: len(old.checkpoints)] != old.checkpoints:
             yield f"the checkpoints of {room_id} differ"
-        for key in old.state.keys() | new.state.keys():
+        for key in old.state.keys() | new.state.keys() if old.state else ():
             was, now = old.state.get(key), new.state.get(key)
             if was != now and (now is None or now[1] < since_ms):
                 yield f"{key} in {room_id} was {was}, and is {now}"

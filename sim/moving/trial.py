@@ -1,6 +1,7 @@
 """One move under a workload: its stages, and what must hold afterwards."""
 
 import asyncio
+import json
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, replace
@@ -58,7 +59,10 @@ class Trial:
             await self._during("copy", lambda: report(plan.old, *start))
             await self._stage("following")
             since_ms = census.now_ms() - _UNDER_WAY_MS
-            before = await self._census.take(admin)
+            # The large room's state takes minutes to read, and is known from what was sent.
+            before = await self._census.take(
+                admin, self._large[1].line.room_id if self._large else ""
+            )
             await self._during("cutover", lambda: report(plan.old, "move", "cutover"))
             await self._stage("after")
             onlookers.is_running = False
@@ -101,7 +105,7 @@ class Trial:
         stage["beside_it"] = onlookers.waits_between(began, time.monotonic())
         stage["compacted"] = dict(onlookers.compacted - compacted)
         self._stages.append(stage)
-        progress(f"{name}: replies {result['latency_ms']['reply']}, {stage['beside_it']}")
+        progress(json.dumps(stage))
 
     async def _during(self, name: str, command: Callable[[], Awaitable[Json]]) -> None:
         """Run a command a little way into a stage, and add stages until it has ended."""
@@ -111,7 +115,7 @@ class Trial:
             began = time.monotonic()
             output = await command()
             self._commands[name] = {"seconds": round(time.monotonic() - began, 1), **output}
-            progress(f"{name} ended: {self._commands[name]}")
+            progress(json.dumps({name: self._commands[name]}))
 
         running = asyncio.create_task(timed())
         while not running.done():
@@ -121,8 +125,9 @@ class Trial:
     async def _audit(
         self, admin: Caller, before: dict[str, census.Entry], since_ms: int
     ) -> list[str]:
-        after = await self._census.take(admin)
-        wrong = list(census.differences(before, after, since_ms))
+        after, wrong = await asyncio.gather(self._census.take(admin), _verify(admin, list(before)))
+        progress("Every room is read")
+        wrong += census.differences(before, after, since_ms)
         if self._large:
             line = self._large[1].line
             state = after[line.room_id].state
@@ -131,7 +136,13 @@ class Trial:
                 for user, (event_id, _) in line.members.items()
                 if state.get((MEMBER, user), ("", 0))[0] != event_id
             ]
-        progress(f"{len(wrong)} differences; verifying")
-        for room_id in after:
-            wrong += (await admin.on_room(room_id, "verify"))["verification"]["problems"]
         return wrong
+
+
+async def _verify(admin: Caller, rooms: list[str]) -> list[str]:
+    """What `cairn verify` finds in these rooms."""
+    problems = []
+    for room_id in rooms:
+        problems += (await admin.on_room(room_id, "verify"))["verification"]["problems"]
+    progress("Every room is verified")
+    return problems
