@@ -1,6 +1,8 @@
 import asyncio
 import time
+from functools import partial
 
+from cairn.cluster import pacer
 from cairn.cluster.pacer import TURN_S
 from tests.rigs.local import LocalCluster
 
@@ -32,3 +34,27 @@ async def test_a_backlog_neither_stretches_a_turn_nor_starves_work_under_way(tmp
     assert len(steps) == 125
     assert len({at for at, _ in steps}) >= len(steps) / 2
     assert steps[-1][1] == "short"
+
+
+async def test_a_queue_at_a_lock_does_not_take_a_turn_for_each_holder(tmp_path, monkeypatch):
+    monkeypatch.setattr(pacer, "TURN_S", 60.0)
+    turn, held = 0, []
+
+    async def count_turns():
+        nonlocal turn
+        while True:
+            turn += 1
+            await asyncio.sleep(0)
+
+    def work(shard, number):
+        with shard.lock("room"):
+            if not number:
+                shard.wait(asyncio.sleep(0.05))
+            held.append((number, turn))
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        counting, shard = asyncio.create_task(count_turns()), await local.shard(0)
+        await asyncio.gather(*(shard.run(partial(work, shard, number)) for number in range(100)))
+        counting.cancel()
+    assert [number for number, _ in held] == list(range(100))
+    assert len({at for _, at in held}) <= 3

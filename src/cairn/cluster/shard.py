@@ -87,9 +87,26 @@ class Batch:
     replies: list[tuple[Call, Any, BaseException | None]] = field(default_factory=list)
 
 
+class _Local(Protocol):
+    def __call__(self, factory: Callable[["Shard"], T], /) -> T: ...
+
+
+class _Locals(dict[Callable[["Shard"], Any], Any]):
+    """A dictionary, since an event looks in it a dozen times."""
+
+    def __init__(self, shard: "Shard") -> None:
+        self._shard = shard
+
+    def __missing__(self, factory: Callable[["Shard"], T]) -> T:
+        instance = self[factory] = factory(self._shard)
+        return instance
+
+
 class Shard:
     call: Call
     """The operation that is running now."""
+    local: _Local
+    """This shard's one instance of a class: the place for caches. Making it must not suspend."""
 
     def __init__(self, host: Host, index: int, epoch: int, store: Overlay) -> None:
         self.host = host
@@ -99,6 +116,7 @@ class Shard:
         self.server_name = host.server_name
         self.settings = host.settings
         self.position = int.from_bytes(store.get(_POSITION_KEY) or b"")
+        self.local = _Locals(self).__getitem__
         self.batch = Batch()
         self.tasks = Tasks()
         """Cancelled when the shard closes."""
@@ -108,7 +126,6 @@ class Shard:
         self.busy_s = 0.0
         """Time spent in its operations."""
         self._loop = asyncio.get_running_loop()
-        self._locals: dict[Callable[[Shard], Any], Any] = {}
         self._in_flight: Batch | None = None
         self._alone: greenlet | None = None
         self._pacer = pacer(self._loop)
@@ -116,21 +133,13 @@ class Shard:
         self._resuming: deque[greenlet] = deque()
         self._owed_s = 0.0
         """To operations under way. They share the time with new ones, however many those are."""
-        self._locks: dict[Hashable, deque[asyncio.Future[None]]] = {}
+        self._locks: dict[Hashable, deque[tuple[greenlet, Call]]] = {}
         self._lock_holders: dict[Hashable, Call] = {}
         self._effects: set[asyncio.Future[None]] = set()
         self._step_writes = 0
         self._slice_end = 0.0
 
     # For operations.
-
-    def local(self, factory: Callable[["Shard"], T]) -> T:
-        """This shard's one instance of a class: the place for caches. It must not suspend."""
-        try:
-            instance: T = self._locals[factory]
-        except KeyError:
-            instance = self._locals[factory] = factory(self)
-        return instance
 
     def next_position(self) -> int:
         """The next number in the shard's one stream, from which sync tokens are made."""
@@ -188,24 +197,29 @@ class Shard:
         if self._lock_holders.get(key) is self.call:
             return False
         if key in self._locks:
-            turn: asyncio.Future[None] = self._loop.create_future()
-            self._locks[key].append(turn)
             self._end_step()
-            self.wait(turn)
+            self._locks[key].append((getcurrent(), self.call))
+            self._suspend()
+            if self.call.is_background:
+                self._slice_end = 0.0
         else:
-            self._locks[key] = deque()
-        self._lock_holders[key] = self.call
+            self._locks[key], self._lock_holders[key] = deque(), self.call
         return True
 
     def release(self, key: Hashable) -> None:
-        """Harmless for an operation that let go of the lock, and failed before taking it back."""
+        """Harmless for an operation that let go of the lock, and failed before taking it back.
+
+        The next holder may run in this turn of the loop. If each had to wait for a turn of its
+        own, a queue at a busy room would grow for as long as its calls outnumbered the turns.
+        """
         if self._lock_holders.get(key) is not self.call:
             return
-        del self._lock_holders[key]
         if self._locks[key]:
-            self._locks[key].popleft().set_result(None)
+            fiber, self._lock_holders[key] = self._locks[key].popleft()
+            self._resuming.append(fiber)
+            self._wake_queued()
         else:
-            del self._locks[key]
+            del self._locks[key], self._lock_holders[key]
 
     def after_commit(self, callback: Callable[[], None]) -> None:
         """Call back, outside any operation, once all writes so far are committed."""
@@ -279,7 +293,7 @@ class Shard:
             effect.cancel()
         for turns in self._locks.values():
             while turns:
-                turns.popleft().cancel()
+                self._resuming.append(turns.popleft()[0])
         self._wake_queued()
 
     # Scheduling.
