@@ -5,7 +5,7 @@ import json
 import pytest
 
 from cairn.protocol.errors import MatrixError
-from cairn.rooms import event_store
+from cairn.rooms import event_store, upkeep
 from cairn.rooms.client import catch_up, live, receipts
 from cairn.rooms.client.gists import GISTS
 from cairn.rooms.client.news import View, Viewer
@@ -121,6 +121,21 @@ def test_new_and_redacted_settings_count_at_once(on_shard):
                 say(room, sender=BEN)
             assert room.last_number == last
         assert receive(room, Branch(room).say(BEN))[0].verdict is Verdict.REJECTED
+
+    on_shard(work)
+
+
+def test_settings_outlast_the_cache_until_too_many_are_held(on_shard, bodies_read, monkeypatch):
+    def work(shard):
+        older, newer = new_room(shard, name="a"), new_room(shard, name="b")
+        say(older), say(newer)
+        monkeypatch.setattr(upkeep, "MAX_GROUND_BYTES", newer.ground.json_bytes())
+        event_store._events.clear()
+        upkeep.release_grounds(shard)
+        say(newer)
+        assert not bodies_read
+        say(older)
+        assert bodies_read
 
     on_shard(work)
 

@@ -7,6 +7,7 @@ the exact state, and no snapshot has to freeze the engine.
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
+from itertools import chain
 
 from xxhash import xxh3_64_intdigest
 
@@ -46,10 +47,9 @@ class Replica:
         self._catching_up = asyncio.Lock()
 
     def apply(self, sequence: int, digest: int, writes: Writes) -> None:
-        prefix = self.prefix
-        rows = [(prefix + key, value) for key, value in writes.items()]
-        rows.append((self._mark_key, sequence.to_bytes(8) + digest.to_bytes(8)))
-        self._engine.write(rows)
+        rows = zip(map(self.prefix.__add__, writes), writes.values(), strict=True)
+        mark = self._mark_key, sequence.to_bytes(8) + digest.to_bytes(8)
+        self._engine.write(chain(rows, [mark]))
         self.sequence, self.digest = sequence, digest
 
     def erase(self) -> None:

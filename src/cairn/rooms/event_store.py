@@ -91,6 +91,8 @@ class EventStore:
         self.version = ROOM_VERSIONS[head.version]
         self.room_id = head.room_id
         self.fingerprint = shard.local(Anchors).fingerprint
+        self.held: dict[int, Event] = {}
+        """Those of the room's `Ground`, which outlast their place in the cache."""
         self._shard = shard
         self._prefix = prefix
         self._head = head
@@ -180,7 +182,8 @@ class EventStore:
         return self.read(number)[0] if event is None else event.event_id
 
     def event(self, number: int) -> Event:
-        return _events.get(self._owner + number) or self._load(number, *self.read(number))
+        known = self.held.get(number) or _events.get(self._owner + number)
+        return known or self._load(number, *self.read(number))
 
     def event_of_type(self, kind: str, number: int) -> Event:
         """Like `event`, but opens no pack of auth events just to find that it is not there."""

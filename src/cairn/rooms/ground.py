@@ -42,7 +42,11 @@ class Ground(dict[StateKey, Held]):
 
     def forget(self) -> None:
         self._changes += 1
+        self._events.held.clear()
         self.clear()
+
+    def json_bytes(self) -> int:
+        return sum(len(event.json) for event in self._events.held.values())
 
     def __missing__(self, key: StateKey) -> Held:
         while True:
@@ -50,4 +54,6 @@ class Ground(dict[StateKey, Held]):
             held = Held(number, self._events.event_of_type(key[0], number) if number else None)
             if changes == self._changes:
                 self[key] = held
+                if held.event is not None:
+                    self._events.held[number] = held.event
                 return held

@@ -18,6 +18,8 @@ MERGE_EVENT = "org.matrix.dummy_event"
 """What Synapse sends for the same purpose, so clients already ignore it."""
 MAX_FORKED_S = 60
 MAX_SENDERS_TRIED = 20
+MAX_GROUND_BYTES = 768 << 10
+"""Of JSON on each shard: some 250 rooms, which take about three times that in memory."""
 ORIGINALS_KEPT_MS = 5 * 86_400_000
 """It leaves two of the seven days for the bytes to go from disk."""
 
@@ -50,7 +52,16 @@ def release_resolvers(shard: Shard) -> None:
     for room in list(shard.local(OpenRooms).recent.values()):
         room.resolvers.forget_if_idle()
         room.chains.forget_if_idle()
-        room.ground.forget()
+
+
+@job(10.0, follows_writes=True)
+def release_grounds(shard: Shard) -> None:
+    """Reading a room's settings back unpacks several blocks, so even quiet rooms keep theirs."""
+    room_left = MAX_GROUND_BYTES
+    for room in reversed(shard.local(OpenRooms).recent.values()):
+        room_left -= room.ground.json_bytes()
+        if room_left < 0:
+            room.ground.forget()
 
 
 @job(3600.0)

@@ -25,6 +25,7 @@ from cairn.rooms.room import Room
 
 SMALL_ROOM_MEMBERS = 16
 MAX_CACHED_USERS = MAX_CACHED_ROOMS = 4096
+MAX_CACHED_ROOMS = 256
 PRESENT = ("join", "invite")
 
 _RETENTION = Retention(Keep.FLOOR, "A row for each member of an encrypted or small room.")
@@ -46,6 +47,7 @@ class _Cache:
         self.rooms: LRU[str, list[str]] = LRU(MAX_CACHED_USERS)
         self.changed_at: LRU[str, int] = LRU(MAX_CACHED_ROOMS)
         """By room, the position of its last device change."""
+        self.outgrown: LRU[str, bool] = LRU(MAX_CACHED_ROOMS)
 
 
 @operation
@@ -123,9 +125,11 @@ LISTENERS.append(_spread)
 @on_state_change
 def _track_members(room: Room, changes: list[StateChange]) -> None:
     shard = room.shard
-    is_outgrown = OUTGROWN.get(shard, room.room_id) is not None
-    if is_outgrown:
+    outgrown = shard.local(_Cache).outgrown
+    if room.room_id in outgrown or OUTGROWN.get(shard, room.room_id) is not None:
+        outgrown[room.room_id] = True
         if any(change.key == ENCRYPTION_KEY for change in changes):
+            del outgrown[room.room_id]
             OUTGROWN.delete(shard, room.room_id)
             ENROLLING.put(shard, room.room_id, value=True)
             shard.tasks.spawn(_enrol_soon(shard))
