@@ -10,10 +10,11 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+import msgspec
 from lru import LRU
 
 from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.tables import Keep, Records, Retention, key_of, parts_of
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
 from cairn.rooms.remote.backlog import Backlog, Hole, Waiter
@@ -23,6 +24,8 @@ QUOTAS_PER_SHARD = 4
 MAX_LINKS = 500_000
 """From a room's waiters to what they lack. Each takes about 600 bytes of memory."""
 MAX_REFUSED = 1000
+MAX_AT_HAND, MAX_AT_HAND_BYTES = 1024, 4096
+"""In a busy room most events wait here for a moment, behind some parent that is being fetched."""
 HEARD_EVERY_S = 30.0
 
 _UNTIL_JUDGED = Retention(Keep.QUEUE, "Until judged. Senders wait while their tray is full.")
@@ -33,6 +36,7 @@ TRAY_BYTES = Records(152, "inbox trays", int, _UNTIL_JUDGED)
 
 @dataclass(slots=True)
 class _Tray:
+    key: bytes
     size: int = 0
     heard_at: float | None = None
 
@@ -57,6 +61,7 @@ class Inbox:
         """Events that left the inbox without being stored. Fetching them again is no use."""
         self.has_news = asyncio.Event()
         self._news = News()
+        self._at_hand: LRU[tuple[str, str, int, str], Event] = LRU(MAX_AT_HAND)
         self._shard = shard
         self._trays: dict[str, dict[str, _Tray]] = {}
         self._size = 0
@@ -92,16 +97,20 @@ class Inbox:
 
     def store(self, origin: str, event: Event) -> None:
         """Leaves it out of the backlog, so the caller must go on to have it sorted."""
-        if self.get(event.room_id, origin, event.depth, event.event_id) is None:
-            EVENTS.put(self._shard, event.room_id, origin, event.depth, event.event_id, value=event)
+        key = key_of(*(place := (event.room_id, origin, event.depth, event.event_id)))
+        if EVENTS.table.get(self._shard, key) is None:
+            EVENTS.table.put(self._shard, key, msgspec.msgpack.encode(event))
             self._resize(event.room_id, origin, len(event.json))
+            if len(event.json) <= MAX_AT_HAND_BYTES:
+                self._at_hand[place] = event
 
     def ask_to_sort(self, room_id: str) -> None:
         if room_id in self._trays:
             self._tell().unsorted.add(room_id)
 
     def get(self, room_id: str, origin: str, depth: int, event_id: str) -> Event | None:
-        return EVENTS.get(self._shard, room_id, origin, depth, event_id)
+        place = room_id, origin, depth, event_id
+        return self._at_hand.get(place) or EVENTS.get(self._shard, *place)
 
     def events(self, room_id: str, origin: str) -> Iterator[Event]:
         """By depth. One may have been removed since its page was read."""
@@ -109,6 +118,7 @@ class Inbox:
 
     def delete(self, room_id: str, origin: str, depth: int, event_id: str) -> None:
         if (event := self.get(room_id, origin, depth, event_id)) is not None:
+            self._at_hand.pop((room_id, origin, depth, event_id), None)
             EVENTS.delete(self._shard, room_id, origin, depth, event_id)
             self._resize(room_id, origin, -len(event.json))
 
@@ -155,16 +165,16 @@ class Inbox:
         if (trays := self._trays.get(room_id)) is None:
             trays = self._trays[room_id] = {}
             self.backlogs[room_id] = Backlog(room_id, lambda h: self._tell().due.setdefault(h))
-        return trays.get(origin) or trays.setdefault(origin, _Tray())
+        return trays.get(origin) or trays.setdefault(origin, _Tray(key_of(room_id, origin)))
 
     def _resize(self, room_id: str, origin: str, change: int) -> None:
         tray = self._tray(room_id, origin)
         tray.size += change
         self._size += change
         if tray.size:
-            TRAY_BYTES.put(self._shard, room_id, origin, value=tray.size)
+            TRAY_BYTES.table.put(self._shard, tray.key, msgspec.msgpack.encode(tray.size))
             return
-        TRAY_BYTES.delete(self._shard, room_id, origin)
+        TRAY_BYTES.table.delete(self._shard, tray.key)
         del self._trays[room_id][origin]
         if not self._trays[room_id]:
             del self._trays[room_id], self.backlogs[room_id]

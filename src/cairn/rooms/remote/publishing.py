@@ -47,9 +47,12 @@ def _parents_owed(room: Room) -> Iterator[str]:
 
     It asks for them by naming their child, which must therefore stay too.
     """
+    ours = set()
     for event, late in room.shard.local(OutboundLog).events_overdue(room.room_id):
+        if server_of(event.sender) == room.shard.server_name:
+            ours.add(event.event_id)
         for parent in event.prev_events if late else ():
-            if isinstance(found := room.lookup(parent), Found):
+            if parent not in ours and isinstance(found := room.lookup(parent), Found):
                 server = server_of(found.entry.event.sender)
                 if server != room.shard.server_name and late != {server}:
                     yield from (parent, event.event_id)

@@ -26,6 +26,8 @@ logger = logging.getLogger(__name__)
 
 TURN_S = 0.01
 """How long released events keep the room from other writers."""
+LONGEST_TURN_S = 0.1
+"""A turn is as long as the wait for it, or arrivals would add to a queue faster than it drains."""
 FIRST_RETRY_S, LAST_RETRY_S = 1.0, 60.0
 
 States = Mapping[str, StateVersion]
@@ -161,17 +163,21 @@ async def _keep_releasing(shard: Shard, room_id: str, ready: deque[Waiter]) -> N
 
 
 def _release_all(shard: Shard, room_id: str, ready: deque[Waiter]) -> None:
+    ended = time.monotonic()
     while ready:
         room = require_room(shard, room_id)
         with room.writing():
-            _take_turn(room, ready)
+            _take_turn(room, ready, min(time.monotonic() - ended, LONGEST_TURN_S))
+        ended = time.monotonic()
         shard.pause()
 
 
-def _take_turn(room: Room, ready: deque[Waiter]) -> None:
+def _take_turn(room: Room, ready: deque[Waiter], waited_s: float = 0.0) -> None:
     """A waiter stays in `ready` until it is judged, so a fault loses none."""
-    deadline, states = time.monotonic() + TURN_S, arrival_in(room).parent_states
-    while ready and room.is_settled and time.monotonic() < deadline:
+    started, states, call = time.monotonic(), arrival_in(room).parent_states, room.shard.call
+    while ready and room.is_settled:
+        if time.monotonic() - started > max(TURN_S, 0.0 if call.is_background else waited_s):
+            return
         room.shard.pause()
         ready.extend(judge(room, ready[0], states))
         ready.popleft()
