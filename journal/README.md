@@ -53,6 +53,7 @@ shows how the parts fit.
 | [outbound-cursors](outbound-cursors.md) | Sending to thousands of servers with one row for each event |
 | [closing-gaps](closing-gaps.md) | An inbox and a walk back, for events whose parents are missing |
 | [gaps-side-by-side](gaps-side-by-side.md) | Fetching every missing parent at once, so that a busy room recovers |
+| [keys-beside-events](keys-beside-events.md) | One commit for a transaction whose room keys must come first |
 | [large-transactions-in-pieces](large-transactions-in-pieces.md) | Checking the signature of a huge body in bounded memory |
 
 ## Clients and accounts

@@ -27,6 +27,7 @@ from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Missing
 from cairn.rooms.registry import require_room
 from cairn.rooms.remote.backlog import FIRST_STRIDE, Hole
+from cairn.rooms.remote.escorts import Escort, Escorted
 from cairn.rooms.remote.gaps import Step, Survey, survey_of
 from cairn.rooms.remote.inbox import UNVERIFIED, Inbox
 from cairn.rooms.remote.left_out import NO_ORIGIN, has_left_out, rooms_with_left_out
@@ -83,12 +84,17 @@ class _Queue:
 
 
 @operation
-def attend(shard: Shard, index: int) -> None:
-    """Have this shard's errands sent to the caller, who calls again as soon as this returns."""
+def attend(shard: Shard, index: int) -> list[Escort]:
+    """Have this shard's errands sent to the caller, who calls again as soon as this returns.
+
+    Gives the escorts that another front seems to have left unfinished.
+    """
     if shard.call.caller is not None:
         shard.local(Errands).attend(shard.call.caller)
-    # As the shard's task it ends when the shard moves, and the front calls the new owner.
-    shard.wait(shard.tasks.spawn(asyncio.sleep(ATTENDANCE_S)))
+    if not (overdue := shard.local(Escorted).overdue()):
+        # As the shard's task it ends when the shard moves, and the front calls the new owner.
+        shard.wait(shard.tasks.spawn(asyncio.sleep(ATTENDANCE_S)))
+    return overdue
 
 
 class Errands:
@@ -205,7 +211,7 @@ class Errands:
                 del self._queues[room_id, server]
 
     async def _pursue(self, room_id: str, server: str, holes: list[Hole]) -> None:
-        has_helped = False
+        errand, has_helped = None, False
         try:
             errand = await self._plan(room_id, server, holes)
             has_helped = errand is not None and await self._send(errand)
@@ -216,7 +222,7 @@ class Errands:
                     self._put_to(server, hole)
                 elif hole.origin == server:
                     self._rest(hole)
-        if left and not has_helped:
+        if errand and left and not has_helped:
             await asyncio.sleep(FIRST_REST_S)
 
     def _plan(self, room_id: str, server: str, holes: list[Hole]) -> asyncio.Future[Errand | None]:
@@ -250,7 +256,8 @@ class Errands:
 
     def _blocked_by(self, room: Room, server: str, hole: Hole) -> Blocked | None:
         """One child of a hole. If that proves not to need it, the hole is closed."""
-        if not self._is_open(hole):
+        aside = self._shard.local(Escorted).event_ids
+        if not self._is_open(hole) or hole.event_id in aside:
             return None
         backlog = self._inbox.backlogs[room.room_id]
         children = backlog.children[hole.event_id]
@@ -264,7 +271,10 @@ class Errands:
             if self._is_open(hole):
                 release_later(self._shard, room.room_id, backlog.fill(hole.event_id))
             return None
-        may_cross = hole.origin == server and not hole.is_behind
+        may_cross = (
+            hole.origin == server and not hole.is_behind and aside.keys().isdisjoint(parents)
+        )
+        parents = [parent for parent in parents if parent not in aside]
         stuck_s = time.monotonic() - hole.since
         blocked = Blocked(child.event_id, Missing(parents, missing.auth_events), may_cross, stuck_s)
         if copy and has_left_out(self._shard, room.room_id, server_of(copy[1].sender)):

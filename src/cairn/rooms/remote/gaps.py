@@ -9,6 +9,7 @@ from cairn.cluster.shard import Shard
 from cairn.protocol.events import Event
 from cairn.rooms.model import START, Missing, StateVersion, Verdict
 from cairn.rooms.registry import require_room
+from cairn.rooms.remote.escorts import Escorted
 from cairn.rooms.remote.inbox import Inbox
 from cairn.rooms.remote.releasing import absent_parents, arrival_in, judge, release, release_later
 from cairn.rooms.remote.servers import is_allowed
@@ -42,13 +43,15 @@ def stash(
 ) -> bool:
     """Take the wanted events, and their ancestors among `events`. Whether that was any help."""
     room, inbox = require_room(shard, room_id), shard.local(Inbox)
+    aside = shard.local(Escorted).event_ids
     offered = {event.event_id: event for event in events if event.event_id not in inbox.refused}
     if offered.keys().isdisjoint(wanted) or not inbox.has_space(room_id, origin, PULLED_SHARE):
         return False
+    needed = _needed(room, {k: event for k, event in offered.items() if k not in aside}, wanted)
     ready = []
     try:
         # Oldest first, so that the next step of the walk sets out while these are being stored.
-        for event, lacks in sorted(_needed(room, offered, wanted), key=lambda new: new[0].depth):
+        for event, lacks in sorted(needed, key=lambda new: new[0].depth):
             waiter = inbox.add(origin, event)
             for hole in inbox.backlogs[room_id].note(waiter, lacks, origin):
                 hole.stride, hole.is_stock = step.stride, step.is_stock

@@ -333,7 +333,9 @@ def _fenced(shard: Shard, front: str, lanes: bytes) -> int:
 @unhurried
 @operation
 def pull(shard: Shard, index: int, front: str, lanes: bytes, place: Place) -> Pulled:
-    return shard.local(OutboundLog).pull(front, _fenced(shard, front, lanes), place)
+    pulled = shard.local(OutboundLog).pull(front, _fenced(shard, front, lanes), place)
+    _fenced(shard, front, lanes)  # They may have changed during the wait.
+    return pulled
 
 
 @unhurried

@@ -11,6 +11,7 @@ from cairn.cluster.tables import parts_of
 from cairn.protocol.events import Event
 from cairn.rooms.model import Missing
 from cairn.rooms.registry import open_room
+from cairn.rooms.remote.escorts import SET_ASIDE, Escort, Escorted
 from cairn.rooms.remote.inbox import UNVERIFIED, Inbox
 from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.releasing import (
@@ -53,6 +54,26 @@ def receive_events(shard: Shard, index: int, origin: str, events: list[Event]) -
                 _receive_some(shard, room, origin, waiting, errors)
             shard.pause()
     return errors
+
+
+@operation
+def set_aside(shard: Shard, index: int, escort: Escort, events: list[Event]) -> bool:
+    """False if they must come by `receive_events`, as when it would have an error to give."""
+    for room_id in {event.room_id for event in events}:
+        room = open_room(shard, room_id)
+        if room is None or not room.is_joined or not is_allowed(room, escort.origin):
+            return False
+        if not shard.local(Inbox).has_space(room_id, escort.origin):
+            return False
+    return shard.local(Escorted).add(escort, events)
+
+
+@operation
+def let_through(shard: Shard, index: int, name: str) -> None:
+    """Call this once the escort's EDUs are stored."""
+    if (row := SET_ASIDE.get(shard, name)) is not None:
+        receive_events(shard, index, row[0].origin, row[1])
+        shard.local(Escorted).remove(*row)
 
 
 @operation

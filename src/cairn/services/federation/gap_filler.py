@@ -24,6 +24,7 @@ from cairn.rooms.remote.gaps import Step, Survey, cross, stash
 from cairn.rooms.remote.left_out import NO_ORIGIN
 from cairn.rooms.remote.receiving import settle_unverified, unverified_events, version_of
 from cairn.services.federation.left_out import retry_left_out
+from cairn.services.federation.receiver import Receiver
 from cairn.services.federation.source import Source
 from cairn.services.federation.verifier import KeysUnavailable, Verifier
 from cairn.services.front import Front, standing
@@ -58,7 +59,8 @@ class GapFiller:
 
     async def _attend(self, index: int) -> None:
         if self._front.is_in_charge(index):
-            await self._front.cluster.call(attend, index)
+            for escort in await self._front.cluster.call(attend, index):
+                self._front.tasks.spawn(self._front.service(Receiver).finish(index, escort))
         else:
             await asyncio.sleep(1)
 

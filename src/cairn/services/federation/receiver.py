@@ -6,11 +6,13 @@ fails the whole request, which the sender repeats; it would never repeat a per-e
 
 import asyncio
 import logging
+import os
 from collections.abc import Coroutine, Sized
 from contextlib import suppress
 from operator import attrgetter
-from typing import Any
+from typing import Any, NamedTuple
 
+import orjson
 from lru import LRU
 from msgspec import Raw
 
@@ -24,10 +26,13 @@ from cairn.protocol.identifiers import is_room_id, is_user_id
 from cairn.protocol.names import MEMBER
 from cairn.protocol.parsing import UnverifiedEvent, claimed_event_id, parse_pdu
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
+from cairn.rooms.remote.escorts import Escort
 from cairn.rooms.remote.receiving import (
     NOT_IN_ROOM,
     hold_unverified,
+    let_through,
     receive_events,
+    set_aside,
     version_of,
 )
 from cairn.rooms.remote.releasing import is_passing
@@ -42,9 +47,18 @@ MAX_CACHED_ROOMS = 100_000
 KEY_PATIENCE_S = 3.0
 """After this an event waits for its keys in the inbox, and no longer holds up its neighbours."""
 MAX_LOOSE_HANDLERS = 2000
+MAX_ESCORT_BYTES = 32 << 10
 _BY_DEPTH = attrgetter("depth")
 
 _Parsed = tuple[UnverifiedEvent, RoomVersion, JsonObject]
+_Contents = dict[str, list[JsonObject]]
+
+
+class _Ahead(NamedTuple):
+    """The EDUs that a transaction's events must not overtake."""
+
+    escort: Escort
+    stored: asyncio.Task[None]
 
 
 class Receiver:
@@ -53,6 +67,7 @@ class Receiver:
         self._cluster = front.cluster
         self._versions: LRU[str, RoomVersion] = LRU(MAX_CACHED_ROOMS)
         self._loose_handlers = 0
+        self._finishing: set[str] = set()
 
     async def receive(self, origin: str, transaction: JsonObject) -> JsonObject:
         """The answer's `pdus`."""
@@ -61,9 +76,11 @@ class Receiver:
             raise bad_json("pdus and edus must be arrays")
         _check_counts(pdus, edus)
         contents = _by_type(edus)
-        if durable := [name for name in contents if EDU_HANDLERS[name].is_durable]:
-            await _all([self._handle_edus(origin, name, contents.pop(name)) for name in durable])
-        results = await self._receive_pdus(origin, pdus) if pdus else {}
+        durable = {t: contents.pop(t) for t in list(contents) if EDU_HANDLERS[t].is_durable}
+        if durable:
+            results = await self._receive_behind(origin, pdus, durable)
+        else:
+            results = await self._receive_pdus(origin, pdus) if pdus else {}
         # These come last, since a receipt or a typist may depend on one of the events.
         if contents and self._loose_handlers < MAX_LOOSE_HANDLERS:
             self._loose_handlers += 1
@@ -83,6 +100,40 @@ class Receiver:
         with suppress(MatrixError, Unavailable):
             await self._handle_edus_in_parts(origin, edus, is_durable=False)
         return results
+
+    async def finish(self, index: int, escort: Escort) -> None:
+        """Do what a front may have left undone, after it had set some events aside."""
+        if escort.name not in self._finishing:
+            self._finishing.add(escort.name)
+            try:
+                await self._handle_durable_edus(escort.origin, orjson.loads(escort.edus))
+                await self._let_through(index, escort)
+            finally:
+                self._finishing.remove(escort.name)
+
+    async def _receive_behind(self, origin: str, pdus: list[Any], durable: _Contents) -> JsonObject:
+        """No event may be seen before these EDUs. See `rooms.remote.escorts`."""
+        text = b""
+        with suppress(orjson.JSONEncodeError):
+            text = orjson.dumps(durable) if pdus else b""
+        if not 0 < len(text) <= MAX_ESCORT_BYTES:
+            await self._handle_durable_edus(origin, durable)
+            return await self._receive_pdus(origin, pdus) if pdus else {}
+        stored = asyncio.create_task(self._handle_durable_edus(origin, durable))
+        try:
+            ahead = _Ahead(Escort(os.urandom(12).hex(), origin, text), stored)
+            return await self._receive_pdus(origin, pdus, ahead)
+        finally:
+            await stored
+
+    async def _handle_durable_edus(self, origin: str, durable: _Contents) -> None:
+        await _all([self._handle_edus(origin, *of_type) for of_type in durable.items()])
+
+    async def _let_through(self, index: int, escort: Escort) -> None:
+        try:
+            await self._cluster.call(let_through, index, escort.name)
+        except MatrixError as error:
+            logger.info("Events from %s stay set aside: %s", escort.origin, error.message)
 
     async def _handle_edus_in_parts(self, origin: str, edus: list[Raw], is_durable: bool) -> None:
         for part in parsed_in_parts(edus):
@@ -113,7 +164,9 @@ class Receiver:
         finally:
             self._loose_handlers -= 1
 
-    async def _receive_pdus(self, origin: str, pdus: list[Any]) -> JsonObject:
+    async def _receive_pdus(
+        self, origin: str, pdus: list[Any], ahead: _Ahead | None = None
+    ) -> JsonObject:
         results: JsonObject = {}
         parsed = await self._parse(pdus, results)
         verifier = Verifier(self._front)
@@ -128,13 +181,18 @@ class Receiver:
                 event = verifier.verify(unverified, version)
                 by_shard.setdefault(self._cluster.shard_of(room_id), []).append(event)
             except KeysUnavailable:
+                if ahead:
+                    await ahead.stored
                 json = encode_canonical({k: v for k, v in pdu.items() if k != "unsigned"})
                 error = await self._cluster.call(hold_unverified, room_id, origin, event_id, json)
             except MatrixError as refusal:
                 error = refusal.message
             results[event_id] = {"error": error} if error else {}
         await _all(
-            [self._store(index, origin, events, results) for index, events in by_shard.items()]
+            [
+                self._store(index, origin, events, results, ahead)
+                for index, events in by_shard.items()
+            ]
         )
         return results
 
@@ -175,9 +233,20 @@ class Receiver:
         return ROOM_VERSIONS.get(known.room_version) if known else None
 
     async def _store(
-        self, index: int, origin: str, events: list[Event], results: JsonObject
+        self,
+        index: int,
+        origin: str,
+        events: list[Event],
+        results: JsonObject,
+        ahead: _Ahead | None,
     ) -> None:
         events.sort(key=_BY_DEPTH)
+        if ahead:
+            is_aside = await self._cluster.call(set_aside, index, ahead.escort, events)
+            await ahead.stored
+            if is_aside:
+                self._front.tasks.spawn(self._let_through(index, ahead.escort))
+                return
         errors = await self._cluster.call(receive_events, index, origin, events)
         for event in events if errors else ():
             error = errors.get(event.event_id)

@@ -1,0 +1,92 @@
+"""A room key is never overtaken by an event of its transaction, though both take one commit."""
+
+import asyncio
+from types import SimpleNamespace
+
+import orjson
+import pytest
+
+from cairn.rooms.registry import require_room
+from cairn.rooms.remote.errands import attend
+from cairn.rooms.remote.escorts import SET_ASIDE, Escort
+from cairn.rooms.remote.receiving import let_through, set_aside
+from cairn.services.federation.edus import EDU_HANDLERS, EduHandler
+from cairn.services.federation.receiver import Receiver
+from cairn.storage.errors import Unavailable
+from tests.federation.scenes import Scene as PeerScene
+from tests.federation.test_inbox_trays import Scene
+from tests.rigs.local import LocalCluster
+
+
+@pytest.fixture
+async def scene(tmp_path):
+    async with LocalCluster(tmp_path) as local:
+        yield Scene(local)
+
+
+def tips(scene):
+    return scene.run(lambda shard: require_room(shard, scene.room_id).extremities)
+
+
+async def test_events_set_aside_are_neither_judged_nor_fetched(scene):
+    first, withheld, last = await scene.set(3)
+    before, escort = await tips(scene), Escort("e", "a.test", b"{}")
+    assert await scene.run(lambda shard: set_aside(shard, 0, escort, [first]))
+    await scene.push("a.test", last)
+    assert await scene.pull("a.test", withheld, first, withheld)
+    assert await tips(scene) == before
+    assert scene.asked() == [("a.test", withheld.event_id)]
+    await scene.run(lambda shard: let_through(shard, 0, "e"))
+    await scene.reaches(last)
+    assert await scene.run(lambda shard: list(SET_ASIDE.under(shard))) == []
+
+
+async def test_another_front_finishes_an_escort_after_a_crash(scene, monkeypatch):
+    (event,) = await scene.set(1)
+    before, escort = await tips(scene), Escort("e", "a.test", orjson.dumps({"t": [{"n": 1}]}))
+    assert await scene.run(lambda shard: set_aside(shard, 0, escort, [event]))
+    await scene.local.reopen(0)
+    assert await scene.run(lambda shard: attend(shard, 0)) == [escort]
+    tries = []
+
+    async def handle(front, origin, contents):
+        tries.append((origin, contents, await tips(scene)))
+        if len(tries) == 1:
+            raise Unavailable("The device's shard has no owner")
+
+    def call(operation, *args):
+        return scene.run(lambda shard: operation(shard, *args))
+
+    monkeypatch.setitem(EDU_HANDLERS, "t", EduHandler(handle, is_durable=True))
+    receiver = Receiver(SimpleNamespace(cluster=SimpleNamespace(call=call)))
+    with pytest.raises(Unavailable):
+        await receiver.finish(0, escort)
+    await receiver.finish(0, escort)
+    assert tries == [("a.test", [{"n": 1}], before)] * 2
+    await scene.reaches(event)
+
+
+async def test_keys_reach_a_device_in_order_and_ahead_of_their_events(cairn, peers, new_user):
+    room = await PeerScene.set(await new_user(cairn), peers)
+    await room.alice.sync(0)
+
+    def key(number):
+        messages = {room.alice.user_id: {"*": {"n": number}}}
+        content = {"sender": room.bob, "type": "t", "message_id": str(number), "messages": messages}
+        return {"edu_type": "m.direct_to_device", "content": content}
+
+    async def speak():
+        for number in range(0, 60, 3):
+            edus = [key(number + more) for more in range(3)]
+            assert await room.link.send([room.say(number + 2)], edus) == {}
+
+    speaking, keys, said = asyncio.create_task(speak()), [], []
+    async with asyncio.timeout(30):
+        while 59 not in said:
+            reply = await room.alice.sync(1000)
+            keys += [e["content"]["n"] for e in reply.get("to_device", {}).get("events", [])]
+            for joined in reply.get("rooms", {}).get("join", {}).values():
+                said += [int(e["content"]["body"]) for e in joined["timeline"]["events"]]
+            assert set(said) <= set(keys)
+    await speaking
+    assert keys == list(range(60))
