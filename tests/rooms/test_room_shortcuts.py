@@ -10,7 +10,7 @@ from cairn.rooms.client import catch_up, live, receipts
 from cairn.rooms.client.gists import GISTS
 from cairn.rooms.client.news import View, Viewer
 from cairn.rooms.client.standing import standing_of
-from cairn.rooms.client.updates import Line
+from cairn.rooms.client.updates import Line, Receipt
 from cairn.rooms.history import LAST_TRUNK_VERSION
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room, room_ids
@@ -176,3 +176,31 @@ def test_a_sync_that_overlaps_a_new_receipt_still_has_one(on_shard, monkeypatch)
         assert [receipt.event_id for receipt in news.receipts] == [second]
 
     on_shard(work)
+
+
+def test_a_flood_of_receipts_is_readable_at_once_and_saved_when_trimmed(on_shard, monkeypatch):
+    monkeypatch.setattr(receipts, "TRIM_AFTER", 4)
+    monkeypatch.setattr(receipts, "MAX_KEPT", 6)
+    users = [f"@guest{number}:other.test" for number in range(12)]
+    heard = [(user, f"${number}") for number, user in enumerate([*users, users[1], users[9]])]
+    expected = [each for each in heard if each != (users[9], "$9")][-6:]
+
+    def shown(shard):
+        found = receipts.receipts_for(the_room(shard), Viewer(ADA), 1)
+        return [(receipt.user_id, receipt.event_id) for receipt in found]
+
+    def flood(shard):
+        room = new_room(shard)
+        receive(room, *map(Branch(room).member, users))
+        for user, event_id in heard:
+            receipt = Receipt(0, user, "m.read", "", event_id, 1)
+            receipts.receive_receipts(shard, 0, [(room.room_id, receipt)])
+        assert shown(shard) == expected
+        receipts.trim_receipts(shard)
+        assert shown(shard) == expected
+
+    def after_failover(shard):
+        assert shown(shard) == expected
+        assert len(list(receipts.RECEIPTS.after(the_room(shard), 0))) == 6
+
+    on_shard(flood, after_failover)

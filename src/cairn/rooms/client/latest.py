@@ -37,13 +37,16 @@ class Latest(Generic[T]):
         return None if position is None else self._at(room, position)
 
     def publish(self, room: Room, subject: bytes, update: T) -> None:
+        self.put(room, subject, update)
+        ROOM.publish(room.shard, room.room_id, update)
+
+    def put(self, room: Room, subject: bytes, update: T) -> None:
         shard, position = room.shard, update.position.to_bytes(8)
         if (old := self.table.get(shard, room.prefix + _INDEX + subject)) is not None:
             self.table.delete(shard, room.prefix + _ROW + old)
         self.table.put(shard, room.prefix + _INDEX + subject, position)
         self.table.put(shard, room.prefix + _ROW + position, _encode(update))
         shard.local(_Marks).newest[self.table.prefix + room.prefix] = shard.position
-        ROOM.publish(shard, room.room_id, update)
 
     def delete(self, room: Room, subject: bytes) -> None:
         if (old := self.table.get(room.shard, room.prefix + _INDEX + subject)) is not None:

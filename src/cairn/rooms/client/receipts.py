@@ -1,5 +1,6 @@
 """Read receipts: each member's newest of each kind and thread."""
 
+from collections import OrderedDict
 from collections.abc import Callable
 
 from cairn.cluster.operations import job, operation, unhurried
@@ -10,10 +11,10 @@ from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.latest import Latest
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.speakers import require_speaker, room_of_speaker
-from cairn.rooms.client.updates import PRIVATE_RECEIPT, Receipt
+from cairn.rooms.client.updates import PRIVATE_RECEIPT, ROOM, Receipt
 from cairn.rooms.model import Found
 from cairn.rooms.observers import Hook
-from cairn.rooms.registry import open_room
+from cairn.rooms.registry import require_room
 from cairn.rooms.remote.outbound import broadcast_edu
 from cairn.rooms.room import Room
 
@@ -41,6 +42,9 @@ class _Growth:
     def __init__(self, shard: Shard) -> None:
         self.added: dict[str, int] = {}
         """Remote receipts in each room since it was last trimmed."""
+        self.unsaved: dict[str, OrderedDict[tuple[str, str], Receipt]] = {}
+        """The newest of those past `TRIM_AFTER`, oldest first. In a busy room most receipts would
+        be written only to be trimmed, so these wait for the trimming. A failover loses them."""
 
 
 def receipts_for(room: Room, viewer: Viewer, since: int | None) -> list[Receipt]:
@@ -51,6 +55,9 @@ def receipts_for(room: Room, viewer: Viewer, since: int | None) -> list[Receipt]
     """
     limit = MAX_IN_SNAPSHOT if since is None else MAX_KEPT
     found = RECEIPTS.newest(room, since or 0, room.shard.position, limit)
+    if unsaved := room.shard.local(_Growth).unsaved.get(room.room_id):
+        found += [receipt for receipt in unsaved.values() if receipt.position > (since or 0)]
+        found = sorted(found, key=_position)[-limit:]
     if len(found) == limit:
         own = own_receipts(room, viewer.user_id)
         found = [r for r in own if (since or 0) < r.position < found[0].position] + found
@@ -108,21 +115,41 @@ def add_receipt(
 @operation
 def receive_receipts(shard: Shard, index: int, receipts: list[tuple[str, Receipt]]) -> None:
     """A remote server has put its users' receipts in order, so the last to arrive is the newest."""
-    added = shard.local(_Growth).added
+    growth = shard.local(_Growth)
     for room_id, receipt in receipts:
         if room := room_of_speaker(shard, room_id, receipt.user_id):
-            _store(room, receipt)
-            added[room_id] = added.get(room_id, 0) + 1
+            growth.added[room_id] = count = growth.added.get(room_id, 0) + 1
+            if count <= TRIM_AFTER:
+                _store(room, receipt)
+            else:
+                _put_off(room, receipt, growth)
         shard.pause()
+
+
+def _put_off(room: Room, receipt: Receipt, growth: _Growth) -> None:
+    if (unsaved := growth.unsaved.get(room.room_id)) is None:
+        unsaved = growth.unsaved[room.room_id] = OrderedDict()
+    receipt.position, subject = room.shard.next_position(), (receipt.user_id, receipt.thread_id)
+    unsaved[subject] = receipt
+    unsaved.move_to_end(subject)
+    if len(unsaved) > MAX_KEPT:
+        unsaved.popitem(last=False)
+    ROOM.publish(room.shard, room.room_id, receipt)
 
 
 @job(10.0)
 def trim_receipts(shard: Shard) -> None:
-    added = shard.local(_Growth).added
-    for room_id in [room_id for room_id, count in added.items() if count >= TRIM_AFTER]:
-        del added[room_id]
-        if room := open_room(shard, room_id):
-            _trim(room)
+    growth = shard.local(_Growth)
+    for room_id in [room_id for room_id, count in growth.added.items() if count >= TRIM_AFTER]:
+        room, unsaved = require_room(shard, room_id), growth.unsaved.get(room_id)
+        # The count stays until all are saved, so that no newer receipt is stored ahead of them.
+        while unsaved:
+            _, receipt = unsaved.popitem(last=False)
+            RECEIPTS.put(room, _subject(receipt), receipt)
+            shard.pause()
+        del growth.added[room_id]
+        growth.unsaved.pop(room_id, None)
+        _trim(room)
 
 
 def _trim(room: Room) -> None:

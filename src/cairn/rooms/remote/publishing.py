@@ -1,6 +1,6 @@
 """Putting a room's events into the outbound log, in the step that stores them."""
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterator
 
 from cairn.protocol.events import Event
@@ -30,7 +30,7 @@ def _publish_own_event(room: Room, entry: Entry) -> None:
 
 @on_state_change
 def _track_servers(room: Room, changes: list[StateChange]) -> None:
-    gained: Counter[str] = Counter()
+    gained: defaultdict[str, int] = defaultdict(int)
     for change in changes:
         if step := (change.new_membership == "join") - (change.old_membership == "join"):
             gained[server_of(change.key[1])] += step
