@@ -110,10 +110,10 @@ class Keeper:
         return self._seat().owner == self._name and self._cluster.view.seal is None
 
     def _lags(self, seat: Seat) -> bool:
-        if self._cluster.view.seal is not None:
-            return True
         if not seat.is_moving and time.monotonic() < self._needed_at + STANDBY_REST_S:
             return False
+        if self._cluster.view.seal is not None:
+            return True
         owner = self._cluster.view.workers.get(seat.owner)
         return owner is not None and owner.serving.get(self.index, 0) > (self.replica.sequence or 0)
 
