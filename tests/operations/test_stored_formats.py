@@ -8,7 +8,7 @@ from contextlib import closing
 
 import pytest
 
-from cairn.cluster import records
+from cairn.cluster import home, records
 from sim.servers.cairn import Cairn
 from sim.servers.ports import free_port
 from tests.operations.keepsake import KEEPSAKES, OPTIONS, Member, observe
@@ -44,6 +44,8 @@ def test_a_directory_from_an_earlier_release_opens_whole(archive, tmp_path, auth
             news = bob.call("GET", f"/sync?since={handles['since']}")["rooms"]["join"][room_id]
             assert [event["event_id"] for event in news["timeline"]["events"]] == [event_id]
         assert "Traceback" not in cairn.log.read_text()
+        stamp = json.loads((directory / "data/cluster.json").read_text())["format"]
+        assert stamp == home.FORMAT_VERSION
 
 
 def in_the_log(data, statement, *values):
@@ -81,7 +83,8 @@ def test_a_newer_format_stops_the_server_with_a_clear_word(advance, tmp_path, au
     local = "--set", "http.tls_host=127.0.0.1"
     result = cairn.run("up", *ports, *few, *local, check=False, timeout_seconds=60)
     assert result.returncode == 1
-    assert "has format 99, and this release reads 1. Run the release that" in result.stderr
+    known = home.FORMAT_VERSION if advance is newer_directory else 1
+    assert f"has format 99, and this release reads {known}. Run the release that" in result.stderr
     assert "Traceback" not in result.stderr
     assert stored(cairn.data) == before
 

@@ -10,6 +10,7 @@ import contextlib
 import fcntl
 import hmac
 import os
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -19,7 +20,10 @@ from cairn.cluster.roster import Roster
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Of the directory and all that is in it. 2 added tables, so 1 opens as it is."""
+OLDEST_FORMAT = 1
+LOCK_RETRY_S = 0.05
 
 
 class SetupError(Exception):
@@ -75,7 +79,7 @@ class Home:
         text = self.charter_file.read_bytes()
         try:
             found = msgspec.json.decode(text, type=_Stamp).format
-            if found != FORMAT_VERSION:
+            if not OLDEST_FORMAT <= found <= FORMAT_VERSION:
                 raise SetupError(UnknownFormat(self.path, found, FORMAT_VERSION))
             return msgspec.json.decode(text, type=Charter)
         except msgspec.DecodeError as error:
@@ -104,6 +108,16 @@ class Home:
             )
             if new != old:
                 self.write_charter(new)
+
+    def stamp(self) -> None:
+        """Call before storing anything, so that no earlier release opens what it would misread."""
+        while self.read_charter().format < FORMAT_VERSION:
+            try:
+                with self._lock():
+                    stamped = msgspec.structs.replace(self.read_charter(), format=FORMAT_VERSION)
+                    self.write_charter(stamped)
+            except BlockingIOError:
+                time.sleep(LOCK_RETRY_S)
 
     def admin_secret(self) -> str:
         return self.admin_secret_file.read_text().strip()

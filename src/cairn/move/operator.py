@@ -74,8 +74,8 @@ class Operator:
             await _persist(lambda: peer.call(target.offer, terms, size), PAIRING_PATIENCE_S)
         except Unavailable as error:
             raise Refused(
-                "The new cluster is not running, cannot be reached, or has another pairing "
-                f"secret ({error})."
+                "The new cluster is not running, cannot be reached, runs another release, or has "
+                f"another pairing secret ({error})."
             ) from error
         row = (pairing.INVITATION_KEY, directory.encode(invitation))
         await self._request(lambda now: cutover.start(now, invitation.cluster_id), [row])

@@ -24,6 +24,7 @@ def run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> No
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     directory = NodeDirectory(home, name)
     directory.run.claim()
+    home.stamp()
 
     async def supervise() -> None:
         await Supervisor(home, name, directory, settings, loan).run()
