@@ -66,6 +66,7 @@ class Trial:
             await self._during("cutover", lambda: report(plan.old, "move", "cutover"))
             await self._stage("after")
             onlookers.is_running = False
+        progress(f"Fullest: {onlookers.fullest}. Trouble: {onlookers.trouble[:_EXAMPLES]}")
         nodes = (await report(plan.new, "status"))["nodes"]
         moved = replace(plan.target, urls=tuple(node["federation_url"] for node in nodes))
         wrong = await self._audit(Caller(moved, admin.token), before, since_ms)
@@ -125,9 +126,9 @@ class Trial:
     async def _audit(
         self, admin: Caller, before: dict[str, census.Entry], since_ms: int
     ) -> list[str]:
-        after, wrong = await asyncio.gather(self._census.take(admin), _verify(admin, list(before)))
-        progress("Every room is read")
-        wrong += census.differences(before, after, since_ms)
+        verifying = asyncio.create_task(_verify(admin, list(before)))
+        after = await self._census.take(admin)
+        wrong = list(census.differences(before, after, since_ms))
         if self._large:
             line = self._large[1].line
             state = after[line.room_id].state
@@ -136,7 +137,8 @@ class Trial:
                 for user, (event_id, _) in line.members.items()
                 if state.get((MEMBER, user), ("", 0))[0] != event_id
             ]
-        return wrong
+        progress(f"{len(wrong)} differences in {len(after)} rooms: {wrong[:_EXAMPLES]}")
+        return wrong + await verifying
 
 
 async def _verify(admin: Caller, rooms: list[str]) -> list[str]:
