@@ -19,7 +19,9 @@ ARCHIVES = sorted(KEEPSAKES.glob("*.tar.xz"))
 
 def unpack(archive, directory):
     with tarfile.open(archive) as files:
-        files.extractall(directory, filter="tar")
+        # Debian 12's Python has no filters.
+        files.extraction_filter = getattr(tarfile, "tar_filter", None)
+        files.extractall(directory)
     return json.loads((directory / "facts.json").read_text())
 
 
