@@ -8,7 +8,9 @@ large as the most that they ever held. So bytes go through those a slice at a ti
 import contextlib
 import ssl
 from collections.abc import Callable
+from functools import partial
 
+from cairn.api.handshakes import handshakes
 from cairn.api.wire import Connection, WireRequest
 from cairn.services.front import Front
 
@@ -29,7 +31,7 @@ class SecureConnection(Connection):
         super().__init__(front, begin, everyone)
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
-        self._is_agreed = False
+        self._is_greeted = self._is_agreed = False
 
     def write(self, data: bytes) -> None:
         if not self.is_open or self.transport.is_closing():
@@ -56,6 +58,19 @@ class SecureConnection(Connection):
         super().close()
 
     def data_received(self, data: bytes) -> None:
+        if self._is_greeted:
+            self._take(data)
+        else:
+            self._is_greeted = True
+            self.transport.pause_reading()
+            handshakes().join(partial(self._greet, data))
+
+    def _greet(self, data: bytes) -> None:
+        if not self.transport.is_closing():
+            self.transport.resume_reading()
+            self._take(data)
+
+    def _take(self, data: bytes) -> None:
         plain: list[bytes] = []
         is_over = False
         try:
