@@ -42,6 +42,8 @@ shows how the parts fit.
 | [resolution-by-conflict](resolution-by-conflict.md) | State resolution that reads only the conflict, and how it is compared with Synapse |
 | [incremental-resolution](incremental-resolution.md) | Resolving a fork of four days one event at a time |
 | [lagging-states](lagging-states.md) | Skipping resolution where senders only lag |
+| [bystanders](bystanders.md) | Leaving the members that a long fork only missed out of its resolution |
+| [lapsed-state](lapsed-state.md) | Dropping old topics without changing any resolution |
 | [compaction-at-scale](compaction-at-scale.md) | What a room of 2 million events showed: long resolutions, and history reads against live events |
 
 ## Federation and signing

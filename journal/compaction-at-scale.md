@@ -19,9 +19,7 @@ Two mistakes showed only at size. The first difference between two states paused
 the lock for 9.6 s. And while the large resolver was aside, the next event grew a smaller one into a second copy,
 which took 27 s. With both mended, the longest wait in the room was 2 s, against a calm 0.7 s.
 
-It does not make the work smaller, and the drain still misses 60 s. What would: most conflicted keys are one
-member's plain joins and leaves, changed on one side only. `resolution/lag.py` shows that such a chain needs no
-replay, but only for states that purely lag. Leaving such keys out of a general resolver was not built.
+It did not make the work smaller, and the drain still missed 60 s. [Bystanders](bystanders.md) did.
 
 ## Reads in key order
 
@@ -60,4 +58,4 @@ each refusal the next burst starts with no growth to foresee it by. So small bud
 | A join leaves out events whose keys cannot be fetched | As in Synapse. Old rooms are full of dead servers, so waiting would bar the join, and the resident's word for a key would let it forge. It is now logged |
 | A join's scratch file is outside the budget | A fault. It is now measured and capped |
 | Redacted bytes leave the disk | Searching the files found them in the embedded log's write-ahead file, which a quiet server never overwrote |
-| Other state never expires | Left. Every state event can be a late event's parent, so an old topic can win a later resolution, and dropping it needs a rule for what is then served |
+| Other state never expires | A fault, mended later: see [lapsed state](lapsed-state.md) |

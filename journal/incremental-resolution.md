@@ -46,5 +46,5 @@ comparing the long fork with one resolution done in full.
 
 ## What is left
 
-The first late event builds the resolver for the whole conflict, which takes tens of seconds at this size.
-See [compaction at scale](compaction-at-scale.md).
+The first late event built the resolver for the whole conflict, which took tens of seconds at this size.
+See [compaction at scale](compaction-at-scale.md), and then [bystanders](bystanders.md).
