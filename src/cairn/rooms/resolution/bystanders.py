@@ -73,8 +73,9 @@ class Bystanders:
         again = {self._history.get(new, key) for key in back}
         pairs = (pair for pair in replaced.items() if pair[0] not in again)
         later: Counter[int] = Counter()
-        for user, lineage in self._lineages.regular(pairs, is_whole=False):
-            member = self.members[user] = _Bystander(lineage.newest, replaced.pop(lineage.newest))
+        for lineage in self._lineages.regular(pairs, is_whole=False):
+            member = _Bystander(lineage.newest, replaced.pop(lineage.newest))
+            self.members[lineage.user] = member
             self._set_forms(member, lineage.forms)
             self.known_from = max(self.known_from, member.forked)
             for place in lineage.later:
@@ -92,8 +93,8 @@ class Bystanders:
         if self._has_read_pasts:
             return
         starts = (member.forked for member in list(self.members.values()) if member.forked)
-        for user, lineage in self._lineages.regular(((n, n) for n in starts), is_whole=True):
-            if (member := self.members.get(user)) is not None:
+        for lineage in self._lineages.regular(((n, n) for n in starts), is_whole=True):
+            if (member := self.members.get(lineage.user)) is not None:
                 self._set_forms(member, member.forms | lineage.forms)
                 member.is_whole = True
         self._has_read_pasts = True
@@ -113,6 +114,8 @@ class Bystanders:
         """Gives a member's value in the states that were away, and its events since."""
         member, node, key = self.members.pop(user), self._graph.node, (MEMBER, user)
         self._set_forms(member, 0)
+        if not self.members:
+            self.known_from = 0
         number, since = member.later, []
         while number != member.forked:
             self._tick()

@@ -8,7 +8,7 @@ Every resolution then takes them in that order. What is kept of an event is only
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from msgspec import Struct
 
@@ -19,7 +19,7 @@ from cairn.rooms.model import StateVersion
 
 WINDOW = 1024
 """Nodes are read this many numbers at a time, newest first, so each sealed block is read once."""
-MAX_FORMS = 1024
+MAX_SHAPES = 512
 UNREAD = "unread"
 
 
@@ -46,11 +46,23 @@ class Lineage(Struct, gc=False):
     """The form of each event after `forked`."""
     unread: int = 0
     """The event to read next, or 0."""
-    last_read: Node | None = None
-    cited: tuple[int, ...] = ()
-    """By that event, whose form is not known until the one before it is read."""
     has_met: bool = False
     """Whether the reading has got back to `forked`."""
+    user: str = ""
+    # Of the event that was read last. Keeping its node would give the collector much to walk.
+    origin_server_ts: int = 0
+    power_levels: int = 0
+    shape: "_Shape | None" = None
+
+
+class _Shape(Struct, gc=False):
+    """A form, but for what is not known until the event before it is read."""
+
+    membership: str | None
+    is_plain: bool
+    cited: tuple[int, ...]
+    places: dict[str | None, int]
+    """Of the forms, by `before`."""
 
 
 def net_changes(
@@ -77,14 +89,12 @@ class Lineages:
         """For each form, that of a member who has it."""
         self._graph = graph
         self._tick = tick
-        self._places: dict[tuple[object, ...], int] = {}
+        self._shapes: dict[tuple[str | None, bool, tuple[int, ...]], _Shape] = {}
         self._shared: set[int] = set()
         """Events that are known to be cited under other keys."""
         self._descends = cache(self._levels_descend)
 
-    def regular(
-        self, pairs: Iterable[tuple[int, int]], is_whole: bool
-    ) -> Iterator[tuple[str, Lineage]]:
+    def regular(self, pairs: Iterable[tuple[int, int]], is_whole: bool) -> Iterator[Lineage]:
         """The members who are, from a newest event back to a forked one, or else to their first."""
         windows: defaultdict[int, list[Lineage]] = defaultdict(list)
         for newest, forked in pairs:
@@ -95,60 +105,66 @@ class Lineages:
                 node_of = self._graph.window(window * WINDOW, (window + 1) * WINDOW)
             while waiting:
                 self._tick()
-                node = node_of((lineage := waiting.pop()).unread)
-                if not self._take(lineage, node):
+                lineage = waiting.pop()
+                if not self._take(lineage, node_of(lineage.unread)):
                     continue
                 goes_on = is_whole if lineage.has_met else lineage.unread >= lineage.forked
                 if lineage.unread and goes_on:
                     windows[lineage.unread // WINDOW].append(lineage)
-                elif (lineage.has_met or not lineage.forked) and self._add_form(
-                    lineage, node, UNREAD if lineage.unread else None
-                ):
-                    yield node.key[1], lineage
+                elif lineage.has_met or not lineage.forked:
+                    self._add_form(lineage, UNREAD if lineage.unread else None)
+                    yield lineage
             del windows[window]
 
     def _take(self, lineage: Lineage, node: Node) -> bool:
         """False if the event is irregular."""
-        if (following := lineage.last_read) is None:
-            if node.key[0] != MEMBER or self._graph.is_cited_across(node.key):
+        (kind, user), levels = node.key, node.power_levels
+        if lineage.shape is None:
+            lineage.user = user
+            if kind != MEMBER or self._graph.is_cited_across(node.key):
                 return False
-        elif not (
-            node.key == following.key
-            and node.origin_server_ts < following.origin_server_ts
-            and self._descends(following.power_levels, node.power_levels)
-            and self._add_form(lineage, following, node.membership)
+        elif (
+            user == lineage.user
+            and kind == MEMBER
+            and node.origin_server_ts < lineage.origin_server_ts
+            and (levels == lineage.power_levels or self._descends(lineage.power_levels, levels))
         ):
+            self._add_form(lineage, node.membership)
+        else:
             return False
         auth, shared = node.auth, self._shared
         cited = tuple(filter(shared.__contains__, auth))
-        if len(auth) - len(cited) > 1 or node.power_levels not in cited:
+        if len(auth) - len(cited) > 1 or levels not in cited:
             shared.update(each for each in auth if self._graph.node(each).key != node.key)
             cited = tuple(filter(shared.__contains__, auth))
+        shape = self._shapes.get((node.membership, node.is_plain, cited))
+        lineage.shape = shape or self._new_shape(node, cited)
+        lineage.origin_server_ts, lineage.power_levels = node.origin_server_ts, levels
         lineage.has_met |= lineage.unread == lineage.forked
         # If the one that is left is under another key after all, reading it will show that.
-        lineage.unread, lineage.last_read, lineage.cited = sum(auth) - sum(cited), node, cited
-        return True
+        lineage.unread = sum(auth) - sum(cited)
+        return lineage.shape is not None
 
-    def _add_form(self, lineage: Lineage, node: Node, before: str | None) -> bool:
-        form = node.membership, node.is_plain, lineage.cited, before
-        place = self._places.get(form)
-        if place is None and (place := self._new_place(Form(*form), node)) is None:
-            return False
+    def _new_shape(self, node: Node, cited: tuple[int, ...]) -> _Shape | None:
+        """None unless it can be judged without its body (see `outline_of`)."""
+        senders = sum(self._graph.node(each).key[0] == MEMBER for each in cited)
+        is_removal = node.membership in ("ban", "leave") and senders == 1
+        is_known = node.power_levels and (node.is_plain or is_removal)
+        if not is_known or len(self._shapes) >= MAX_SHAPES:
+            return None
+        shape = _Shape(node.membership, node.is_plain, cited, {})
+        self._shapes[node.membership, node.is_plain, cited] = shape
+        return shape
+
+    def _add_form(self, lineage: Lineage, before: str | None) -> None:
+        shape = cast(_Shape, lineage.shape)
+        if (place := shape.places.get(before)) is None:
+            place = shape.places[before] = len(self.forms)
+            self.forms.append(Form(shape.membership, shape.is_plain, shape.cited, before))
+            self.servers.append(lineage.user.partition(":")[2])
         lineage.forms |= 1 << place
         if not lineage.has_met:
             lineage.later += (place,)
-        return True
-
-    def _new_place(self, form: Form, node: Node) -> int | None:
-        """None unless it can be judged without its body (see `outline_of`)."""
-        senders = sum(self._graph.node(cited).key[0] == MEMBER for cited in form.cited)
-        is_removal = form.membership in ("ban", "leave") and senders == 1
-        if not (node.power_levels and (form.is_plain or is_removal)) or len(self.forms) > MAX_FORMS:
-            return None
-        self._places[form] = len(self.forms)
-        self.forms.append(form)
-        self.servers.append(node.key[1].partition(":")[2])
-        return self._places[form]
 
     def _levels_descend(self, levels: int, ancestor: int) -> bool:
         while levels > ancestor:

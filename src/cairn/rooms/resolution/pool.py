@@ -165,7 +165,7 @@ class Resolvers:
             self._patient, shard.call.is_background = None, True
             shard.release(self._lock)
         with shard.lock(resolver.bystanders):
-            resolver.bystanders.read_pasts()
+            resolver.read_pasts()
         if is_patient:
             shard.call.is_background = False
             shard.acquire(self._lock)
@@ -173,8 +173,11 @@ class Resolvers:
 
     def _update(self, resolver: Resolver, states: set[StateVersion], base: int | None) -> None:
         shard = self._shard
-        if self._patient is shard.call:
-            self._updating = shard.call, resolver, self._ticks + LONG_TICKS
+        call, was_background = shard.call, shard.call.is_background
+        if self._patient is call:
+            self._updating = call, resolver, self._ticks + LONG_TICKS
+        # While it has the lock, live events may be waiting for each of its reads.
+        call.is_background = False
         try:
             if base is not None:
                 resolver.leap(base)
@@ -187,6 +190,7 @@ class Resolvers:
                     self._keep(resolver)
                 raise _Overtaken
         finally:
+            call.is_background = was_background
             if self._aside.pop(resolver, None) is None:
                 self._updating = None
             else:

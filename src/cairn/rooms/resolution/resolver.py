@@ -76,7 +76,7 @@ class Resolver:
     @property
     def lacks_pasts(self) -> bool:
         """If so, bystanders' older events may descend from a conflicted one: there is no result."""
-        known_from = self.bystanders.known_from if self.bystanders.members else 0
+        known_from = self.bystanders.known_from
         conflicts = (self.conflicted.get(key, ()) for key in self._cited_conflicts)
         return self._kind is Resolution.V2_1 and any(n < known_from for n in chain(*conflicts))
 
@@ -108,6 +108,11 @@ class Resolver:
             for fork in self.forks:
                 fork.is_away = False
         self.size = len(self.conflicted) + len(self.forks[0].values) + self._absence
+
+    def read_pasts(self) -> None:
+        """Needs only the lock on `bystanders`. It fetches the others' pasts too, for the walk."""
+        self.bystanders.read_pasts()
+        self._graph.closure(list(self._conflicted_events))
 
     def changes_from(self, fork: Fork) -> dict[StateKey, int]:
         """What turns one of the states into the result. Only the full set's keys can differ."""
@@ -141,7 +146,7 @@ class Resolver:
             self._subgraph.toggle_root(*citation)
             self._power.toggle_root(*citation)
         if self._kind is Resolution.V2_1:
-            changed |= self._subgraph.update(changed)
+            changed |= self._subgraph.update(changed, self.bystanders.known_from)
         for number in crossed:
             self._tick()
             if len({fork.count(number) > 0 for fork in self.forks}) > 1:

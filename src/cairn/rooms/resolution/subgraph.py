@@ -45,8 +45,11 @@ class Subgraph:
         if self._citers.toggle(cited, citer):
             self._woken.append(cited)
 
-    def update(self, changed: Iterable[int]) -> set[int]:
-        """Given the events that became or ceased to be conflicted, gives the members that did."""
+    def update(self, changed: Iterable[int], lowest: int) -> set[int]:
+        """Given the events that became or ceased to be conflicted, gives the members that did.
+
+        They are exact unless a cited event below `lowest` is conflicted, where the walk stops.
+        """
         changed = sorted(changed)
         for number in changed:
             self._tick()
@@ -59,7 +62,7 @@ class Subgraph:
                 self._woken += self._beneath.pop(key, ())
             if self._graph.is_cited_across(key):
                 self._sources.add(number)
-        before, self._floor = self._floor, min((self._cited_floor, *self._sources))
+        before, self._floor = self._floor, max(lowest, min((self._cited_floor, *self._sources)))
         if self._floor < before:
             self._woken += (number for each in self._beneath.values() for number in each)
             self._beneath.clear()
