@@ -4,12 +4,12 @@
 written that "the limit is waiting, not CPU", because no process was full, and that the cure was
 [a log of our own](commit-log.md).
 
-**That was wrong.** We had added up only our own processes. A count of everything on each machine, at 1,300 events/s
+**That was wrong.** We had added up only our own processes. A count of everything on each machine, at about 1,300 events/s
 on ten of them, showed them three quarters busy:
 
 | | Fronts | Shard workers | etcd | The network's tunnels and kernel threads |
 |---|---|---|---|---|
-| Cores, all machines together | 7.2 | 5.8 | 5.6 | 9.6 |
+| Cores, all machines together | 7.2 | 6.0 | 5.6 | 9.8 |
 
 A worker that handled 40 events a second used a fifth of a core. The cost followed packets and wake-ups, and not
 events: 24 workers each committed about 25 times a second, beat three times and read six times, and each of those

@@ -21,6 +21,6 @@ tour the cluster for ever. When all workers are late, none is later than most, s
 - The first rule waited 6 s. Neighbours on the hosts came and went about that fast, and the one stage in which it moved
   shards had the worst p99 of seven (1,462 ms, though the scribe was also off). It waits 8 s now, which is still a guess.
 - The leader's machine does not look late until every commit in the cluster is slow, and then every worker is. So that
-  case is a rule of its own. It cut the median commit at 20,000/s from 87 ms to 25 (see [the scribe](one-scribe.md)).
+  case is a rule of its own. Together with more groups in flight, it cut the median commit at 20,000/s from 87 ms to 25 (see [the scribe](one-scribe.md)).
 
 We could not measure the gain from shedding alone: the noise between stages was as large as any effect.
