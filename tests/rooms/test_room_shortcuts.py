@@ -5,12 +5,14 @@ import json
 import pytest
 
 from cairn.protocol.errors import MatrixError
-from cairn.rooms import event_store, upkeep
+from cairn.rooms import event_store, schema, upkeep
 from cairn.rooms.client import catch_up, live, receipts
 from cairn.rooms.client.gists import GISTS
 from cairn.rooms.client.news import View, Viewer
 from cairn.rooms.client.standing import standing_of
 from cairn.rooms.client.updates import Line, Receipt
+from cairn.rooms.compaction import cutting
+from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.history import LAST_TRUNK_VERSION
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room, room_ids
@@ -204,3 +206,28 @@ def test_a_flood_of_receipts_is_readable_at_once_and_saved_when_trimmed(on_shard
         assert len(list(receipts.RECEIPTS.after(the_room(shard), 0))) == 6
 
     on_shard(flood, after_failover)
+
+
+def test_what_happens_while_a_cut_copies_its_pins_still_counts(on_shard, monkeypatch):
+    said, holding = [], cutting._holding
+
+    def overtaken(room):
+        if schema.PINNED.get(room.shard, room.events.key(said[-1].number)):
+            with room.writing():
+                room.send(ADA, "m.room.redaction", {"redacts": said[-1].event.event_id})
+                room.pin([said[3].event.event_id], 60)
+        return holding(room)
+
+    def cut(shard):
+        room = new_room(shard)
+        said.extend(say(room, f"secret {number}") for number in range(10))
+        monkeypatch.setattr(cutting, "_holding", overtaken)
+        compact_room(shard, room.room_id)
+
+    def check(shard):
+        room = the_room(shard)
+        assert room.entry(said[-1].number).event.content == {}
+        held = [number for number, entry in enumerate(said) if room.entry(entry.number)]
+        assert held == [1, 2, 3, 7, 8, 9]
+
+    on_shard(cut, check)

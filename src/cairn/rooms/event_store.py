@@ -270,9 +270,10 @@ class EventStore:
     def replace_body(self, record: Record, event: Event) -> None:
         """Overwrite a body that we hold, so that the old bytes leave the disk."""
         key = self.key(record.number)
-        if record.number > self._head.cut or record.flags & KEPT:
+        is_in_table = record.number > self._head.cut or record.flags & KEPT
+        if is_in_table:
             _BODIES[record.flags & KIND].overwrite(self._shard, key, self._body(event))
-        else:
+        if not is_in_table or schema.PINNED.get(self._shard, key) is not None:
             schema.PINNED.put(self._shard, key, self._body(event))
         _events.put(self._owner + record.number, event)
 

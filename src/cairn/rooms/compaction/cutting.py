@@ -53,25 +53,24 @@ def make_cut(room: Room, cut: int) -> Checkpoint:
     previous, state = room.checkpoint, room.events.kept_record(cut).current
     extremities = _extremities_at(room, cut, previous)
     digest, size = _digest(room, state, previous)
-    # Once before the room is held, so that the blocks which this reads are at hand by then.
-    for number in sorted(pins.needed(room, cut, extremities)):
-        room.entry(number)
-        room.shard.pause()
+    needs, held = pins.Needs(room, cut, extremities), set(pins.held(room))
+    pinned = _pin(room, needs.more(), held)
+    extremity_ids = tuple(sorted(map(room.event_id, extremities)))
     with _holding(room):
         checkpoint = Checkpoint(
             room_id=room.room_id,
             number=room.head.checkpoints + 1,
             cut=cut,
             state=state,
-            extremities=tuple(sorted(map(room.event_id, extremities))),
+            extremities=extremity_ids,
             state_digest=digest,
             state_events=size,
             created_ts=now_ms(),
             previous=None if previous is None else checkpoints.hash_of(previous),
         )
-        pinned = _pin(room, pins.needed(room, cut, extremities))
+        pinned |= _pin(room, needs.more(), held)
         _commit(room, checkpoint)
-        for number in set(pins.held(room)) - pinned:
+        for number in held - pinned:
             schema.PINNED.delete(room.shard, room.events.key(number))
     sweep(room)
     return checkpoint
@@ -152,9 +151,10 @@ def _digest(room: Room, state: StateVersion, previous: Checkpoint | None) -> tup
     return digest_of(room, state)
 
 
-def _pin(room: Room, numbers: set[int]) -> set[int]:
-    pinned = set()
-    for record in filter(None, map(room.events.record, sorted(numbers))):
+def _pin(room: Room, numbers: set[int], held: set[int]) -> set[int]:
+    """A copy that is made ahead of the cut is kept up to date by `replace_body`."""
+    pinned = {number for number in numbers & held if number <= room.head.cut}
+    for record in filter(None, map(room.events.record, sorted(numbers - pinned))):
         if not record.flags & KEPT and (body := room.events.stored_body(record)) is not None:
             schema.PINNED.put(room.shard, room.events.key(record.number), body)
             pinned.add(record.number)

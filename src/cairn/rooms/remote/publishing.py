@@ -42,24 +42,32 @@ def _track_servers(room: Room, changes: list[StateChange]) -> None:
             )
 
 
-def _parents_owed(room: Room) -> Iterator[str]:
+class _ParentsOwed:
     """A peer has our own events from the log, in order. Those of others it may have to fetch.
 
     It asks for them by naming their child, which must therefore stay too.
     """
-    ours = set()
-    for event, late in room.shard.local(OutboundLog).events_overdue(room.room_id):
-        if server_of(event.sender) == room.shard.server_name:
-            ours.add(event.event_id)
-        for parent in event.prev_events if late else ():
-            if parent not in ours and isinstance(found := room.lookup(parent), Found):
-                server = server_of(found.entry.event.sender)
-                if server != room.shard.server_name and late != {server}:
-                    yield from (parent, event.event_id)
-        room.shard.pause()
+
+    def __init__(self, room: Room) -> None:
+        self._room = room
+        self._read_to = 0
+        self._ours: set[str] = set()
+
+    def __call__(self) -> Iterator[str]:
+        room, log = self._room, self._room.shard.local(OutboundLog)
+        after, self._read_to = self._read_to, log.head
+        for event, late in log.events_overdue(room.room_id, after):
+            if server_of(event.sender) == room.shard.server_name:
+                self._ours.add(event.event_id)
+            for parent in event.prev_events if late else ():
+                if parent not in self._ours and isinstance(found := room.lookup(parent), Found):
+                    server = server_of(found.entry.event.sender)
+                    if server != room.shard.server_name and late != {server}:
+                        yield from (parent, event.event_id)
+            room.shard.pause()
 
 
-pins.OWED.append(_parents_owed)
+pins.OWED.append(_ParentsOwed)
 
 
 def _is_relayed(room: Room, event: Event) -> bool:
