@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import os
 import random
 import time
 from dataclasses import dataclass, field
@@ -29,6 +30,7 @@ MAX_WAIT_SECONDS = 20
 HISTORY_EVENTS, MISSING_EVENTS = 100, 20
 """What Synapse asks for, or gives, at a time."""
 KEPT_SHARE = 0.025
+LOWEST_PRIORITY = 19
 
 
 @dataclass(frozen=True, slots=True)
@@ -158,6 +160,8 @@ async def _ask(plan: _Plan, federation: Federation, server: RemoteServer) -> _As
     """All ask as the compaction starts, and all again the moment that it ends."""
     asked, link, rng = _Asked(), federation.link(server), random.Random(server.name)
     link.patience_seconds = 0
+    # Else the askers keep the process that offers and times the ingest from running.
+    os.setpriority(os.PRIO_PROCESS, 0, LOWEST_PRIORITY)
     plan.signals.give("ready")
     if server.name in plan.onlookers:
         return asked
