@@ -26,11 +26,17 @@ class Ballast:
         self._world = world
         self._token = token
         self._rooms: list[str] = []
-        self._sent = 0
+        self._lanes: dict[int, tuple[str, int]] = {}
+        """The room that each is filling, and how many messages that has."""
 
     async def load(self) -> None:
-        while await self._share_in_use() < _FIRST_SHARE:
-            await self._send(_BURST)
+        """A room takes only so much at a time, so a larger cluster is filled through more."""
+
+        async def fill(lane: int) -> None:
+            while await self._share_in_use() < _FIRST_SHARE:
+                await self._send(_BURST, lane)
+
+        await asyncio.gather(*map(fill, range(1 + len(self._world.doors.urls) // 3)))
 
     async def keep_loading(self) -> None:
         """At a pace that leaves messages time to come of age."""
@@ -59,15 +65,17 @@ class Ballast:
         disk, logs = reply.json, reply.json["layers"]["logs"]
         return disk["disk_bytes"] - logs, disk["usable_bytes"] - logs
 
-    async def _send(self, count: int) -> None:
+    async def _send(self, count: int, lane: int = 0) -> None:
         world, who = self._world, self._porter
-        if self._sent >= len(self._rooms) * (ROOM_MESSAGES - _BURST):
-            self._rooms.append((await world.ask(who, "POST", "/createRoom", {})).json["room_id"])
-        self._sent += count
+        room, sent = self._lanes.get(lane, ("", ROOM_MESSAGES))
+        if sent + count > ROOM_MESSAGES:
+            room, sent = (await world.ask(who, "POST", "/createRoom", {})).json["room_id"], 0
+            self._rooms.append(room)
+        self._lanes[lane] = (room, sent + count)
 
         async def send() -> None:
             text = base64.b64encode(world.rng.randbytes(_MESSAGE_BYTES)).decode()
-            path = path_of("rooms", self._rooms[-1], "send", "m.room.message", world.fresh_name())
+            path = path_of("rooms", room, "send", "m.room.message", world.fresh_name())
             await world.ask(who, "PUT", path, {"msgtype": "m.text", "body": text})
 
         await asyncio.gather(*(send() for _ in range(count)))
