@@ -64,6 +64,21 @@ def _strike_processes(rig: Rig) -> None:
             rig.linger(1, 4)
 
 
+def _strike_supervisor(rig: Rig) -> None:
+    """The one beside etcd's leader, through which all commits pass. Its workers are left alone."""
+    node = rig.leader()
+    supervisor = [psutil.Process(node.pid)]
+    with rig.fault("pause and kill the leader's supervisor", [node]):
+        send_signal(supervisor, signal.SIGSTOP)
+        rig.linger(3, 8)
+        send_signal(supervisor, signal.SIGCONT)
+        rig.linger(1, 4)
+        send_signal(supervisor, signal.SIGKILL)
+        rig.linger()
+        rig.cluster.kill(node)
+        rig.cluster.restart(node)
+
+
 def _storm(rig: Rig) -> None:
     """Nodes die with no regard for the majority, and often before they have rejoined."""
     with rig.fault("storm of kills"):
@@ -186,6 +201,7 @@ FAULTS: dict[str, Fault] = {
     "stutter": _stutter,
     "drain": _drain,
     "processes": _strike_processes,
+    "supervisor": _strike_supervisor,
     "storm": _storm,
     "kill-leader": lambda rig: _kill(rig, "kill leader", [rig.leader()]),
     "pause-leader": lambda rig: _pause(rig, "pause leader", [rig.leader()]),
