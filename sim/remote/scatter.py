@@ -3,6 +3,8 @@
 import asyncio
 import gc
 import multiprocessing
+import os
+import ssl
 import traceback
 from collections.abc import Awaitable, Callable, Sequence
 from multiprocessing.connection import Connection
@@ -17,6 +19,8 @@ from sim.target import Target
 
 _Result = TypeVar("_Result")
 Script = Callable[[Federation, RemoteServer], Awaitable[_Result]]
+
+ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)  # OpenSSL sets itself up once, and not in every child.
 
 
 class ScriptError(RuntimeError):
@@ -69,6 +73,14 @@ def _receive(pipe: Connection) -> Any:
     return reply
 
 
+async def _readable(pipe: Connection) -> None:
+    loop, ready = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(pipe.fileno(), ready.set)
+    await ready.wait()
+    loop.remove_reader(pipe.fileno())
+    os.set_blocking(pipe.fileno(), True)
+
+
 def _host(
     pipe: Connection,
     script: Script[object],
@@ -81,9 +93,10 @@ def _host(
         with Federation(identity, target, seed=seed) as federation:
             servers = [await federation.add_server(name) for name in names]
             pipe.send(None)
-            await asyncio.to_thread(pipe.recv)
+            await _readable(pipe)
+            pipe.recv()
             pipe.send(await asyncio.gather(*(script(federation, server) for server in servers)))
-            await asyncio.to_thread(pipe.poll, None)
+            await _readable(pipe)
 
     gc.freeze()  # A collection would write to every page that is shared with the parent.
     try:

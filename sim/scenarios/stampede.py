@@ -58,7 +58,8 @@ class _Plan:
     """No event from this place in the ledger on may be compacted."""
     notary: Notary
     signals: rig.Signals
-    onlookers: frozenset[str]
+    last_asker: str
+    """Servers whose names sort after this one only listen."""
 
 
 @dataclass(slots=True)
@@ -78,8 +79,8 @@ async def run(setting: Setting, size: Size) -> Outcome:
         target, total = Target.of(copy.server), len(copy.ledger)
         names, kept = await _admit(copy, size.askers + size.onlookers), int(total * KEPT_SHARE)
         signals, notary = rig.Signals(copy.server.directory / "signals"), await Notary.of(target)
-        safe_from, onlookers = total - kept // 2, frozenset(names[size.askers :])
-        plan = _Plan(copy.seed.line.room_id, copy.ledger, safe_from, notary, signals, onlookers)
+        safe_from, last_asker = total - kept // 2, sorted(names)[size.askers - 1]
+        plan = _Plan(copy.seed.line.room_id, copy.ledger, safe_from, notary, signals, last_asker)
         script, identity = functools.partial(_ask, plan), copy.server.authority.issue()
         asking = asyncio.create_task(
             asyncio.to_thread(
@@ -163,7 +164,7 @@ async def _ask(plan: _Plan, federation: Federation, server: RemoteServer) -> _As
     # Else the askers keep the process that offers and times the ingest from running.
     os.setpriority(os.PRIO_PROCESS, 0, LOWEST_PRIORITY)
     plan.signals.give("ready")
-    if server.name in plan.onlookers:
+    if server.name > plan.last_asker:
         return asked
     for signal in ("compacting", "compacted"):
         await plan.signals.wait(signal)
