@@ -174,3 +174,18 @@ def test_a_late_change_of_power_levels_replays_no_bystander(on_shard, version):
         assert len(kept._replay.steps) < 20
 
     on_shard(work)
+
+
+def test_a_fork_among_the_late_events_wakes_no_bystander(on_shard):
+    def work(shard):
+        room = new_room(shard)
+        late, other, main = Branch(room), Branch(room), Branch(room)
+        receive(room, *map(main.member, USERS), main.member(USERS[0], "ban", ADA))
+        receive(room, late.member(BEN), other.member(CY))
+        (kept,) = room.resolvers._resolvers
+        receive(room, late.say(also=other.parents))
+        assert state_ids(room) == full_resolution(room)
+        assert kept in room.resolvers._resolvers
+        assert len(kept.bystanders.members) >= len(USERS) - 1
+
+    on_shard(work)

@@ -117,10 +117,13 @@ class Bystanders:
         if not self.members:
             self.known_from = 0
         number, since = member.later, []
-        while number != member.forked:
+        while number:
             self._tick()
             since.append(number)
-            number = next((cited for cited in node(number).auth if node(cited).key == key), 0)
+            # The forked event is not read here: many may wake at once, and those lie far apart.
+            if member.forked in (auth := node(number).auth):
+                break
+            number = next((cited for cited in auth if node(cited).key == key), 0)
         return member.forked, since
 
     def changed_roots(self) -> list[tuple[int, int]]:

@@ -132,29 +132,30 @@ class Lineages:
             self._add_form(lineage, node.membership)
         else:
             return False
-        auth, shared = node.auth, self._shared
-        cited = tuple(filter(shared.__contains__, auth))
-        if len(auth) - len(cited) > 1 or levels not in cited:
-            shared.update(each for each in auth if self._graph.node(each).key != node.key)
-            cited = tuple(filter(shared.__contains__, auth))
+        auth = node.auth
+        cited = tuple(filter(self._shared.__contains__, auth))
         shape = self._shapes.get((node.membership, node.is_plain, cited))
-        lineage.shape = shape or self._new_shape(node, cited)
+        if (shape is None or len(auth) - len(cited) > 1) and not (shape := self._learn(node)):
+            return False
+        lineage.shape = shape
         lineage.origin_server_ts, lineage.power_levels = node.origin_server_ts, levels
         lineage.has_met |= lineage.unread == lineage.forked
         # If the one that is left is under another key after all, reading it will show that.
-        lineage.unread = sum(auth) - sum(cited)
-        return lineage.shape is not None
+        lineage.unread = sum(auth) - sum(shape.cited)
+        return True
 
-    def _new_shape(self, node: Node, cited: tuple[int, ...]) -> _Shape | None:
+    def _learn(self, node: Node) -> _Shape | None:
         """None unless it can be judged without its body (see `outline_of`)."""
-        senders = sum(self._graph.node(each).key[0] == MEMBER for each in cited)
-        is_removal = node.membership in ("ban", "leave") and senders == 1
-        is_known = node.power_levels and (node.is_plain or is_removal)
-        if not is_known or len(self._shapes) >= MAX_SHAPES:
+        if not node.power_levels or not (node.is_plain or node.membership in ("ban", "leave")):
             return None
+        keys = {each: self._graph.node(each).key for each in node.auth}
+        cited = tuple(each for each in node.auth if keys[each] != node.key)
+        senders = sum(keys[each][0] == MEMBER for each in cited)
+        if senders != (0 if node.is_plain else 1) or len(self._shapes) >= MAX_SHAPES:
+            return None
+        self._shared.update(cited)
         shape = _Shape(node.membership, node.is_plain, cited, {})
-        self._shapes[node.membership, node.is_plain, cited] = shape
-        return shape
+        return self._shapes.setdefault((node.membership, node.is_plain, cited), shape)
 
     def _add_form(self, lineage: Lineage, before: str | None) -> None:
         shape = cast(_Shape, lineage.shape)

@@ -84,7 +84,9 @@ class Resolver:
         """Roughly how many changes `update` would have to follow."""
         held, distance = {fork.version for fork in self.forks}, self._history.distance
         arriving = sum(min(distance(old, new) for old in held) for new in states - held)
-        return arriving + sum(min(distance(old, new) for new in states) for old in held - states)
+        leaving = sum(min(distance(old, new) for new in states) for old in held - states)
+        # A fork that went that far would wake the bystanders, whom the next question needs.
+        return arriving + leaving + (self._absence if 2 * leaving > self._absence else 0)
 
     def leap(self, base: StateVersion) -> None:
         """Before the first update, make a fork for states that left the trunk long ago."""
