@@ -73,6 +73,7 @@ class Gate:
         self._front = front
         self._router = router
         self._usher = usher
+        self._loop = asyncio.get_running_loop()
         self._reads: set[asyncio.Task[object]] = set()
         self._dropped: set[asyncio.Task[object]] = set()
         self._writes: set[object] = set()
@@ -101,7 +102,7 @@ class Gate:
 
     async def _serve(self, request: Request) -> Answer | None:
         """None if the server moved meanwhile, and the request should follow it."""
-        task = asyncio.current_task()
+        task = asyncio.current_task(self._loop)
         if task is None:
             raise RuntimeError("A request needs a task")
         write = object()

@@ -9,7 +9,7 @@
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import lru_cache
 from typing import Any, TypeVar
 from urllib.parse import unquote_plus
 
@@ -22,6 +22,10 @@ from cairn.services.front import Front
 T = TypeVar("T")
 
 MAX_JSON_BYTES = 1 << 20
+MAX_REMEMBERED_CHARS = 2048
+
+_unquote_again = lru_cache(maxsize=256)(unquote_plus)
+"""Clients repeat the same inline filter in every `/sync`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,6 +48,7 @@ class Request(ABC):
     path: str
     """As sent, still percent-encoded."""
     query_string: str
+    _query: dict[str, list[str]] | None = None
 
     @abstractmethod
     def header(self, name: str) -> str | None:
@@ -61,18 +66,21 @@ class Request(ABC):
     def chunks(self) -> AsyncIterator[bytes]:
         """The body as it arrives."""
 
-    @cached_property
+    @property
     def query(self) -> dict[str, list[str]]:
-        found: dict[str, list[str]] = {}
-        for field in filter(None, self.query_string.split("&")):
-            name, _, value = field.partition("=")
-            if "%" in field or "+" in field:
-                name, value = unquote_plus(name), unquote_plus(value)
-            found.setdefault(name, []).append(value)
-        return found
+        if self._query is None:
+            self._query = {}
+            for field in filter(None, self.query_string.split("&")):
+                name, _, value = field.partition("=")
+                if "%" in field or "+" in field:
+                    unquote = _unquote_again if len(field) < MAX_REMEMBERED_CHARS else unquote_plus
+                    name, value = unquote(name), unquote(value)
+                self._query.setdefault(name, []).append(value)
+        return self._query
 
     def param(self, name: str) -> str | None:
-        return self.query[name][0] if name in self.query else None
+        values = (self._query or self.query).get(name)
+        return values[0] if values else None
 
     def required(self, name: str) -> str:
         if name not in self.query:

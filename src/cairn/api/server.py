@@ -55,6 +55,7 @@ class HttpServer:
             context.load_cert_chain(*tls)
             context.set_alpn_protocols(["http/1.1"])
             context.options |= ssl.OP_NO_RENEGOTIATION
+            context.num_tickets = 1  # One resumes only at this front, so a second is seldom used.
         self._tasks.spawn(self._listen(socket.socket(fileno=listener.detach()), context))
 
     async def drain(self, patience_s: float) -> None:

@@ -29,6 +29,8 @@ class SyncSettings(Section, frozen=True):
 class Pacer:
     def __init__(self, settings: SyncSettings) -> None:
         rate = settings.prompt_replies_per_second
+        self.loop = asyncio.get_running_loop()
+        """Kept, as asking for it is a system call."""
         self._hold_s = float(settings.longest_hold)
         self._credit = Credit(rate, rate)
         self._held: deque[tuple[float, asyncio.Future[None]]] = deque()
@@ -44,7 +46,7 @@ class Pacer:
             waiter.set_result(None)
             return
         if not self._held:
-            asyncio.get_running_loop().call_later(TICK_S, self._tick)
+            self.loop.call_later(TICK_S, self._tick)
         self._held.append((news_at + self._hold_s, waiter))
 
     def _tick(self) -> None:
@@ -56,4 +58,4 @@ class Pacer:
             if not waiter.done():
                 waiter.set_result(None)
         if held:
-            asyncio.get_running_loop().call_later(TICK_S if left else 0, self._tick)
+            self.loop.call_later(TICK_S if left else 0, self._tick)

@@ -52,7 +52,7 @@ class Watcher:
         """Return when there may be news and its turn has come, or after the timeout."""
         if self.hub.is_stopping or (self._news_at and self.hub.pacer.admits()):
             return
-        loop = asyncio.get_running_loop()
+        loop = self.hub.pacer.loop
         waiter = self._waiter = loop.create_future()
         timer = loop.call_later(timeout_s, _finish, waiter)
         if self._news_at:
