@@ -12,17 +12,14 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
-from functools import lru_cache
 
 from lru import LRU
-from xxhash import xxh3_64_intdigest
 
 from cairn.cluster.connection import pack
 from cairn.cluster.roster import NodeEntry
 from cairn.cluster.rpc import Dialer, remote
 from cairn.services.front import Front
 from cairn.services.site import Site
-from cairn.services.sync.pacer import SyncSettings
 from cairn.services.sync.reply import next_batch_in
 from cairn.services.sync.sessions import SyncRequest, Syncs, mark_of
 from cairn.services.sync.tokens import ISSUER, parse_token
@@ -88,8 +85,6 @@ class Homes:
     def __init__(self, front: Front) -> None:
         self._front = front
         self._syncs = front.service(Syncs)
-        self._policy = front.settings.of(SyncSettings).home
-        self._marks: tuple[int, ...] = ()
         self._addresses: dict[int, str] = {}
         """Of the other live fronts, by their marks."""
         self._guests: LRU[tuple[str, str], tuple[int, float, int]] = LRU(MAX_GUESTS)
@@ -98,12 +93,7 @@ class Homes:
         front.tasks.repeat(self._follow_view, REFRESH_INTERVAL_S)
 
     async def sync(self, request: SyncRequest) -> bytes:
-        if self._policy == "member":
-            if address := self._addresses.get(_home_of(request.user_id, self._marks)):
-                with suppress(Unavailable):
-                    return await pass_on(self._front.cluster.dialer, address, request)
-            return await self._syncs.sync(request)
-        if request.since is None or self._policy == "none" or self._syncs.continues(request):
+        if request.since is None or self._syncs.continues(request):
             return await self._syncs.sync(request)
         token = parse_token(request.since, self._front.cluster.shard_count)
         address = self._addresses.get(token.streams.get(ISSUER, 0))
@@ -131,14 +121,8 @@ class Homes:
     def _refresh(self) -> None:
         roster, self._addresses = self._front.service(Site).access.charter.roster, {}
         nodes = {node.name: node for node in roster.nodes}
-        self._marks = tuple(map(mark_of, self._front.cluster.view.fronts()))
         for name in self._front.cluster.view.fronts():
             node, _, index = name.rpartition("/front")
             is_other = name != self._front.name and node in nodes
             if is_other and (address := host_address(nodes[node], int(index))):
                 self._addresses[mark_of(name)] = address
-
-
-@lru_cache(maxsize=MAX_GUESTS)
-def _home_of(user_id: str, marks: tuple[int, ...]) -> int:
-    return max(marks, key=lambda mark: xxh3_64_intdigest(user_id.encode(), mark), default=0)

@@ -7,7 +7,7 @@ replies are few, and past that rate holds each for a moment, in which more news 
 import asyncio
 import time
 from collections import deque
-from typing import ClassVar, Literal
+from typing import ClassVar
 
 from cairn.cluster.settings import Seconds, Section
 from cairn.services.credit import Credit
@@ -23,7 +23,6 @@ class SyncSettings(Section, frozen=True):
     prompt_replies_per_second: int = 200
     """How many long-polls a front worker answers each second without holding them."""
     longest_hold: Seconds = Seconds(0.45)
-    home: Literal["none", "member", "issuer"] = "issuer"
 
 
 class Pacer:
