@@ -159,13 +159,13 @@ async def _admit(copy: Copy, count: int) -> list[str]:
 
 async def _ask(plan: _Plan, federation: Federation, server: RemoteServer) -> _Asked:
     """All ask as the compaction starts, and all again the moment that it ends."""
+    if server.name > plan.last_asker:
+        return _Asked()
     asked, link, rng = _Asked(), federation.link(server), random.Random(server.name)
     link.patience_seconds = 0
     # Else the askers keep the process that offers and times the ingest from running.
     os.setpriority(os.PRIO_PROCESS, 0, LOWEST_PRIORITY)
     plan.signals.give("ready")
-    if server.name > plan.last_asker:
-        return asked
     for signal in ("compacting", "compacted"):
         await plan.signals.wait(signal)
         sides = [(HISTORY_EVENTS, plan.safe_from), (plan.safe_from, len(plan.ledger))]
