@@ -17,6 +17,18 @@ code does not slow the load. Judging inline, as `everyday` does, was only reason
 old events, and has no conflicting state. The oracle needs every event. The price is scale: the checker
 is one process. At 250 events/s on a busy machine it passed, but with a p99 of 11 s before any fault.
 
+**And `everyday` beside it.** The fleet's report is part of the verdict, and it found a fault that the checker's
+own traffic had never met (below). Two things had to be arranged. Its readers count a compacted event as
+undelivered, so compaction by hand leaves its rooms a number of events, worth 90 s of the busiest. An age would
+have been simpler, but a clock that jumps two hours makes every event old (only reasoned about). And its clients
+gave up after 60 s, which is also how long they waited on a connection that a power cut had left open. They get
+the checker's 240 s, and a write is repeated after 5 s.
+
+**The budget is pressed with messages.** Uploads were tried first, as they fill a disk fastest. They are part of
+the floor, so within 100 s the server was rightly refusing uploads, with nothing for the governor to free. Large
+messages in rooms that nothing else compacts give it work for as long as the run lasts, and each checkpoint there
+proves a cut of its own.
+
 **Peers hold back during the whole run, not only in the audit.** Otherwise a lost remote event returns
 as the missing parent of the next one, seconds later. A peer withholds what the server wrote, showed to
 a client, or acknowledged when it had all the parents. An event that may be in the inbox is still served.
@@ -40,8 +52,11 @@ disk's own cache, and the clock jumps reach only Python.
 |---|---|---|
 | **After a move, replaced nodes served under the wrong server name.** Tokens were unknown, peers got 401s and our own events forked, while `status` said healthy. Seen 17 minutes into a run on 12 hosts (seed 100), and then every time with `move`, `erase-twice` | A standby's directory has a placeholder name. Having the signing key was taken as proof of having adopted the real one, but a node made from the operator's older copy gets the key first | Fixed in 687f4ae: the charter records the adoption. Kept as `replace-after-a-move`, which fails before that commit and passes on it. Neither fault shows it alone, nor does `cairn up`, whose nodes share one directory |
 | Synced state kept a topic that `/state` and the oracle lacked (seeds 5 and 9) | Two topics conflicted, and their sender had lost power, so resolution removed the key. `/sync` cannot express that | The manual overclaimed, and now says so. The judge allows exactly this: a contested, accepted event whose key the oracle lacks |
-| One cut link between two healthy nodes stalls the requests that need it, until it heals (p99 16 to 18 s with two such links among five nodes) | Both still reach the log, so neither loses its shards, and no call is relayed | Open. It costs time only, but without bound |
-| A node on a saturated link stalls its rooms | Its small heartbeats still pass | Open, likewise |
+| One cut link between two healthy nodes stalls the requests that need it, until it heals (p99 16 to 18 s with two such links among five nodes) | Both still reach the log, so neither loses its shards, and no call was relayed | Calls now go through a third node (cc8906b). The p99 is 4.2 to 5.6 s |
+| A node on a saturated link stalls its rooms | Its small heartbeats still pass | Open. It costs time only, but without bound |
+| **After a second move, a third of the requests got 401s**, for unknown tokens or "another server" | `move start` took the name from the operator's copy of the directory, in which no node had run, and passed the placeholder on | The name comes from the log (af8c4cb). `test_moving_on_from_a_copy_of_the_directory_in_which_no_node_ran` |
+| **Five events never reached any member of `everyday`'s busiest room, while their children did** | One request for missing parents timed out during a fault. Another peer then vouched for the state, and the gap stayed | A gap is crossed only once its origin has failed for a minute (2a18b27). `test_a_passing_fault_of_the_origin_opens_no_gap` |
+| A first sync had none of the user's receipts, in most runs | A newer receipt had replaced the row while the sync was being built, and lay past its position | The sync gives the newer one (7ac5b45). `test_a_sync_that_overlaps_a_new_receipt_still_has_one` |
 | `KeyError` in a callback when a front stops | Two errands of one user are cancelled, the later first | Harmless: the front is stopping anyway |
 
 ## Where the checker was wrong
