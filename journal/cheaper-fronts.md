@@ -63,7 +63,7 @@ if each had a home, and routing could only add to the figures above. That is rea
   a 401. It showed once in 2,000 sends on a starved machine.
 - A poll left from before a change of fronts could hide the others from the outbound log for 15 s.
 - Twice, in runs with one room that began within seconds of the server's start, remote delivery stalled
-  for about 5 s. One was after that fix. Four attempts did not repeat it, and its cause is unknown.
+  for about 5 s. One was after that fix. Twelve attempts, eight of them on a later build, did not repeat it, and its cause is unknown.
 - Under threefold overload a room stopped for good, as the scripted servers had forgotten the parent that
   Cairn asked for late. They now keep 50,000 events. Cairn rightly kept the children, but asked again and
   again, about 1,300 requests a second in all; [it now backs off](gaps-side-by-side.md).

@@ -41,6 +41,10 @@ two rows. One run each, of 20 to 90 s. Tests shared the cores in some. Old is `1
 
 In the last row the old code made 644 requests for 332 withheld parents, and the new one 279. From 1,500/s the room's
 worker was full, but over a third of its time went to readers who paged through `limited` syncs, and almost none to the inbox.
+Once that paging had been moved to the fronts, and without compaction, `/sync` p99 was 419 ms at 1,500/s with 60 ms commits, and 527 ms at
+2,000/s with 30 ms commits. At 2,000/s with 60 ms commits the replies themselves queued for 4 s, and `/sync` added nothing to that.
+The likely limit there is the eight origins, which each send at most 25 events a transaction and one transaction at a time.
+
 A walk of 50,000 events took 6.3 s, half of it Ed25519, and judging them 6.7 s, in a new room.
 
 ## Parents that nobody has
