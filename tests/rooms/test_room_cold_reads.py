@@ -1,11 +1,16 @@
 """A first sync reads little of a room that is not cached, and shows the same."""
 
+import asyncio
+import time
+
+from cairn.cluster.sealed.upkeep import settle
+from cairn.rooms.client import warming
 from cairn.rooms.client.alerts import alert_of
 from cairn.rooms.client.recent import alerts_after
 from cairn.rooms.client.rendering import render_member
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.schema import AUTH_EVENTS
-from tests.rooms.room_rig import ADA, Branch, new_room, receive, whole_timeline
+from tests.rooms.room_rig import ADA, Branch, new_room, receive, say, whole_timeline
 
 
 def test_alerts_are_the_same_without_the_bodies_of_joins_and_leaves(on_shard):
@@ -44,5 +49,29 @@ def test_a_rooms_name_and_a_local_member_are_shown_without_its_auth_events(on_sh
         assert room.state_event(("m.room.name", "")).content == {"name": "Hall"}
         assert render_member(room, ADA, room.state_number(("m.room.member", ADA))).sender == ADA
         assert not read
+
+    on_shard(before, after_a_restart)
+
+
+def test_the_most_recently_active_rooms_are_read_when_a_shard_opens(on_shard, monkeypatch):
+    monkeypatch.setattr(warming, "MAX_WARMED_ROOMS", 2)
+    said = []
+
+    def before(shard):
+        for name in "abc":
+            room = new_room(shard, name=name)
+            shard.wait(asyncio.sleep(0.002))
+            said.append((room.room_id, say(room).number))
+            shard.pause()
+        settle(shard)
+
+    def after_a_restart(shard):
+        def cached():
+            return [bool(open_room(shard, room).events.cached(number)) for room, number in said]
+
+        deadline = time.monotonic() + 20
+        while sum(cached()) < 2 and time.monotonic() < deadline:
+            shard.wait(asyncio.sleep(0.02))
+        assert cached() == [False, True, True]
 
     on_shard(before, after_a_restart)

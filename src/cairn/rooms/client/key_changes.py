@@ -1,9 +1,9 @@
-"""The shards' parts of `/keys/changes`, which spend next to nothing on a room without news."""
+"""A shard's part of `/keys/changes`, which spends next to nothing on a room without news."""
 
 import msgspec
 
-from cairn.accounts.memberships import memberships_of
-from cairn.cluster.operations import operation, shard_of
+from cairn.accounts.memberships import Membership
+from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.rooms.client.companions import device_changes, everyone_tracked, stirred_since
 from cairn.rooms.client.news import News
@@ -19,18 +19,14 @@ class Rooms(msgspec.Struct, array_like=True):
     left: list[str] = []
 
 
-@operation
-def rooms_since(shard: Shard, user_id: str, known: int, behind: dict[int, int]) -> dict[int, Rooms]:
-    """By shard. `known` and `behind` are a token's."""
-    found: dict[int, Rooms] = {}
-    for room_id, held in memberships_of(shard, user_id):
-        index = shard_of(room_id, shard.host.shard_count)
-        is_news = held.position > behind.get(index, known)
-        if held.membership == "join" or (is_news and not held.shown):
-            rooms = found.get(index) or found.setdefault(index, Rooms())
-            moved = rooms.joined if held.membership == "join" else rooms.left
-            (moved if is_news else rooms.stayed).append(room_id)
-    return found
+def rooms_since(memberships: dict[str, Membership], known: int) -> Rooms:
+    rooms = Rooms()
+    for room_id, held in memberships.items():
+        if held.membership == "join":
+            (rooms.joined if held.position > known else rooms.stayed).append(room_id)
+        elif held.position > known and not held.shown:
+            rooms.left.append(room_id)
+    return rooms
 
 
 @operation

@@ -5,11 +5,13 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from cairn.accounts.changes import account_changes
+from cairn.accounts.memberships import Membership, all_memberships
 from cairn.rooms.client.companions import shared_rooms_of
 from cairn.rooms.client.key_changes import rooms_since, tracked_changes
 from cairn.rooms.client.news import News
 from cairn.services.accounts.scatter import scatter
 from cairn.services.front import Front
+from cairn.services.sync.hub import Hub
 from cairn.services.sync.tokens import ACCOUNT_STREAM, Token
 
 
@@ -44,10 +46,14 @@ async def changes_between(
 ) -> dict[str, list[str]]:
     """For `/keys/changes`. It reports everything up to now, which holds all that was asked for."""
     call = front.cluster.call
-    own, shards = await asyncio.gather(
+    own, memberships = await asyncio.gather(
         call(account_changes, user_id, device_id, since.streams.get(ACCOUNT_STREAM, 1), 0),
-        call(rooms_since, user_id, since.memberships, since.behind),
+        _memberships_by_shard(front, user_id),
     )
+    shards = {
+        shard: rooms_since(held, since.behind.get(shard, since.memberships))
+        for shard, held in memberships.items()
+    }
     lists = DeviceLists(set(own.devices_changed))
     for found in await asyncio.gather(
         *[call(tracked_changes, s, user_id, r, since.shards.get(s, 0)) for s, r in shards.items()]
@@ -56,6 +62,15 @@ async def changes_between(
             lists.add(news)
     joined = {room_id for rooms in shards.values() for room_id in rooms.stayed + rooms.joined}
     return await lists.settle(front, user_id, joined)
+
+
+async def _memberships_by_shard(front: Front, user_id: str) -> dict[int, dict[str, Membership]]:
+    if reader := front.service(Hub).followed_reader(user_id):
+        return reader.memberships
+    found: dict[int, dict[str, Membership]] = {}
+    for room_id, held in (await front.cluster.call(all_memberships, user_id)).items():
+        found.setdefault(front.cluster.shard_of(room_id), {})[room_id] = held
+    return found
 
 
 async def _shared_rooms(front: Front, user_ids: Iterable[str]) -> dict[str, list[str]]:

@@ -94,6 +94,12 @@ class Hub:
         held = reader.memberships.get(self.front.cluster.shard_of(room_id), {}).get(room_id)
         return held is not None and held.membership == "join"
 
+    def followed_reader(self, user_id: str) -> Reader | None:
+        """The user, if they sync here and their memberships are known at this moment."""
+        reader = self.readers.get(user_id)
+        is_known = reader and reader.is_followed and self._memberships.is_current(user_id)
+        return reader if is_known else None
+
     async def prepare(self, reader: Reader) -> None:
         """Return at a moment when the user's memberships and preferences are known."""
         keys = [reader.user_id]
