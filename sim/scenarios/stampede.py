@@ -30,7 +30,6 @@ MAX_WAIT_SECONDS = 20
 HISTORY_EVENTS, MISSING_EVENTS = 100, 20
 """What Synapse asks for, or gives, at a time."""
 KEPT_SHARE = 0.025
-LOWEST_PRIORITY = 19
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,7 +105,9 @@ async def run(setting: Setting, size: Size) -> Outcome:
             )
             compacted = time.monotonic()
             signals.give("compacted")
-            asked, ended = await asking, time.monotonic()
+            asked = await asking
+    # Ending thousands of processes stalls the machine, and is no part of the stampede.
+    ended = max(at for each in asked for at in each.finished)
     waits = Histogram()
     for each in asked:
         waits.add(each.waits)
@@ -164,7 +165,7 @@ async def _ask(plan: _Plan, federation: Federation, server: RemoteServer) -> _As
     asked, link, rng = _Asked(), federation.link(server), random.Random(server.name)
     link.patience_seconds = 0
     # Else the askers keep the process that offers and times the ingest from running.
-    os.setpriority(os.PRIO_PROCESS, 0, LOWEST_PRIORITY)
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     plan.signals.give("ready")
     for signal in ("compacting", "compacted"):
         await plan.signals.wait(signal)
