@@ -39,24 +39,43 @@ class Census:
         await asyncio.gather(*(take_turns() for _ in range(_AT_ONCE)))
         return entries
 
+    async def final_state(self, admin: Caller, room_id: str) -> dict[StateKey, str]:
+        """Cut at the room's end, and read that checkpoint's state. This loads no event's body."""
+        await admin.on_room(room_id, "compact", {"keep_newest": 0})
+        member, path = await self._member(admin, room_id), f"{_CHECKPOINTS}/{_quoted(room_id)}"
+        number = (await _list(member, f"{path}/checkpoints", "checkpoints"))[-1]["number"]
+        state = await _list(member, f"{path}/checkpoints/{number}/state", "state")
+        return {(each["type"], each["state_key"]): each["event_id"] for each in state}
+
     async def _read(self, admin: Caller, room_id: str, wants_state: bool) -> Entry:
-        room = quote(room_id, safe="")
-        creator = (await admin.call("GET", f"{SYNAPSE_ADMIN}/v1/rooms/{room}"))["creator"]
-        if creator not in self._tokens:
-            self._tokens[creator] = asyncio.create_task(_sign_in(admin, creator))
-        member = admin.acting_as(await self._tokens[creator])
+        member, room = await self._member(admin, room_id), _quoted(room_id)
         path = f"/_matrix/client/v3/rooms/{room}/state"
         events = await member.call("GET", path) if wants_state else []
-        state = {
-            (e["type"], e["state_key"]): (e["event_id"], e["origin_server_ts"]) for e in events
-        }
-        checkpoints: list[Json] = []
-        query: str | None = ""
-        while query is not None:
-            page = await member.call("GET", f"{_CHECKPOINTS}/{room}/checkpoints{query}")
-            checkpoints += page["checkpoints"]
-            query = f"?from={quote(str(page['next_batch']))}" if "next_batch" in page else None
-        return Entry(state, checkpoints)
+        return Entry(
+            {(e["type"], e["state_key"]): (e["event_id"], e["origin_server_ts"]) for e in events},
+            await _list(member, f"{_CHECKPOINTS}/{room}/checkpoints", "checkpoints"),
+        )
+
+    async def _member(self, admin: Caller, room_id: str) -> Caller:
+        creator = (await admin.call("GET", f"{SYNAPSE_ADMIN}/v1/rooms/{_quoted(room_id)}"))[
+            "creator"
+        ]
+        if creator not in self._tokens:
+            self._tokens[creator] = asyncio.create_task(_sign_in(admin, creator))
+        return admin.acting_as(await self._tokens[creator])
+
+
+def _quoted(text: str) -> str:
+    return quote(text, safe="")
+
+
+async def _list(member: Caller, path: str, field: str) -> list[Json]:
+    page = await member.call("GET", path)
+    items: list[Json] = page[field]
+    while "next_batch" in page:
+        page = await member.call("GET", f"{path}?from={_quoted(str(page['next_batch']))}")
+        items += page[field]
+    return items
 
 
 async def _sign_in(admin: Caller, user_id: str) -> str:

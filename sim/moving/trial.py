@@ -43,6 +43,8 @@ class Trial:
         self._plan = plan
         self._bench = bench
         self._large = large
+        self._large_room_id = large[1].line.room_id if large else ""
+        """Its state takes minutes to read, and is known from what was sent."""
         self._onlookers = Onlookers()
         self._census = census.Census()
         self._stages: list[Json] = []
@@ -59,10 +61,7 @@ class Trial:
             await self._during("copy", lambda: report(plan.old, *start))
             await self._stage("following")
             since_ms = census.now_ms() - _UNDER_WAY_MS
-            # The large room's state takes minutes to read, and is known from what was sent.
-            before = await self._census.take(
-                admin, self._large[1].line.room_id if self._large else ""
-            )
+            before = await self._census.take(admin, self._large_room_id)
             await self._during("cutover", lambda: report(plan.old, "move", "cutover"))
             await self._stage("after")
             onlookers.is_running = False
@@ -76,11 +75,7 @@ class Trial:
             and all(s["correct"] and s["complete"] and not s["trouble"] for s in self._stages),
             "wrong": wrong[:_EXAMPLES],
             "trouble": onlookers.trouble[:_EXAMPLES],
-            "compared": {
-                "rooms": len(before),
-                "state_events": sum(len(entry.state) for entry in before.values()),
-                "checkpoints": sum(len(entry.checkpoints) for entry in before.values()),
-            },
+            "compared": _count(before),
             "fullest_share_of_budget": onlookers.fullest,
             **self._commands,
             "stages": self._stages,
@@ -126,19 +121,19 @@ class Trial:
     async def _audit(
         self, admin: Caller, before: dict[str, census.Entry], since_ms: int
     ) -> list[str]:
-        verifying = asyncio.create_task(_verify(admin, list(before)))
-        after = await self._census.take(admin)
+        after = await self._census.take(admin, self._large_room_id)
         wrong = list(census.differences(before, after, since_ms))
+        progress(f"{len(wrong)} differences in {_count(before)}: {wrong[:_EXAMPLES]}")
         if self._large:
             line = self._large[1].line
-            state = after[line.room_id].state
+            state = await self._census.final_state(admin, line.room_id)
             wrong += [
                 f"the membership of {user} is not the one that was sent"
                 for user, (event_id, _) in line.members.items()
-                if state.get((MEMBER, user), ("", 0))[0] != event_id
+                if state.get((MEMBER, user)) != event_id
             ]
-        progress(f"{len(wrong)} differences in {len(after)} rooms: {wrong[:_EXAMPLES]}")
-        return wrong + await verifying
+            progress(f"{len(wrong)} differences with the large room's {len(line.members)} members")
+        return wrong + await _verify(admin, list(after))
 
 
 async def _verify(admin: Caller, rooms: list[str]) -> list[str]:
@@ -148,3 +143,11 @@ async def _verify(admin: Caller, rooms: list[str]) -> list[str]:
         problems += (await admin.on_room(room_id, "verify"))["verification"]["problems"]
     progress("Every room is verified")
     return problems
+
+
+def _count(entries: dict[str, census.Entry]) -> Json:
+    return {
+        "rooms": len(entries),
+        "state_events": sum(len(entry.state) for entry in entries.values()),
+        "checkpoints": sum(len(entry.checkpoints) for entry in entries.values()),
+    }
