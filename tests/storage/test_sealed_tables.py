@@ -254,3 +254,32 @@ async def test_hot_rows_are_sealed_unprompted(local, small_parts):
             await asyncio.sleep(0.05)
     assert await local.do(lambda shard: PLAIN.tree(shard).hot_page(b"", None, 9, False)) == []
     assert await local.do(partial(everything, PLAIN)) == rows
+
+
+async def test_the_filters_are_fetched_together_by_a_new_owner(local, monkeypatch):
+    monkeypatch.setattr(rewriting, "MAX_PART_ROWS", 100)
+    rows = {random.Random(number).randbytes(10): b"anchor" for number in range(3000)}
+
+    def fill(shard):
+        for key, value in rows.items():
+            ANCHORS.put(shard, key, value)
+        settle(shard)
+        return len(ANCHORS.tree(shard).manifest.parts())
+
+    parts = await local.on_shard(0, fill)
+    assert parts > 5
+    await local.reopen(0)
+    vault = (await local.shard(0)).host.vault
+    read, everyone = vault.read, asyncio.Barrier(parts)
+    started = []
+
+    async def read_in_company(*arguments):
+        started.append(arguments)
+        if len(started) <= parts:
+            await everyone.wait()
+        return await read(*arguments)
+
+    monkeypatch.setattr(vault, "read", read_in_company)
+    async with asyncio.timeout(20):
+        key = next(iter(rows))
+        assert await local.on_shard(0, lambda shard: ANCHORS.get(shard, key)) == b"anchor"

@@ -22,6 +22,7 @@ from cairn.storage.vault import BlobMissing
 
 PRESENT, DELETED = b"\1", b""
 """A hot row's value is the first followed by the real value, or else just the second."""
+FILTERS_AT_ONCE = 32
 
 _tree_numbers = count()
 
@@ -63,6 +64,8 @@ class Tree:
         self.reclaim_at = 0.0
         self.unmerged_runs = min(len(self.manifest.runs), 1)
         """Sealed since the merge policy last had nothing to do."""
+        self._cold_filters = self.manifest.parts() if shape.is_filtered else []
+        """Parts from before this owner, whose filters nobody has asked for yet."""
         self._number = next(_tree_numbers)
         self._loading: dict[tuple[str, int], asyncio.Task[Any]] = {}
 
@@ -116,6 +119,11 @@ class Tree:
         async def decode(data: bytes) -> Index:
             return decode_index(data)
 
+        # Any new key may meet any filter, and every write on the shard waits for that.
+        for _ in range(min(len(self._cold_filters), FILTERS_AT_ONCE)):
+            cold = self._cold_filters.pop()
+            if self.manifest.has_blob(cold.blob) and self.cached_index(cold) is None:
+                self._fetching(INDEXES, cold, cold.index_offset, cold.size, decode)
         return self._load(INDEXES, part, part.index_offset, part.size, decode)
 
     def block(self, part: Part, index: Index, number: int) -> Block:
