@@ -15,8 +15,7 @@ from cairn.cluster import directory
 from cairn.cluster.blobs import Condemned, Staging, epoch_of, folder_of, listed_blobs
 from cairn.cluster.committer import Holding
 from cairn.cluster.directory import Manifest, Segment
-from cairn.cluster.overlay import Writes
-from cairn.cluster.records import encode_large_record, encode_segment
+from cairn.cluster.records import LargeRecord, encode_segment
 from cairn.cluster.replica import RECORDS_PER_READ
 from cairn.cluster.shard import now_ms
 from cairn.cluster.timetable import Timetable
@@ -139,16 +138,14 @@ class Archiver:
     async def _snapshot(self) -> None:
         sequence, digest, stored = self._holding.sequence, self._holding.replica.digest, 0
         with self._staged() as names:
-            rows: Writes = {}
-            size = 0
+            record = LargeRecord()
             async for page in self._holding.replica.pages():
-                rows.update(page)
-                size += sum(len(key) + len(value) for key, value in page)
-                if size > SNAPSHOT_BLOB_BYTES:
-                    stored += await self._put(names, await encode_large_record(rows))
-                    rows, size = {}, 0
-            if rows:
-                stored += await self._put(names, await encode_large_record(rows))
+                record.add(page)
+                if record.size > SNAPSHOT_BLOB_BYTES:
+                    stored += await self._put(names, await record.finish())
+                    record = LargeRecord()
+            if record.size:
+                stored += await self._put(names, await record.finish())
             async with self._manifest_lock:
                 later = [segment for segment in self.manifest.segments if segment.last > sequence]
                 await self._publish(

@@ -7,17 +7,20 @@ list of consecutive records.
 
 import asyncio
 from functools import partial
+from itertools import chain
 
 import msgspec
 import zstandard
 
 from cairn.cluster.directory import FORMAT_VERSION
 from cairn.cluster.overlay import Writes
+from cairn.storage.engine import Row
 from cairn.storage.errors import UnknownFormat
 
 _VERSION = bytes([FORMAT_VERSION])
 _MAX_RATIO = (128 << 10) // 4
 """Zstandard takes at least 4 bytes for a block, which holds at most 128 KiB."""
+_MAP_32, _ARRAY_HEADER_BYTES = b"\xdf", {0xDC: 3, 0xDD: 5}
 _compressor = partial(zstandard.ZstdCompressor, level=1, write_checksum=True)
 _compress = _compressor().compress
 _decompress = zstandard.ZstdDecompressor().decompress
@@ -29,10 +32,24 @@ def encode_record(writes: Writes) -> bytes:
     return _VERSION + _compress(msgspec.msgpack.encode(writes))
 
 
-async def encode_large_record(writes: Writes) -> bytes:
-    """Compresses on a thread, with a compressor of its own."""
-    packed = msgspec.msgpack.encode(writes)
-    return _VERSION + await asyncio.to_thread(_compressor().compress, packed)
+class LargeRecord:
+    """Encoded a page at a time and compressed on a thread, so that no step is long."""
+
+    def __init__(self) -> None:
+        self.size = 0
+        self._count = 0
+        self._pieces: list[bytes] = []
+
+    def add(self, rows: list[Row]) -> None:
+        """A map is a header, and then its keys and values in turn, as in an array of them."""
+        piece = msgspec.msgpack.encode(list(chain.from_iterable(rows)))
+        self._pieces.append(piece[_ARRAY_HEADER_BYTES.get(piece[0], 1) :])
+        self._count += len(rows)
+        self.size += len(piece)
+
+    async def finish(self) -> bytes:
+        packed = b"".join([_MAP_32, self._count.to_bytes(4), *self._pieces])
+        return _VERSION + await asyncio.to_thread(_compressor().compress, packed)
 
 
 def decode_record(record: bytes) -> Writes:
