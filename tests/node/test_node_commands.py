@@ -97,8 +97,11 @@ def test_a_directory_is_private_and_a_newer_format_is_refused(tmp_path):
     assert "already holds" in run(tmp_path, *options).stderr
 
     charter = json.loads((tmp_path / "cluster.json").read_text())
-    (tmp_path / "cluster.json").write_text(json.dumps({**charter, "format": 2, "roster": "new"}))
-    assert "has format 2, and this release reads 1" in run(tmp_path, "node", "run").stderr
+    ours = charter["format"]
+    newer = {**charter, "format": ours + 1, "roster": "new"}
+    (tmp_path / "cluster.json").write_text(json.dumps(newer))
+    refusal = run(tmp_path, "node", "run").stderr
+    assert f"has format {ours + 1}, and this release reads {ours}" in refusal
 
 
 async def test_a_server_keeps_its_accounts_and_identity_across_restarts(start_cairn):

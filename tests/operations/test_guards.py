@@ -10,6 +10,7 @@ import pytest
 
 from cairn.api.http import ROUTES
 from cairn.cluster.certificates import create_authority, issue
+from cairn.cluster.connection import WIRE_VERSION
 from cairn.cluster.home import Home
 from cairn.node.modules import import_everything
 from tests.move.moving_rig import move
@@ -94,7 +95,7 @@ async def test_admin_routes_refuse_members_and_the_watcher(cairn, everything, ne
     assert ask(cairn.client_url, SHARED_SECRET, None, "POST", wish).status == 403
 
 
-PING = b"\1\0\0\0\6\x91\x94\4\0\xa0\xc0"
+PING = bytes([WIRE_VERSION]) + b"\0\0\0\6\x91\x94\4\0\xa0\xc0"
 GREETINGS = (PING, b"GET /version HTTP/1.1\r\nHost: x\r\n\r\n")
 
 
