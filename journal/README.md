@@ -65,6 +65,7 @@ shows how the parts fit.
 | [sync-from-tails](sync-from-tails.md) | Rendering an event once, and answering `/sync` on the front |
 | [unread-without-writes](unread-without-writes.md) | Unread counts, push and presence with no write for each member |
 | [pages-that-read-every-room](pages-that-read-every-room.md) | Requests whose cost grew with the account, and what mended them |
+| [cold-first-sync](cold-first-sync.md) | What a first sync reads after a restart, and warming the busiest rooms |
 | [tokens-name-their-user](tokens-name-their-user.md) | Token checks, logouts and registration with no shared state |
 | [device-lists](device-lists.md) | Telling of a changed device, and why remote keys are not stored |
 | [media-on-the-uploaders-shard](media-on-the-uploaders-shard.md) | Charging a quota in the commit that stores the file |

@@ -29,11 +29,28 @@ A first window is still one row for each of the member's rooms, since the reply 
 A lapsed session counted unread events in all its rooms, so that later messages could be counted on the front.
 Now it counts a room when something first happens there, at the price of one call to that room's shard.
 
-## Left as they are
+## A search by date in a late queue
 
-- **`/timestamp_to_event`** scans the events that arrived between a timestamp and its event's arrival.
-  Galloping over them was designed and dropped: a live event in the middle of a late queue would be skipped,
-  and it can be the right answer. An index would cost a row for each event.
+The search starts from where the room's own clock showed the time, and read every event that had arrived late: 4 ms
+for 1,000 and 24 ms for 10,000.
+
+| Option | Verdict |
+|---|---|
+| Gallop over them | Reasoned only. A live event in the middle of a late queue would be skipped, and it can be the right answer |
+| An index by timestamp | Reasoned only. A row for each event |
+| The least and greatest timestamp of each 128 events | Built: 2.3 and 4.0 ms. A span is read only if it could hold something nearer |
+
+The spans are counted in memory and written when they end, so one that straddles a restart has no row and is read.
+So is one that history was later fetched into.
+
+## `/keys/changes`
+
+Opening each of the caller's rooms cost 7 ms for 100 rooms and 20 for 1,000. Remembering each room's last device change
+left 4 and 11, most of it listing the rooms. A front that serves the caller's `/sync` has that list already. A log of each
+shard's changes was only reasoned about: it grows with the server, where this grows with the account.
+
+## Left as it is
+
 - **The user search** now stops reading matches' rooms once no later match can win. That gave nothing that
   could be measured here (63 ms before, 79 after), where few matches share a room with the searcher.
 
