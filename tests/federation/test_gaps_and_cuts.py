@@ -7,6 +7,7 @@ import pytest
 from cairn.services.federation.sender import ACKNOWLEDGE_INTERVAL_S
 from sim.remote.federation import Federation
 from sim.target import Target
+from sim.wire.client import Response
 from tests.federation.scenes import COMPACTED, Scene, bodies, crash, same_state, text
 from tests.federation.test_serving_history import compact, ids
 from tests.rigs.waiting import eventually
@@ -88,6 +89,58 @@ async def test_paging_on_from_a_sync_repeats_nothing_that_it_showed(scene, is_pu
     assert sorted(seen) == sorted(e["event_id"] for e in await scene.alice.history(scene.room.id))
 
 
+async def test_an_older_token_repeats_an_event_that_moved_behind_it_but_hides_none(scene):
+    """The token cannot tell a reader whose later sync showed `first` from one who missed it."""
+    first, withheld, last = (scene.say(body) for body in ("first", "withheld", "last"))
+    forget(scene, withheld, last, knows_state=True)
+    await scene.alice.sync(0)
+    await scene.link.send([last])
+    token = (await next_timeline(scene, last.id))["prev_batch"]
+    await scene.link.send([first])
+    await next_timeline(scene, first.id)
+    await scene.link.send([withheld])
+    pages = [page async for page in scene.alice.pages(scene.room.id, token)]
+    said = [e["event_id"] for page in pages for e in page["chunk"] if "body" in e["content"]]
+    assert said == [withheld.id, first.id]
+
+
+def break_endpoints(monkeypatch, peer, endpoints, failure):
+    read = peer._read
+    monkeypatch.setattr(
+        peer, "_read", lambda name, *rest: failure if name in endpoints else read(name, *rest)
+    )
+
+
+FAILURES = [Response(500, b"{}"), Response(200, b"<html>")]
+
+
+@pytest.mark.parametrize("failure", FAILURES)
+async def test_a_gap_is_walked_though_its_peer_fails_to_list_events(
+    scene, peers, monkeypatch, failure
+):
+    break_endpoints(monkeypatch, scene.peer, {"get_missing_events", "backfill"}, failure)
+    said = [scene.say(number) for number in range(5)]
+    assert await scene.link.send(said[-1:]) == {}
+    await scene.alice.wait_for_event(scene.room.id, said[-1].id)
+    assert await bodies(scene.alice, scene.room.id) == list("01234")
+    assert not peers.commons.requests["state_ids"]
+
+
+@pytest.mark.parametrize("failure", FAILURES)
+async def test_a_gap_is_crossed_only_once_its_peer_denies_having_the_parent(
+    scene, peers, monkeypatch, failure
+):
+    broken = {"get_missing_events", "event"}
+    break_endpoints(monkeypatch, scene.peer, broken, failure)
+    forgotten, child = scene.say("forgotten"), scene.say("child")
+    forget(scene, forgotten, child, knows_state=True)
+    assert await scene.link.send([child]) == {}
+    await asyncio.sleep(1.5)
+    assert not peers.commons.requests["state_ids"]
+    broken.remove("event")
+    await scene.alice.wait_for_event(scene.room.id, child.id)
+
+
 async def test_a_slow_peer_can_fetch_the_parents_of_its_queue_after_a_cut(cairn, scene, peers):
     slow = await peers.add_server()
     link = peers.link(slow)
@@ -109,7 +162,7 @@ async def test_a_slow_peer_can_fetch_the_parents_of_its_queue_after_a_cut(cairn,
     assert COMPACTED in (await link.read("event", theirs[0].id)).json()
 
 
-@pytest.mark.parametrize("speaks", [False, True])
+@pytest.mark.parametrize("speaks", ["never", "from the newest event", "from where it left"])
 async def test_a_member_left_out_of_a_join_returns_with_its_server(
     cairn, start_cairn, authority, new_user, speaks
 ):
@@ -125,11 +178,11 @@ async def test_a_member_left_out_of_a_join_returns_with_its_server(
         assert renamed.state_key not in await guest.state(scene.room.id)
         crash(joiner)
         await peers.revive(scene.peer)
-        if speaks:
+        if speaks != "never":
             await scene.alice_says("hello")
             await guest.wait_for_event(scene.room.id, next(iter(scene.room.tips)))
-            said, link = scene.say("back"), peers.link(scene.peer, Target.of(joiner))
-            assert await link.send([said]) == {}
+            said = scene.say("back", [renamed] if speaks == "from where it left" else None)
+            assert await peers.link(scene.peer, Target.of(joiner)).send([said]) == {}
             await guest.wait_for_event(scene.room.id, said.id)
         await same_state(scene.room.id, scene.alice, guest)
         await guest.send(scene.room.id, text("welcome back"))

@@ -1,7 +1,9 @@
 import asyncio
+from collections import Counter
 
 import pytest
 
+from cairn.protocol.canonical import encode_canonical
 from sim.remote.federation import Federation
 from sim.target import Target
 from tests.federation.scenes import Scene, crash, text
@@ -26,7 +28,8 @@ async def to_device(scene, number):
 
 def device_numbers(scene):
     edus = [edu["content"] for edu in scene.peer.edus if edu["edu_type"] == "m.direct_to_device"]
-    return list(dict.fromkeys(edu["messages"][scene.bob]["*"]["number"] for edu in edus))
+    # As a server would, drop a repeat only if it has the same message ID.
+    return list({e["message_id"]: e["messages"][scene.bob]["*"]["number"] for e in edus}.values())
 
 
 async def test_every_server_gets_every_event_in_order(scene, peers):
@@ -91,8 +94,10 @@ async def test_a_server_that_was_written_off_is_caught_up_when_it_speaks(
         await eventually(lambda: scene.heard() and len(device_numbers(scene)) == 30)
         assert device_numbers(scene) == list(range(30))
         await scene.alice_says("live again")
-        # The fronts start one by one, so two may each have caught the server up.
+        # The two fronts start one by one, so each may send an event, but only that same event.
+        sent = [encode_canonical(p) for p in scene.peer.pdus if p["type"] == "m.room.message"]
         assert list(dict.fromkeys(scene.heard())) == ["29", "live again"]
+        assert [count <= 2 for count in Counter(sent).values()] == [True, True]
         assert not peers.commons.faults
 
 

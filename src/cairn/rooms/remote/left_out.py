@@ -2,7 +2,8 @@
 
 They are kept as they came, and count for nothing until a front has verified them. One that was in
 the state at the join then enters the extremities' states, wherever its key is still empty. A key
-is never emptied by an event, so nothing has replaced it there.
+is never emptied by an event, so nothing has replaced it there. It also enters the state before the
+join, which is where a server that was away at the time is likely to go on from.
 """
 
 from collections.abc import Iterator
@@ -18,10 +19,11 @@ from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import StateKey
 from cairn.rooms.head import save_head
-from cairn.rooms.model import Missing
+from cairn.rooms.model import Missing, StateVersion
 from cairn.rooms.record import KEPT
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote.inbox import Inbox
+from cairn.rooms.remote.releasing import ARRIVALS, arrival_in
 from cairn.rooms.room import Room
 from cairn.rooms.settling import settle
 from cairn.storage.engine import prefix_end
@@ -75,7 +77,9 @@ def restore_left_out(
     with room.writing():
         outcomes = room.add_outliers(sound)
         stored = [e for e in sound if not isinstance(outcomes[e.event_id], Missing)]
-        _add_to_state(room, dict(_state_entries(room, stored)))
+        entries = dict(_state_entries(room, stored))
+        _add_before_join(room, entries)
+        _add_to_state(room, entries)
         for key in [*hopeless, *((server_of(e.sender), e.event_id) for e in stored)]:
             LEFT_OUT.delete(shard, room_id, *key)
     return bool(stored)
@@ -112,12 +116,22 @@ def _state_entries(room: Room, events: list[Event]) -> Iterator[tuple[StateKey, 
             yield event.key, record.number
 
 
+def _filled(room: Room, state: StateVersion, entries: dict[StateKey, int]) -> StateVersion:
+    lacking = {key: n for key, n in entries.items() if not room.state_number(key, state)}
+    return room.history.derive(state, lacking)
+
+
+def _add_before_join(room: Room, entries: dict[StateKey, int]) -> None:
+    arrival = arrival_in(room)
+    states = {parent: _filled(room, old, entries) for parent, old in arrival.parent_states.items()}
+    if states != arrival.parent_states:
+        filled = msgspec.structs.replace(arrival, parent_states=states)
+        ARRIVALS.put(room.shard, room.room_id, value=filled)
+
+
 def _add_to_state(room: Room, entries: dict[StateKey, int]) -> None:
     head, derive = room.head, room.history.derive
-    states = {
-        state: derive(state, {k: n for k, n in entries.items() if not room.state_number(k, state)})
-        for state in {tip.state for tip in head.tips}
-    }
+    states = {state: _filled(room, state, entries) for state in {tip.state for tip in head.tips}}
     if all(old == new for old, new in states.items()):
         return
     changes, equal = room.resolvers.changes_to_current(set(states.values()))

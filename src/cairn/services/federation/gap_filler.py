@@ -6,15 +6,15 @@ errand is one step of a walk. The shard sees what is still missing, and sends th
 """
 
 import asyncio
-import contextlib
 import logging
-from collections.abc import Sequence
+import time
+from collections.abc import Awaitable, Sequence
 
 import msgspec
 from msgspec import Raw
 
 from cairn.cluster.connection import Connection, pack
-from cairn.federation.errors import Refused, RemoteError
+from cairn.federation.errors import RemoteError
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.protocol.versions import ROOM_VERSIONS
@@ -37,6 +37,7 @@ LONGEST_STRIDE = 1000
 STOCK_STRIDE = 20
 """Synapse gives no more missing events than this, but five times as much history."""
 MAX_STARTS = 20
+QUICK_FAILURE_S = 5.0
 AWAY_PATIENCE_S = 60.0
 """How long an origin may fail to answer before others' word for the state is taken."""
 KEY_PATIENCE_S = 120.0
@@ -150,12 +151,12 @@ class _Run:
 
     async def _step_back(self, source: Source, wanted: dict[str, str], min_depth: int) -> bool:
         step, starts = self._errand.step, dict(list(wanted.items())[:MAX_STARTS])
-        events = await source.history(list(starts), step.stride) if step.is_stock else []
+        events = []
+        if step.is_stock:
+            events = await self._or_nothing(source.history(list(starts), step.stride))
         if starts.keys().isdisjoint(event.event_id for event in events):
             children = list(dict.fromkeys(starts.values()))
-            # A server that is down fails again below. One that fails only here must not block us.
-            with contextlib.suppress(Refused):
-                events = await source.missing_events(children, step.stride)
+            events = await self._or_nothing(source.missing_events(children, step.stride))
         if starts.keys().isdisjoint(event.event_id for event in events):
             events = await source.events(list(starts))
         is_stock = step.is_stock or len(events) == STOCK_STRIDE < step.stride
@@ -164,6 +165,21 @@ class _Run:
             return False
         step = Step(min(step.stride * 4, LONGEST_STRIDE), is_stock)
         return await self._call(stash, self._room_id, self._errand.origin, events, [*wanted], step)
+
+    async def _or_nothing(self, listing: Awaitable[list[Event]]) -> list[Event]:
+        """A server that cannot make one list, however that shows, is asked in the next way.
+
+        One that is down fails at `/event` too, and so is waited for. One that hangs is at first
+        not given the chance to hang again, since other servers are asked only afterwards.
+        """
+        started = time.monotonic()
+        try:
+            return await listing
+        except RemoteError:
+            is_overdue = any(b.stuck_s >= AWAY_PATIENCE_S for b in self._errand.blocked)
+            if time.monotonic() - started > QUICK_FAILURE_S and not is_overdue:
+                raise
+            return []
 
     async def _get_across(self, blocked: Blocked, sources: Sequence[Source]) -> bool:
         for source in sources:
