@@ -94,14 +94,15 @@ class AuthGraph:
             _cited_keys.put((self._owner, key), is_cited)
         return is_cited
 
-    def closure(self, numbers: Iterable[int]) -> list[int]:
+    def closure(self, numbers: Iterable[int], floor: int = 0) -> list[int]:
+        """It goes no further back from an event below `floor`."""
         pending = list(numbers)
         seen = set(pending)
         while pending:
             self._shard.pause()
             unseen = set(self.node(pending.pop()).auth) - seen
             seen |= unseen
-            pending += unseen
+            pending += (number for number in unseen if number >= floor)
         return sorted(seen)
 
     def add(

@@ -25,7 +25,10 @@ IDLE_ALLOWANCE = 16
 TICKS_PER_PAUSE = 16
 LONG_TICKS = 4000
 """About 20 ms. An update that has taken this many steps aside, if it may."""
+URGENT_TICKS = 60_000
+"""Live events may be waiting for an update that has stepped aside, so only then does it yield."""
 FAR_VERSIONS = 1000
+FEW_BYSTANDERS = 5000
 MAX_RESTARTS = 6
 
 _by_states: Cache[tuple[int, frozenset[StateVersion]], StateVersion] = Cache(4096)
@@ -55,6 +58,7 @@ class Resolvers:
         """Its update, with the tick at which that counts as long."""
         self._aside: dict[Resolver, bool] = {}
         """Each with whether its result is still wanted."""
+        self._urgent: dict[Resolver, tuple[Call, int]] = {}
 
     def letting_others_write(self, attempt: Callable[[], T]) -> T:
         """`attempt` must be harmless to abandon at any resolution, and to begin again."""
@@ -162,7 +166,8 @@ class Resolvers:
         """The resolver stays in the pool, for all the questions that it can answer without them."""
         shard, is_patient = self._shard, self._patient is self._shard.call
         if is_patient:
-            self._patient, shard.call.is_background = None, True
+            self._patient = None
+            shard.call.is_background = len(resolver.bystanders.members) > FEW_BYSTANDERS
             shard.release(self._lock)
         with shard.lock(resolver.bystanders):
             resolver.read_pasts()
@@ -183,6 +188,7 @@ class Resolvers:
                 resolver.leap(base)
             resolver.update(states)
             if resolver in self._aside:
+                del self._urgent[resolver]
                 shard.call.is_background = False
                 shard.acquire(self._lock)
                 if self._aside[resolver]:
@@ -191,6 +197,7 @@ class Resolvers:
                 raise _Overtaken
         finally:
             call.is_background = was_background
+            self._urgent.pop(resolver, None)
             if self._aside.pop(resolver, None) is None:
                 self._updating = None
             else:
@@ -198,7 +205,7 @@ class Resolvers:
 
     def _step_aside(self, resolver: Resolver) -> None:
         self._aside[resolver], self._updating, self._patient = True, None, None
-        self._shard.call.is_background = True
+        self._urgent[resolver] = self._shard.call, self._ticks + URGENT_TICKS
         self._shard.acquire(resolver)
         self._shard.release(self._lock)
 
@@ -239,4 +246,6 @@ class Resolvers:
                 call, resolver, long_at = self._updating
                 if self._ticks > long_at and call is self._shard.call:
                     self._step_aside(resolver)
+            for call, until in self._urgent.values():
+                call.is_background = self._ticks > until
             self._shard.pause()

@@ -76,9 +76,7 @@ class Resolver:
     @property
     def lacks_pasts(self) -> bool:
         """If so, bystanders' older events may descend from a conflicted one: there is no result."""
-        known_from = self.bystanders.known_from
-        conflicts = (self.conflicted.get(key, ()) for key in self._cited_conflicts)
-        return self._kind is Resolution.V2_1 and any(n < known_from for n in chain(*conflicts))
+        return self._kind is Resolution.V2_1 and self._oldest_cited() < self.bystanders.known_from
 
     def cost(self, states: set[StateVersion]) -> int:
         """Roughly how many changes `update` would have to follow."""
@@ -113,8 +111,9 @@ class Resolver:
 
     def read_pasts(self) -> None:
         """Needs only the lock on `bystanders`. It fetches the others' pasts too, for the walk."""
+        floor = self._oldest_cited()
         self.bystanders.read_pasts()
-        self._graph.closure(list(self._conflicted_events))
+        self._graph.closure(list(self._conflicted_events), floor)
 
     def changes_from(self, fork: Fork) -> dict[StateKey, int]:
         """What turns one of the states into the result. Only the full set's keys can differ."""
@@ -136,6 +135,10 @@ class Resolver:
         rebase(self.result, difference)
         for fork in self.forks:
             fork.follow_current(difference, counts)
+
+    def _oldest_cited(self) -> int:
+        conflicts = (self.conflicted.get(key, ()) for key in self._cited_conflicts)
+        return min(chain(*conflicts), default=self.bystanders.known_from)
 
     def _resolve_changes(self) -> list[str]:
         """Gives the bystanders for whom the result cannot be trusted."""
