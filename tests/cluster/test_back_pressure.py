@@ -6,8 +6,9 @@ import time
 from types import SimpleNamespace
 
 import pytest
+import uvloop
 
-from cairn.api import turnstile
+from cairn.api import tls, turnstile
 from cairn.api.federation import intake
 from cairn.api.router import Router
 from cairn.api.server import HttpServer
@@ -155,3 +156,37 @@ async def test_a_turn_starts_few_requests_and_writes_go_ahead_of_reads():
     turns = [at for at, _ in started]
     assert max(map(turns.count, set(turns))) <= 2 * turnstile.TURN_US / turnstile.REQUEST_US + 2
     assert {method for _, method in started[-count // 6 :]} == {"GET"}
+
+
+def test_a_front_takes_many_waiting_connections_in_a_turn():
+    async def turns_to_accept(count):
+        server = HttpServer(None, Router([]))
+        listener = socket.create_server(("127.0.0.1", 0), backlog=count)
+        clients = [socket.create_connection(listener.getsockname()) for _ in range(count)]
+        server.serve(listener, None)
+        turns = 0
+        while len(server._connections) < count:
+            turns += 1
+            await asyncio.sleep(0)
+        await server.drain(1)
+        for client in clients:
+            client.close()
+        return turns
+
+    assert uvloop.run(turns_to_accept(200)) < 40
+
+
+async def test_a_client_that_gave_up_in_line_gets_no_handshake(authority, monkeypatch):
+    line, identity = [], authority.issue()
+    monkeypatch.setattr(tls, "handshakes", lambda: SimpleNamespace(join=line.append))
+    server, listener = HttpServer(None, Router([])), socket.create_server(("127.0.0.1", 0))
+    client = socket.create_connection(listener.getsockname())
+    server.serve(listener, (identity.certificate, identity.key))
+    async with asyncio.timeout(10):
+        with client:
+            client.send(b"\x16\x03\x01")
+            while not line:
+                await asyncio.sleep(0.01)
+        while server._connections:
+            await asyncio.sleep(0.01)
+    await server.drain(1)

@@ -30,6 +30,9 @@ logger = logging.getLogger(__name__)
 
 MAX_OPEN_REQUESTS = 200_000
 BACKLOG = 16384
+ACCEPTS_IN_A_TURN = 16
+"""libuv takes one connection from each listener in a turn, so it is given the socket this often.
+With one, a busy front took so few that callers timed out, and came again, for ever."""
 SWEEP_INTERVAL_S = 5.0
 _BODILESS = (204, 304)
 
@@ -56,7 +59,9 @@ class HttpServer:
             context.set_alpn_protocols(["http/1.1"])
             context.options |= ssl.OP_NO_RENEGOTIATION
             context.num_tickets = 1  # One resumes only at this front, so a second is seldom used.
-        self._tasks.spawn(self._listen(socket.socket(fileno=listener.detach()), context))
+        with listener:
+            for _ in range(ACCEPTS_IN_A_TURN):
+                self._tasks.spawn(self._listen(listener.dup(), context))
 
     async def drain(self, patience_s: float) -> None:
         """Take no more connections, and wait for the requests that are open."""

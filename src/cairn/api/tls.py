@@ -8,13 +8,13 @@ large as the most that they ever held. So bytes go through those a slice at a ti
 import contextlib
 import ssl
 from collections.abc import Callable
-from functools import partial
 
 from cairn.api.handshakes import handshakes
 from cairn.api.wire import Connection, WireRequest
 from cairn.services.front import Front
 
 RECORD_BYTES = 16 << 10
+MAX_HELLO_BYTES = 64 << 10
 WRITE_SLICE_BYTES = 4 << 10
 
 
@@ -31,7 +31,9 @@ class SecureConnection(Connection):
         super().__init__(front, begin, everyone)
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
-        self._is_greeted = self._is_agreed = False
+        self._is_agreed = False
+        self._hello: bytes | None = b""
+        """What has arrived, until its turn to be answered comes."""
 
     def write(self, data: bytes) -> None:
         if not self.is_open or self.transport.is_closing():
@@ -58,17 +60,20 @@ class SecureConnection(Connection):
         super().close()
 
     def data_received(self, data: bytes) -> None:
-        if self._is_greeted:
+        if self._hello is None:
             self._take(data)
-        else:
-            self._is_greeted = True
-            self.transport.pause_reading()
-            handshakes().join(partial(self._greet, data))
+            return
+        # Reading goes on, or a client that has given up would be answered all the same.
+        is_first, self._hello = not self._hello, self._hello + data
+        if len(self._hello) > MAX_HELLO_BYTES:
+            self.transport.abort()
+        elif is_first:
+            handshakes().join(self._greet)
 
-    def _greet(self, data: bytes) -> None:
-        if not self.transport.is_closing():
-            self.transport.resume_reading()
-            self._take(data)
+    def _greet(self) -> None:
+        hello, self._hello = self._hello, None
+        if hello and not self.transport.is_closing():
+            self._take(hello)
 
     def _take(self, data: bytes) -> None:
         plain: list[bytes] = []
