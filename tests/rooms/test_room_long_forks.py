@@ -83,3 +83,23 @@ def test_resolution_reads_redacted_power_levels_whole_for_five_days(on_shard, mo
         assert invite_survives(shard, "old") == (True, 0)
 
     on_shard(work)
+
+
+def test_a_late_queue_yields_between_its_events_and_never_with_the_lock(on_shard, monkeypatch):
+    monkeypatch.setattr(pool, "FAR_VERSIONS", 20)
+
+    def work(shard):
+        room, during = new_room(shard), []
+        late, main = Branch(room), Branch(room)
+        receive(room, *islice(churn(main, random.Random(1), 0, 10, bans=0.3), 60))
+        save = room.events.save
+        room.events.save = lambda record: during.append(shard.call.is_background) or save(record)
+        with room.writing():
+            room.receive_in_turn(main.say())
+            assert not shard.call.is_background
+            for event in late.say(), late.member(BEN), late.say():
+                room.receive_in_turn(event)
+                assert shard.call.is_background
+        assert set(during) == {False}
+
+    on_shard(work)

@@ -54,6 +54,8 @@ class Resolvers:
         self._lock = lock
         self._patient: Call | None = None
         """The holder of the lock, if it may step aside."""
+        self._late: Call | None = None
+        """The same, if its event is from long ago."""
         self._updating: tuple[Call, Resolver, int] | None = None
         """Its update, with the tick at which that counts as long."""
         self._aside: dict[Resolver, bool] = {}
@@ -62,25 +64,22 @@ class Resolvers:
 
     def letting_others_write(self, attempt: Callable[[], T]) -> T:
         """`attempt` must be harmless to abandon at any resolution, and to begin again."""
-        if self._shard.call.is_background:
+        call = self._shard.call
+        if was_background := call.is_background:
             self._shard.release(self._lock)
             self._shard.acquire(self._lock)
-        for _ in range(MAX_RESTARTS):
-            call = self._patient = self._shard.call
-            try:
-                return attempt()
-            except _Overtaken:
-                pass
-            finally:
-                if self._patient is call:
-                    self._patient = None
-        return attempt()
+        # It yields only between events: while it has the lock, live ones wait for all its reads.
+        call.is_background = False
+        try:
+            return self._until_not_overtaken(attempt)
+        finally:
+            call.is_background = was_background or self._late is call
+            self._late = None
 
     def note_state_before(self, state: StateVersion) -> None:
-        """Live events outrank a queue from long ago, for the loop and, event by event, the lock."""
-        history, call = self._history, self._shard.call
-        if call is self._patient and history.current - history.ancestry(state)[0] > FAR_VERSIONS:
-            call.is_background = True
+        """Live events outrank a queue from long ago, for the loop and for the lock."""
+        if self._history.current - self._history.ancestry(state)[0] > FAR_VERSIONS:
+            self._late = self._patient
 
     def resolve(self, states: set[StateVersion]) -> StateVersion:
         key = (self._owner, frozenset(states))
@@ -129,6 +128,18 @@ class Resolvers:
     def forget(self) -> None:
         self._resolvers, self._owner = [], new_owner()
         self._aside = dict.fromkeys(self._aside, False)
+
+    def _until_not_overtaken(self, attempt: Callable[[], T]) -> T:
+        for _ in range(MAX_RESTARTS):
+            call = self._patient = self._shard.call
+            try:
+                return attempt()
+            except _Overtaken:
+                pass
+            finally:
+                if self._patient is call:
+                    self._patient = None
+        return attempt()
 
     def _name_result(self, resolver: Resolver) -> StateVersion:
         """As changes from whatever is closest."""
@@ -181,8 +192,6 @@ class Resolvers:
         call, was_background = shard.call, shard.call.is_background
         if self._patient is call:
             self._updating = call, resolver, self._ticks + LONG_TICKS
-        # While it has the lock, live events may be waiting for each of its reads.
-        call.is_background = False
         try:
             if base is not None:
                 resolver.leap(base)
