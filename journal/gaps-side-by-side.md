@@ -71,6 +71,26 @@ Feeding it in later as a late event would make an ancient event an extremity tha
 verified it is added to each extremity's state wherever its key is empty (`rooms/remote/left_out.py`). Older states are
 not rewritten. Only this option was built.
 
+That still rejected the member's first event whenever it cited anything but an extremity, which a returning server
+usually does. Rewriting every state since the join has no bound (reasoned). Instead the state before the join is
+filled in too, and an event that a later state rejects is judged once more with the restored events that it cites
+(`rooms/restored.py`). Accepted events pay nothing for this.
+
+## The repeat that stays
+
+A late link can move an event behind a `prev_batch` that was issued before the event came. A reader who synced in between
+has it already. One who did not will never get it from `/sync`, as its descendant was shown first. Both hold the same
+token. Skipping the event would lose it for the second, so we repeat it for the first. Telling them apart needs a durable
+record of what each device's syncs showed, which is a write for each sync (reasoned, not built).
+
+## Conformance tests that script the requests
+
+Five Complement tests fail on the walk, as they did in 0.1.0. We first thought that the two for state resolution 2.1 failed
+because their peer drops the connection near the end of the gap, which did block the walk. With that fixed, Cairn fetches the
+rest through `/event`, and never asks for the deliberately wrong state that the tests wait to give. Passing those two and
+`TestCorruptedAuthChain` means taking a peer's word for a state that we can work out. Passing the other two means dropping
+an event that we have acknowledged. We do neither.
+
 ## The lost end of a download
 
 uvloop drops the bytes that it has not decrypted when a socket closes without ending TLS while the reader is pausing.

@@ -192,3 +192,40 @@ async def test_a_member_left_out_of_a_join_returns_with_its_server(
         await same_state(scene.room.id, scene.alice, guest)
         await asyncio.to_thread(joiner.run, "compact", "--keep-newest", "0")
         await asyncio.to_thread(joiner.run, "verify")
+
+
+async def test_a_restored_member_may_build_on_any_point_after_its_own_join_and_no_other(
+    cairn, start_cairn, authority, new_user
+):
+    joiner = start_cairn()
+    guest = await new_user(joiner)
+    with Federation(authority.issue(), Target.of(cairn), Target.of(joiner)) as peers:
+        scene = await Scene.set(await new_user(cairn), peers)
+        room_id, via = scene.room.id, scene.alice.user_id.partition(":")[2]
+        early = await scene.alice_says("before carol")
+        joined = scene.join("carol")
+        assert await scene.link.send([joined]) == {}
+        peers.kill(scene.peer)
+        (await guest.request("POST", f"/join/{room_id}?via={via}", {})).ok()
+        older, newer = [await scene.alice.send(room_id, text(n)) for n in ("older", "newer")]
+        await guest.wait_for_event(room_id, newer)
+        assert joined.state_key not in await guest.state(room_id)
+        await peers.revive(scene.peer)
+        await scene.link.send([])
+        await eventually(lambda: newer in scene.room.events)
+        await same_state(room_id, scene.alice, guest)
+        await guest.history(room_id)
+
+        def carol_says(body, parent):
+            sender, signer = joined.pdu["sender"], scene.peer.signer
+            return scene.room.build(signer, sender, "m.room.message", text(body), parents=[parent])
+
+        said = [carol_says("too early", early), carol_says("back", scene.room.events[older])]
+        for link in (scene.link, peers.link(scene.peer, Target.of(joiner))):
+            assert await link.send(said) == {}
+        for client in (scene.alice, guest):
+            await client.wait_for_event(room_id, said[1].id)
+            assert await bodies(client, room_id) == ["before carol", "older", "newer", "back"]
+        await same_state(room_id, scene.alice, guest)
+        await asyncio.to_thread(joiner.run, "compact", "--keep-newest", "0")
+        await asyncio.to_thread(joiner.run, "verify")

@@ -9,6 +9,7 @@ from cairn.rooms.admission import admit, store_outlier
 from cairn.rooms.arrival import Arrival, check_auth_events, check_state, find_parents, identify
 from cairn.rooms.model import START, Cursor, Missing, Received, StateVersion, Verdict
 from cairn.rooms.record import PLACED
+from cairn.rooms.restored import reconsider
 from cairn.rooms.settling import settle
 from cairn.rooms.timeline import GapFiller
 
@@ -113,7 +114,10 @@ def _judge(room: "Room", event: Event, supplied: States) -> Arrival | Received |
             [each for each in arrival.absent_parents if each not in supplied], missing_auth
         )
     _find_state_before(room, arrival, states)
-    check_state(room, arrival, arrival.before, Verdict.REJECTED)
+    if arrival.verdict is Verdict.ACCEPTED:
+        check_state(room, arrival, arrival.before, Verdict.REJECTED)
+        if arrival.reason is not None:
+            reconsider(room, arrival)
     if room.head.gaps:
         arrival.children = room.order.waiting_children(arrival.fingerprint)
     return arrival

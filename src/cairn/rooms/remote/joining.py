@@ -51,7 +51,7 @@ def finish_import(shard: Shard, room_id: str, version: str, join: Event) -> None
         state = room.finish_import(join).state_before
         is_known = len(join.prev_events) == 1 and state is not None
         parent_states = {join.prev_events[0]: state or 0} if is_known else {}
-        ARRIVALS.put(shard, room_id, value=Arrival(join.depth, parent_states))
+        ARRIVALS.put(shard, room_id, value=Arrival(join.depth, parent_states, join.sender))
         end_join(shard, room_id, join.event_id)
     shard.local(Inbox).ask_to_sort(room_id)
 

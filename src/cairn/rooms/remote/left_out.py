@@ -3,7 +3,8 @@
 They are kept as they came, and count for nothing until a front has verified them. One that was in
 the state at the join then enters the extremities' states, wherever its key is still empty. A key
 is never emptied by an event, so nothing has replaced it there. It also enters the state before the
-join, which is where a server that was away at the time is likely to go on from.
+join, which is where a server that was away at the time is likely to go on from. For the states in
+between, see `cairn.rooms.restored`.
 """
 
 from collections.abc import Iterator
@@ -24,6 +25,7 @@ from cairn.rooms.record import KEPT
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote.inbox import Inbox
 from cairn.rooms.remote.releasing import ARRIVALS, arrival_in
+from cairn.rooms.restored import RESTORED, Join
 from cairn.rooms.room import Room
 from cairn.rooms.settling import settle
 from cairn.storage.engine import prefix_end
@@ -78,7 +80,7 @@ def restore_left_out(
         outcomes = room.add_outliers(sound)
         stored = [e for e in sound if not isinstance(outcomes[e.event_id], Missing)]
         entries = dict(_state_entries(room, stored))
-        _add_before_join(room, entries)
+        _add_to_join(room, entries)
         _add_to_state(room, entries)
         for key in [*hopeless, *((server_of(e.sender), e.event_id) for e in stored)]:
             LEFT_OUT.delete(shard, room_id, *key)
@@ -121,8 +123,10 @@ def _filled(room: Room, state: StateVersion, entries: dict[StateKey, int]) -> St
     return room.history.derive(state, lacking)
 
 
-def _add_before_join(room: Room, entries: dict[StateKey, int]) -> None:
+def _add_to_join(room: Room, entries: dict[StateKey, int]) -> None:
     arrival = arrival_in(room)
+    for number in entries.values():
+        RESTORED.put(room.shard, room.room_id, number, value=Join(arrival.user_id, arrival.depth))
     states = {parent: _filled(room, old, entries) for parent, old in arrival.parent_states.items()}
     if states != arrival.parent_states:
         filled = msgspec.structs.replace(arrival, parent_states=states)

@@ -39,6 +39,7 @@ class Arrival(msgspec.Struct, array_like=True):
     depth: int = 0
     parent_states: dict[str, StateVersion] = {}
     """The state after the join's parent, if it had only one."""
+    user_id: str = ""
 
 
 ARRIVALS = Records(153, "room arrivals", Arrival, Retention(Keep.FLOOR, "A row a remote room."))
