@@ -176,8 +176,10 @@ async def busy(bench, options):
     shard.local(Audience).add(Listener(), (ROOM.name, bench.room_id))
     decode = msgspec.msgpack.Decoder(list[Event]).decode
     for tenth in range(1, 11):
-        batches = range(options.events // 10 // TRANSACTION)
-        calls = [msgspec.msgpack.encode(list(islice(events, TRANSACTION))) for _ in batches]
+        calls = []
+        for _ in range(options.events // 10 // TRANSACTION):
+            calls.append(msgspec.msgpack.encode(list(islice(events, TRANSACTION))))
+            await asyncio.sleep(0)
         cpu_s, wall_s = time.thread_time(), time.monotonic()
         for call in calls:
             await shard.run(lambda call=call: receive_events(shard, 0, "peer.test", decode(call)))

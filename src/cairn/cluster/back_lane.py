@@ -15,7 +15,7 @@ from weakref import WeakKeyDictionary
 T = TypeVar("T")
 
 SHORTEST_SLICE_S, LONGEST_SLICE_S = 0.0007, 0.004
-SHARE_OF_THE_REST = 0.5
+SHARE_OF_THE_REST = 0.25
 """A slice grows with the time that other work has just had, so a busy loop starves nobody."""
 QUIET_TURN_S, QUIET_TURNS = 0.00005, 3
 """Waking a task can take a turn or two in which next to nothing happens."""

@@ -7,11 +7,13 @@ the exact state, and no snapshot has to freeze the engine.
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 from itertools import chain
 
 from xxhash import xxh3_64_intdigest
 
 from cairn.cluster import directory
+from cairn.cluster.back_lane import back_lane
 from cairn.cluster.directory import Manifest
 from cairn.cluster.overlay import Writes
 from cairn.cluster.records import decode_record, decode_segment
@@ -66,10 +68,10 @@ class Replica:
         self, start: bytes = FIRST_KEY, end: bytes = END_KEY
     ) -> AsyncIterator[list[Row]]:
         """Committed rows in key order. Later commits may show in later pages."""
-        while rows := self.page(start, end):
+        lane = back_lane(asyncio.get_running_loop())
+        while rows := await lane.run(partial(self.page, start, end)):
             yield rows
             start = rows[-1][0] + b"\0"
-            await asyncio.sleep(0)
 
     async def catch_up(self, through: int = 1 << 63) -> None:
         """Apply what was committed before this call. Only a snapshot can overshoot `through`."""
