@@ -53,8 +53,8 @@ def make_cut(room: Room, cut: int) -> Checkpoint:
     previous, state = room.checkpoint, room.events.kept_record(cut).current
     extremities = _extremities_at(room, cut, previous)
     digest, size = _digest(room, state, previous)
-    needs, held = pins.Needs(room, cut, extremities), set(pins.held(room))
-    pinned = _pin(room, needs.more(), held)
+    held = set(pins.held(room))
+    pinned = _pin(room, pins.needed(room, cut, extremities), held)
     extremity_ids = tuple(sorted(map(room.event_id, extremities)))
     with _holding(room):
         checkpoint = Checkpoint(
@@ -68,7 +68,7 @@ def make_cut(room: Room, cut: int) -> Checkpoint:
             created_ts=now_ms(),
             previous=None if previous is None else checkpoints.hash_of(previous),
         )
-        pinned |= _pin(room, needs.more(), held)
+        pinned |= _pin(room, pins.needed_lately(room, cut, extremities) - pinned, held)
         _commit(room, checkpoint)
         for number in held - pinned:
             schema.PINNED.delete(room.shard, room.events.key(number))

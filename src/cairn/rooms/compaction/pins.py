@@ -15,9 +15,8 @@ from cairn.rooms.schema import FAR_CHILDREN, PINNED, PINS
 if TYPE_CHECKING:
     from cairn.rooms.room import Room
 
-OWED: list[Callable[["Room"], Callable[[], Iterable[str]]]] = []
-"""Each makes a source of the events that a peer may ask for, in order to accept what is on its way
-to it. A source that is called again gives only what has come since."""
+OWED: list[Callable[["Room", int], Iterable[int]]] = []
+"""Each gives the events behind a cut that a peer may ask for, to accept what is on its way."""
 
 
 def add(room: "Room", event_ids: Iterable[str], for_s: int) -> None:
@@ -27,35 +26,27 @@ def add(room: "Room", event_ids: Iterable[str], for_s: int) -> None:
         PINS.put(room.shard, key, max(until, PINS.get(room.shard, key) or b""))
 
 
-class Needs:
+def needed(room: "Room", cut: int, extremities: list[int]) -> set[int]:
     """The events at or before a cut whose bodies must stay. Forgets the reasons that have ended.
 
-    A peer that is away can need thousands. So they are found while the room goes on, and then
-    `more` is called again with the room held, which takes time only for what has changed.
+    A peer that is away can need thousands, so the room goes on meanwhile. What we send from now on
+    reaches behind the cut only through the present tips, and what others send is as if it had come
+    just after the cut. `needed_lately` covers the rest.
     """
+    kept = needed_lately(room, cut, extremities)
+    owed = {number for source in OWED for number in source(room, cut)}
+    kept |= owed | _parents(room, owed) | _with_far_children(room, cut)
+    return {number for number in kept if number <= cut}
 
-    def __init__(self, room: "Room", cut: int, extremities: list[int]) -> None:
-        self._room = room
-        self._cut = cut
-        self._extremities = extremities
-        self._owed = [make_source(room) for make_source in OWED]
-        self._far = _with_far_children(room, cut)
-        """Found once. A child that comes later is like one that comes just after the cut."""
-        self._listed: set[int] = set()
-        self._given: set[int] = set()
 
-    def more(self) -> set[int]:
-        room, cut, head = self._room, self._cut, self._room.head
-        pushed = {tip.number for tip in (*head.tips, head.own_tip) if tip is not None}
-        pushed.update(self._extremities, _lasting(room))
-        records = (room.events.find(event_id) for source in self._owed for event_id in source())
-        parents = _parents(room, pushed) | {record.number for record in records if record}
-        listed = parents.union(range(cut + 1, min(cut + NEAR, head.last) + 1)) - self._listed
-        self._listed |= listed
-        kept = pushed | parents | _parents(room, listed) | self._far
-        new = {number for number in kept if number <= cut} - self._given
-        self._given |= new
-        return new
+def needed_lately(room: "Room", cut: int, extremities: list[int]) -> set[int]:
+    """The few that may have changed since `needed`. Call it again with the room held."""
+    head = room.head
+    pushed = {tip.number for tip in (*head.tips, head.own_tip) if tip is not None}
+    pushed.update(extremities, _lasting(room))
+    parents = _parents(room, pushed)
+    listed = parents.union(range(cut + 1, min(cut + NEAR, head.last) + 1))
+    return {number for number in pushed | parents | _parents(room, listed) if number <= cut}
 
 
 def held(room: "Room") -> list[int]:

@@ -139,11 +139,10 @@ class OutboundLog:
             self._write(row, recipients)
             self._wake(recipients.mask, is_urgent=isinstance(row, DurableEdu))
 
-    def events_overdue(self, room_id: str, after: int) -> Iterator[tuple[Event, set[str]]]:
-        """A room's events past a row, each with the servers reported to be behind with it."""
+    def events_overdue(self, room_id: str) -> Iterator[tuple[Event, set[str]]]:
+        """A room's events, each with the servers that are reported to be behind with it."""
         behind = [each for cursor in self._cursors for each in cursor.behind.items()]
         start = max(min((reached for _, reached in behind), default=self.head) + 1, self._first)
-        start = max(start, after + 1)
         for number, (row, recipients) in enumerate(self._rows[start - self._first :], start):
             if isinstance(row, Pdu) and row.event.room_id == room_id:
                 late = {s for s, reached in behind if reached < number and s in recipients}

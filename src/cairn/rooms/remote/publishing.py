@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.rooms.compaction import pins
-from cairn.rooms.model import Entry, Found, StateChange
+from cairn.rooms.model import Entry, StateChange
 from cairn.rooms.observers import on_event, on_state_change
 from cairn.rooms.remote.intents import is_being_joined_by
 from cairn.rooms.remote.outbound_log import OutboundLog, Pdu, ServerChange
@@ -42,32 +42,27 @@ def _track_servers(room: Room, changes: list[StateChange]) -> None:
             )
 
 
-class _ParentsOwed:
+def _parents_owed(room: Room, cut: int) -> Iterator[int]:
     """A peer has our own events from the log, in order. Those of others it may have to fetch.
 
     It asks for them by naming their child, which must therefore stay too.
     """
-
-    def __init__(self, room: Room) -> None:
-        self._room = room
-        self._read_to = 0
-        self._ours: set[str] = set()
-
-    def __call__(self) -> Iterator[str]:
-        room, log = self._room, self._room.shard.local(OutboundLog)
-        after, self._read_to = self._read_to, log.head
-        for event, late in log.events_overdue(room.room_id, after):
-            if server_of(event.sender) == room.shard.server_name:
-                self._ours.add(event.event_id)
-            for parent in event.prev_events if late else ():
-                if parent not in self._ours and isinstance(found := room.lookup(parent), Found):
-                    server = server_of(found.entry.event.sender)
-                    if server != room.shard.server_name and late != {server}:
-                        yield from (parent, event.event_id)
-            room.shard.pause()
+    ours, find = set(), room.events.find
+    for event, late in room.shard.local(OutboundLog).events_overdue(room.room_id):
+        if server_of(event.sender) == room.shard.server_name:
+            ours.add(event.event_id)
+        for parent in event.prev_events if late else ():
+            record = None if parent in ours else find(parent)
+            if record and record.number <= cut and (entry := room.entry(record.number)):
+                server = server_of(entry.event.sender)
+                if server != room.shard.server_name and late != {server}:
+                    yield record.number
+                    if child := find(event.event_id):
+                        yield child.number
+        room.shard.pause()
 
 
-pins.OWED.append(_ParentsOwed)
+pins.OWED.append(_parents_owed)
 
 
 def _is_relayed(room: Room, event: Event) -> bool:
