@@ -18,14 +18,13 @@ from cairn.rooms.answers import compacted_answer
 from cairn.rooms.model import StateVersion, Unknown
 from cairn.rooms.remote import reading
 from cairn.rooms.remote.reading import PAGE_EVENTS, Body, Reading
+from cairn.services.federation.read_line import ReadLine
 from cairn.services.federation.signer import Signer
 from cairn.services.front import Front
 
 T = TypeVar("T")
 
 READS_PER_ORIGIN = 3
-READS_PER_SHARD = 4
-"""From one front. Live events reach a shard without queueing here, so they outrank history."""
 HEAD_START_S = 1.0
 CACHED_PAGES = 16
 SLICE_EVENTS = 100
@@ -48,9 +47,8 @@ class History:
         self._signer = front.service(Signer)
         self._own_mark = f':{front.server_name}"'.encode()
         self._origins: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
-        self._shards = [
-            asyncio.Semaphore(READS_PER_SHARD) for _ in range(front.cluster.shard_count)
-        ]
+        self._shards = [ReadLine() for _ in range(front.cluster.shard_count)]
+        """Live events reach a shard without queueing here, so they outrank history."""
         self._last_shard: LRU[str, int] = LRU(10_000)
         self._page_reads = SharedWork[_Page]()
         self._pages: LRU[tuple[object, ...], _Page] = LRU(CACHED_PAGES)
