@@ -5,6 +5,8 @@ end, with their calls relayed under the same IDs, so that each command still hap
 """
 
 import asyncio
+import math
+import random
 import time
 from collections.abc import AsyncIterator
 from contextvars import ContextVar
@@ -25,6 +27,9 @@ from cairn.services.front import Front
 from cairn.storage.errors import Unavailable
 
 RETRY_S = 0.1
+SYNCS_RESUME_S = (1.0, 4.0)
+"""When, after a handover, each `/sync` is sent on. Every device must build its session again, and
+all at once they would keep the writes that the seal held waiting for seconds more."""
 MAX_FORWARDED_BYTES = 16 << 20
 """For a body that is not an upload. Uploads are streamed."""
 _READS = ("GET", "HEAD")
@@ -77,6 +82,7 @@ class Gate:
         self._reads: set[asyncio.Task[object]] = set()
         self._dropped: set[asyncio.Task[object]] = set()
         self._writes: set[object] = set()
+        self._retired_at = -math.inf
         usher.on_retirement.append(self._let_go)
         usher.arrivals.serve = self._from_old_cluster
         usher.departures.serve = self._from_other_cluster
@@ -129,6 +135,9 @@ class Gate:
     async def _forward(self, request: Request) -> Answer | None:
         """None if it is safe to try again."""
         usher, is_sent = self._usher, False
+        if request.path.endswith("/sync"):
+            resume_at = self._retired_at + random.uniform(*SYNCS_RESUME_S)
+            await asyncio.sleep(max(0.0, resume_at - time.monotonic()))
         try:
             body = await _body_of(request)
             await usher.announce()
@@ -159,6 +168,7 @@ class Gate:
         return await self._from_other_cluster(envelope, body)
 
     def _let_go(self) -> None:
+        self._retired_at = time.monotonic()
         self._front.cluster.redirect(self._relay)
         self._dropped |= self._reads
         for task in self._reads:
