@@ -41,6 +41,7 @@ shows how the parts fit.
 | [state-as-a-trunk](state-as-a-trunk.md) | Every state that a room has had, at a few bytes a change |
 | [resolution-by-conflict](resolution-by-conflict.md) | State resolution that reads only the conflict, and how it is compared with Synapse |
 | [incremental-resolution](incremental-resolution.md) | Resolving a fork of four days one event at a time |
+| [one-busy-room](one-busy-room.md) | A flat profile that would not shrink, and the queues and cliffs that were the real limit |
 | [lagging-states](lagging-states.md) | Skipping resolution where senders only lag |
 | [bystanders](bystanders.md) | Leaving the members that a long fork only missed out of its resolution |
 | [lapsed-state](lapsed-state.md) | Dropping old topics without changing any resolution |
