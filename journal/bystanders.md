@@ -30,10 +30,12 @@ One shard worker and one front on four shared cores, so compare within a row.
 | Reading the pasts held the resolver, and live membership changes waited 60 s for it | The resolver finishes its update, says that it has no result, and serves others while the pasts are read | p99 in the room 59 s to 0.44 s |
 | Rewriting a side line from the trunk looked up each key's old value, a scan of every sealed run: 0.5 to 1.9 s with the room locked | The difference already has those values | No such hold since |
 | A ban from the fork replaces a value that it does not cite. The reader followed that member to the start of the room | It stops on passing the fork | p99 in the room 1,970 to 200 ms |
-| After the first change of power levels, every newly contested member's past was read under the lock, for good | The subgraph's floor may rise again | FLOOR |
+| After the first change of power levels, every newly contested member's past was read under the lock, for good | The subgraph's floor may rise again | Not measured alone |
+| A live server that lags by one second of a fast drain counts as away, and fetched contested members' whole pasts for it | The fetch stops at the oldest conflicted setting | See below |
+| The queue runs in the back lane. Once, with the room locked, it waited 0.45 s there for a block to be unpacked | It yields only between events | With the last row, on a faster machine: p99 in the room PLRESULT |
 
-We had expected the cost to be in resolving after each late event. With the bystanders out, that is about a tenth of the
-owner's time. Each second of the test has a burst of some 100 ms, though: our own event merges the forks, and the live
+We had expected the cost to be in resolving after each late event. With the bystanders out, that is a fifth of what
+those events cost. Each second of the test has a burst of some 100 ms, though: our own event merges the forks, and the live
 server, which has yet to hear of it, is then in conflict over that second's late changes. That burst is the room's p99.
 
 ## How it is checked
@@ -42,10 +44,16 @@ server, which has yet to hear of it, is then in conflict over that second's late
 stale citations. After each event the state must be that of a resolution from nothing. We then removed five of the safeguards in
 turn. Two took over 350 rooms to show in any state, and one did not show in 800. So the test now also compares the replay itself, step
 by step, with that of a resolver that has no bystanders, which catches the two within 25 rooms. The third has a case of its own.
+It has passed 5,000 rooms in versions 2 to 12.
+
+At full size, with five changes of power levels and no other traffic, we ran the queue with and without bystanders. The two states
+of 201,930 entries were equal. It took 40 s and 0.28 GB, against 118 s and 1.47 GB.
 
 ## What is left
 
 - A member with an invite or a knock among the events in question is not a bystander, since those cannot be judged without their
   bodies. A room that is joined by invitation gains little.
-- A fork that closes the room, or demotes the moderator, wakes everyone whom that could affect.
-- Two states that are both from long ago are still resolved by way of the current one.
+- A fork that closes the room, or demotes the moderator, wakes everyone whom that could affect. Closing a room of 100,000
+  users, 100,000 changes late, took 157 s, which includes undoing the joins since.
+- Two states that are both from long ago are still resolved by way of the current one. With a small fork after every hundred
+  late events, 20,000 took 23 s.

@@ -28,6 +28,37 @@ remains for anchors, whose random keys say nothing of their age.
 
 The process won on both counts. It costs an interpreter for each shard worker that has ever sealed.
 
+## Sealing beside live events
+
+`python -m tests.rooms.room_benchmark stalls --events 400000` times each turn of the loop at 2,000 events/s in one room. Packing was
+already in a child, but a part's rows were gathered as objects, and the collector walked them all for up to 290 ms. Their removal
+from the engine then came in one commit, of 10 to 27 ms. Now each page is encoded as it is read, and a commit removes 512 rows, or
+twice what others wrote meanwhile. On two shared cores:
+
+| | Turns over 10 / 20 / 50 ms | Longest | p99 of a reply |
+|---|---|---|---|
+| Before | 640 / 91 / 10 | 298 ms | 460 ms |
+| Sealing in short steps | 363 / 17 / 0 | 42 ms | 421 ms |
+| Snapshots too: encoded by the page, and read in the back lane | 134 / 10 / 0 | 27 ms | 96 ms |
+
+We had blamed sealing for the replies' p99, and it was mostly the snapshots. The longest steps that remain are single scans in RocksDB.
+
+## Memory
+
+Building a room of 2 million events added 693 MB to its owner. Nothing leaked: the caches had been sized one at a time, and came to
+that. Their sum is what counts.
+
+| | Before | After |
+|---|---|---|
+| Decoded blocks / new blobs | 128 / 64 MiB | 32 / 16 MiB |
+| RocksDB's block cache / each memtable | 128 / 32 MiB | 32 / 16 MiB |
+| Events | 64 MiB | 24 MiB |
+| Added while the room was built | 693 MB | 295 MB |
+| The same, with 12 MiB of auth graph nodes, and fixed thresholds in glibc's allocator | | 260 MB |
+
+The three builds ran on different machines, so they do not show what the smaller caches cost in time. Nor was that measured in a
+process with thousands of rooms.
+
 ## Block size
 
 8,192 messages from 200 senders. Unpacking took 16 to 26 µs an event at every size.
