@@ -32,7 +32,7 @@ One shard worker and one front on four shared cores, so compare within a row.
 | A ban from the fork replaces a value that it does not cite. The reader followed that member to the start of the room | It stops on passing the fork | p99 in the room 1,970 to 200 ms |
 | After the first change of power levels, every newly contested member's past was read under the lock, for good | The subgraph's floor may rise again | Not measured alone |
 | A live server that lags by one second of a fast drain counts as away, and fetched contested members' whole pasts for it | The fetch stops at the oldest conflicted setting | See below |
-| The queue runs in the back lane. Once, with the room locked, it waited 0.45 s there for a block to be unpacked | It yields only between events | With the last row, on a faster machine: p99 in the room PLRESULT |
+| The queue runs in the back lane. Once, with the room locked, it waited 0.45 s there for a block to be unpacked | It yields only between events | With the last row, on a faster machine: p99 in the room 1,309 to 93 ms |
 
 We had expected the cost to be in resolving after each late event. With the bystanders out, that is a fifth of what
 those events cost. Each second of the test has a burst of some 100 ms, though: our own event merges the forks, and the live
