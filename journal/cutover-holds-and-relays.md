@@ -35,3 +35,34 @@ faults. It covers the protocol, and takes the log's compare-and-swap and the cop
 **What the search could not see.** Under a workload, nine writes hung for as long as we waited. When a shard closed,
 the second operation waiting for a lock never woke. Every graceful handover of a busy shard had the same fault,
 and the small tests of a move had passed, since no two of their requests waited for one room.
+
+## The seconds after the handover
+
+On real machines the seal lasts 0.1 to 0.35 s whatever the data, but sends waited far longer: the new cluster starts cold.
+Each figure is one run.
+
+**Filters.** With a room of two million events, the longest send was 2.3 s, against 0.8 s in a small room of the same server.
+We suspected the compaction that restarts at the handover. A trace of the vault reads showed something simpler: the first event on
+the shard loads the filters of its anchors, 16 of them, one after another.
+
+| Option | Longest send, three nodes to one, `bulk` at 2,000/s |
+|---|---|
+| One at a time | 2.3 s |
+| **Up to 32 at once** | 1.03 s, and 1.04 s with a room a twentieth the size |
+| Load them on the standby beforehand | Reasoned. The only option that is flat at any size, but the cache is keyed by an open shard |
+
+So the wait still grows with a shard's anchors, by 3.4 MB of filters for two million events. A failover gains the same.
+
+**Syncs.** Under `everyday`, twelve nodes to twelve, the longest send was 5.7 s. Every parked `/sync` is asked again at the
+instant that the held writes are, and builds its session from nothing.
+
+| Longest send / p99 to `/sync` | Three nodes to one, 600/s | One node to one on two cores, 100/s |
+|---|---|---|
+| All at once | 1.6 / 2.7 s | 1.9 / 3.4 s |
+| **Each `/sync` at a random time, 1 to 4 s later** | 1.2 / 3.8 s | 1.4 / 4.1 s |
+
+The gain is modest, and in the first pair the calm p99 differed by as much. It was kept because both pairs agree, and it is not known
+whether it brings twelve nodes under 5 s. Copying sessions across was only reasoned about: they are a front's memory, and the fronts differ.
+
+**Which node.** Each old front used to forward through one new node picked at random, which gives some four shares and others none.
+Requests now spread by their token, so a device keeps its front. This was reasoned, and not measured by itself.

@@ -22,7 +22,23 @@ steps to exactly that record. The only cost on the write path is one xxh3 of eac
 use once the segments after it are gone, and a catalogued blob that is deleted need not be copied at all. So a pin
 only puts off the next snapshot.
 
+**What the copy costs.** At first the copy tripled p99, and we looked for the load that it puts on the old cluster. It was mostly the
+test: both clusters shared their machines. Reply p99 under `bulk` at 2,000/s from three nodes, one run each:
+
+| The standby | Step every | Before | Copying | Following |
+|---|---|---|---|---|
+| Three nodes on the same machines | 0.25 s | 116 ms | 506 ms | 320 ms |
+| The same | 0.85 s | 117 ms | 554 ms | 307 ms |
+| One node on its own machine | 0.85 s | 106 ms | 123 ms | 154 ms |
+
+Stepping less often was a wrong guess: it changed nothing that we could measure, and stays only because it makes fewer commits. A standby
+replays every record twice and stores every blob, which took about a core on each machine. Lowering its priority was
+reasoned about and dropped, as an unprivileged process cannot raise it again at the handover.
+
 **What went wrong.** One copy in the first 30 runs of the fault tests never caught up, and logged nothing. Its log
 was gone by the time we looked. The likely cause was found elsewhere in the same hour: a snapshot overtaking a trim
 left a list of segments that ended early, on which a restore spun. A restore now fails if it cannot advance, and
 `move status` says what the copy is waiting for.
+
+A second move once gave the third cluster the wrong server name, and it refused every token. The command took the name from the directory
+that it was run in, and a copy of a standby's directory learns the name only if a node runs there. It now asks the log.
