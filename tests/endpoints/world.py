@@ -37,6 +37,7 @@ BACKED_UP_KEY = {
     "session_data": {"ciphertext": "c" * 600, "ephemeral": "e" * 43, "mac": "m" * 11},
 }
 JOIN = {"membership": "join"}
+ONE_TIME_KEY = {"key": "k" * 43, "signatures": {}}
 
 
 async def each(action, items, width=32):
@@ -175,7 +176,7 @@ class World:
         self.names["backup"] = await self.back_up(self.ada)
 
     async def add_one_time_keys(self, count):
-        keys = {f"signed_curve25519:{next(self._numbers)}": {"key": "k" * 43} for _ in range(count)}
+        keys = {f"signed_curve25519:{next(self._numbers)}": ONE_TIME_KEY for _ in range(count)}
         await self.ada.call("POST", "keys", "upload", body={"one_time_keys": keys})
 
     async def back_up(self, who):

@@ -4,7 +4,7 @@ import asyncio
 import time
 
 from cairn.cluster.sealed.upkeep import settle
-from cairn.rooms.client import warming
+from cairn.rooms.client import companions, warming
 from cairn.rooms.client.alerts import alert_of
 from cairn.rooms.client.recent import alerts_after
 from cairn.rooms.client.rendering import render_member
@@ -75,3 +75,15 @@ def test_the_most_recently_active_rooms_are_read_when_a_shard_opens(on_shard, mo
         assert cached() == [False, True, True]
 
     on_shard(before, after_a_restart)
+
+
+def test_a_thousand_quiet_rooms_are_not_opened_twice_for_device_changes(on_shard, monkeypatch):
+    def work(shard):
+        room, opened = new_room(shard), []
+        monkeypatch.setattr(companions, "open_room", lambda _, name: opened.append(name) or room)
+        names = [f"!{number}" for number in range(1000)]
+        for _ in range(2):
+            assert not list(companions.stirred_since(shard, names, shard.position))
+        assert opened == names
+
+    on_shard(work)

@@ -24,7 +24,7 @@ from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 
 SMALL_ROOM_MEMBERS = 16
-MAX_CACHED_USERS = MAX_CACHED_ROOMS = 4096
+MAX_CACHED_USERS = MAX_CACHED_CHANGES = 4096
 MAX_CACHED_ROOMS = 256
 PRESENT = ("join", "invite")
 
@@ -45,7 +45,7 @@ on_shared: Hook[Callable[[Shard, str, str], None]] = Hook()
 class _Cache:
     def __init__(self, shard: Shard) -> None:
         self.rooms: LRU[str, list[str]] = LRU(MAX_CACHED_USERS)
-        self.changed_at: LRU[str, int] = LRU(MAX_CACHED_ROOMS)
+        self.changed_at: LRU[str, int] = LRU(MAX_CACHED_CHANGES)
         """By room, the position of its last device change."""
         self.outgrown: LRU[str, bool] = LRU(MAX_CACHED_ROOMS)
 
