@@ -49,20 +49,26 @@ class Probes:
             self.registers.append(register)
 
     async def write_registers(self, register: Register, is_running: Callable[[], bool]) -> None:
+        """A stale read needs a write that gets past a silent node, and then a read that meets it.
+
+        So half the writers are hasty. The others leave no doubt about any value.
+        """
+        hasty, doors = self.registers.index(register) % 2 == 0, self._world.doors
         for value in itertools.count(1):
             await asyncio.sleep(self._rng.uniform(0.2, 2.0))
             if not is_running():
                 return
-            await self._write(register, value)
-            self._world.spawn(self.read_register(register))
+            await self._write(register, value, hasty)
+            for url in self._rng.sample(doors.urls, min(len(doors.urls), 3 if hasty else 1)):
+                self._world.spawn(self.read_register(register, url))
 
-    async def _write(self, register: Register, value: int) -> None:
-        answer = await register.write(value)
+    async def _write(self, register: Register, value: int, hasty: bool = False) -> None:
+        answer = await register.write(value, hasty)
         self._world.note("written", name=register.name, value=value, **answer.timing)
 
-    async def read_register(self, register: Register | None = None) -> None:
+    async def read_register(self, register: Register | None = None, url: str | None = None) -> None:
         register = register or self._rng.choice(self.registers)
-        value, answer = await register.read()
+        value, answer = await register.read(url)
         self._world.note("read", name=register.name, value=value, **answer.timing)
 
     async def read_history(self) -> None:

@@ -15,9 +15,9 @@ _NO_TIMELINE = orjson.dumps({"room": {"timeline": {"limit": 1}}}).decode()
 class Register(Protocol):
     name: str
 
-    async def write(self, value: int) -> Answer: ...
+    async def write(self, value: int, hasty: bool) -> Answer: ...
 
-    async def read(self) -> tuple[int, Answer]: ...
+    async def read(self, url: str | None) -> tuple[int, Answer]: ...
 
 
 class _Field:
@@ -28,11 +28,13 @@ class _Field:
         self._field = field
         self._path = path_of(*segments)
 
-    async def write(self, value: int) -> Answer:
-        return await self._world.ask(self._owner, "PUT", self._path, {self._field: str(value)})
+    async def write(self, value: int, hasty: bool) -> Answer:
+        return await self._world.ask(
+            self._owner, "PUT", self._path, {self._field: str(value)}, hasty=hasty
+        )
 
-    async def read(self) -> tuple[int, Answer]:
-        answer = await self._world.ask(self._owner, "GET", self._path)
+    async def read(self, url: str | None) -> tuple[int, Answer]:
+        answer = await self._world.ask(self._owner, "GET", self._path, url=url)
         return int(answer.json[self._field]), answer
 
 
@@ -43,10 +45,12 @@ class _SlidingName(_Field):
         super().__init__(world, owner, "name", "rooms", room, "state", "m.room.name", "")
         self._room = room
 
-    async def read(self) -> tuple[int, Answer]:
+    async def read(self, url: str | None) -> tuple[int, Answer]:
         wanted: Json = {"timeline_limit": 1, "required_state": [["m.room.name", ""]]}
         body = {"conn_id": "register", "room_subscriptions": {self._room: wanted}}
-        answer = await self._world.ask(self._owner, "POST", f"{SLIDING_SYNC}?timeout=0", body)
+        answer = await self._world.ask(
+            self._owner, "POST", f"{SLIDING_SYNC}?timeout=0", body, url=url
+        )
         (event,) = answer.json["rooms"][self._room]["required_state"]
         return int(event["content"]["name"]), answer
 
@@ -61,17 +65,19 @@ class _Receipt:
         self._room = room
         self._values: dict[str, int] = {}
 
-    async def write(self, value: int) -> Answer:
+    async def write(self, value: int, hasty: bool) -> Answer:
         world, room = self._world, self._room
         path = path_of("rooms", room, "send", "m.room.message", world.fresh_name())
-        sent = await world.ask(self._owner, "PUT", path, {"msgtype": "m.text", "body": str(value)})
+        sent = await world.ask(
+            self._owner, "PUT", path, {"msgtype": "m.text", "body": str(value)}, hasty=hasty
+        )
         self._values[event_id := sent.json["event_id"]] = value
         path = path_of("rooms", room, "receipt", "m.read", event_id)
-        return await world.ask(self._owner, "POST", path, {})
+        return await world.ask(self._owner, "POST", path, {}, hasty=hasty)
 
-    async def read(self) -> tuple[int, Answer]:
+    async def read(self, url: str | None) -> tuple[int, Answer]:
         path = path_of("sync", timeout=0, filter=_NO_TIMELINE)
-        answer = await self._world.ask(self._owner, "GET", path)
+        answer = await self._world.ask(self._owner, "GET", path, url=url)
         events = answer.json["rooms"]["join"][self._room].get("ephemeral", {}).get("events", ())
         read = [name for each in events if each["type"] == "m.receipt" for name in each["content"]]
         return max(map(self._values.__getitem__, read), default=-1), answer
