@@ -61,8 +61,9 @@ instant that the held writes are, and builds its session from nothing.
 | All at once | 1.6 / 2.7 s | 1.9 / 3.4 s |
 | **Each `/sync` at a random time, 1 to 4 s later** | 1.2 / 3.8 s | 1.4 / 4.1 s |
 
-The gain is modest, and in the first pair the calm p99 differed by as much. It was kept because both pairs agree, and it is not known
-whether it brings twelve nodes under 5 s. Copying sessions across was only reasoned about: they are a front's memory, and the fronts differ.
+The gain is modest, and in the first pair the calm p99 differed by as much. It was kept because both pairs agree. The next run
+on twelve nodes gave 3.6 s. That one also had 48 cores for the new cluster in place of 40, and a calm p99 of 119 ms in place of 193, so the
+change cannot be credited with all of it. Copying sessions across was only reasoned about: they are a front's memory, and the fronts differ.
 
 **Which node.** Each old front used to forward through one new node picked at random, which gives some four shares and others none.
 Requests now spread by their token, so a device keeps its front. This was reasoned, and not measured by itself.
