@@ -1,8 +1,9 @@
 """How calls to the other cluster find a node."""
 
 import asyncio
+import contextlib
 
-from cairn.move.channel import Gateway, Peer
+from cairn.move.channel import Gateway, Peer, _context
 from sim.servers.ports import free_port
 
 SECRET = b"s" * 32
@@ -30,3 +31,17 @@ async def test_keys_spread_over_the_nodes_and_avoid_a_dead_one():
     peer.close()
     for gateway in gateways.values():
         gateway.close()
+
+
+async def test_a_gateway_that_closes_during_a_handshake_keeps_no_connection():
+    gateway, port = Gateway(), free_port()
+    await gateway.open(f"127.0.0.1:{port}", SECRET)
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    async with asyncio.timeout(30):
+        while not gateway._connections:
+            await asyncio.sleep(0.01)
+        gateway.close()
+        with contextlib.suppress(ConnectionError):
+            await writer.start_tls(_context(SECRET, is_server=False), server_hostname="any")
+            assert await reader.read() == b""
+    writer.close()

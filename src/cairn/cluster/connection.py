@@ -71,6 +71,7 @@ def _refusal(body: Raw) -> Exception:
 class Connection(asyncio.Protocol):
     def __init__(self, handlers: Mapping[str, Handler]) -> None:
         self.is_open = False
+        self._is_wanted = True
         self.on_close: list[Callable[[Connection], None]] = []
         self._handlers = handlers
         self._loop = asyncio.get_running_loop()
@@ -135,6 +136,7 @@ class Connection(asyncio.Protocol):
             other.close()
 
     def close(self) -> None:
+        self._is_wanted = False
         if self.is_open:
             self._transport.abort()
             self.connection_lost(None)
@@ -142,6 +144,8 @@ class Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self.is_open = True
+        if not self._is_wanted:  # It was closed during its handshake.
+            self.close()
 
     def connection_lost(self, exc: Exception | None) -> None:
         if not self.is_open:

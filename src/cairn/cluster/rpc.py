@@ -15,6 +15,7 @@ import logging
 import ssl
 from collections.abc import Awaitable, Callable
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+from weakref import WeakSet
 
 from msgspec import Raw
 
@@ -48,7 +49,8 @@ class Server:
     def __init__(self) -> None:
         self.handlers: dict[str, Handler] = {}
         self._listeners: list[asyncio.Server] = []
-        self._connections: set[Connection] = set()
+        self._connections: WeakSet[Connection] = WeakSet()
+        """Weak, as one whose handshake fails is never told of it."""
         self._tasks = Tasks()
 
     def provide(self, subject: S, *functions: Remote[S, Any, Any]) -> None:
@@ -74,7 +76,6 @@ class Server:
     def _accept(self) -> Connection:
         connection = Connection(self.handlers)
         self._connections.add(connection)
-        connection.on_close.append(self._connections.discard)
         return connection
 
     def _handler(self, subject: S, function: Remote[S, Any, Any]) -> Handler:
