@@ -43,3 +43,24 @@ second, and the governor plans for the recent peak of growth. Pacing the commits
 
 At that rate one second of arrivals was a quarter of the budget, so a single cut-off time was too coarse,
 and kept 19.7 MB. The last second of a cut is now taken room by room.
+
+## Twelve nodes kept only 56% of what fits
+
+On 12 nodes at the least budget, 4.8 GB, a flood left 56% of the space in use once it had ended. Three things
+added up. They were changed together, and floods of ten and of two budgets then left 80% and 90%. Those had 12 shards and 24 rooms, where
+the first had 48 of each.
+
+| Cause | Change |
+|---|---|
+| The governor freed ahead for eight seconds of peak growth, up to a quarter of the space. When a flood ends, that growth never comes | It frees for what is on disk. Holding writes is what keeps the budget, and it loses nothing. So freeing comes early only where writes would else be held |
+| Hot rows, segments and engine buffers were shares of the budget, though 85% of that was the log's. History was cut for scratch space that was gone at rest | They are shares of what the log leaves |
+| etcd made a snapshot every 1,000 commits, and can delete a write-ahead file only behind one. The logs reached 3.8 GB | At the least budget it makes one every 50. The reserve fell from 340 to 280 MB a node, which doubles the space for data |
+
+The rest of the reserve cannot go. etcd allocates files of 64 MB ahead of use, a size that no flag sets, and holds three
+just after it starts a new one. Punching holes in their unused ends was only reasoned about: it races with etcd's own
+writes, and a sample could still fall between the allocation and the hole.
+
+Filling a cluster to 6.7 budgets showed another fault. After the budget was raised, 12 nodes took under 2 GB of log in 12 minutes.
+We blamed the busy machine, until we saw it idle with the disks not growing. Writers called the log crowded by the
+allowance that they had started with, while etcd was compacted early only by the new one. So they waited for the
+compaction that comes every 20 s.

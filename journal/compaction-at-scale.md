@@ -37,10 +37,46 @@ reading by number, unpacks each block once.
 | Three children unpack, three reads a front, and `/event` queues with the rest | 50 | 64 / 517 ms | 36 s |
 
 We expected the last to halve the wait, as the one child looked busy in a profile. It did not, and was taken out.
-It ran beside more of our own work, so it may deserve another try on an idle machine.
+
+The rest ran alone on an 8-core machine, where the calm p99 is so low that twice it is the harder limit.
+
+| Version | Ingest p99, calm / during | Longest read |
+|---|---|---|
+| One child, two reads a front (7d73334) | 35 / 130 ms | 17 s |
+| The lane runs only when the loop is quiet, and decodes column blocks too. Two children, four reads a front, and `/event` queues | 29 / 72 ms | 11 s |
+| Also, TLS handshakes get a fifth of a front's time. Two runs | 24 / 42 and 26 / 39 ms | 14 and 13 s |
+| Later, with the askers at low priority (10d415e). Three runs | 40 / 53, 30 / 39 and 34 / 58 ms | **20.5**, 14 and 19 s |
+| A front with a longer queue has more reads under way (2ff0a84). Three runs | 36 / 39, 26 / 30 and 31 / 36 ms | 18, 11 and 15 s |
+
+The machine's speed wandered by half from run to run, so the last step's gain is not proven.
+
+We set out to move unpacking and the walk off the room's owner, to the fronts. That was not built, because two measurements
+spoke against it. A block of 256 events unpacks in 2.2 ms, and the owner's profile was flat: the walk was 14% of its time.
+And once the lane gave way, the slow events were nearly all in the first second. A timer that noted the stack of any long
+turn showed the fronts in `do_handshake` for 100 to 320 ms, as 800 servers connected. A percentile for the whole run had
+hidden that, so the scenario now lists its worst seconds.
+
+One loop still bounds a room's reads, at about 100 a second. With 3,000 servers asking, ingest held and reads timed out.
+That is where serving sealed history from the fronts or the standby would pay.
+
+The first whole run with 3,000 processes missed, at a p99 of 394 ms. Its worst seconds were the last four, in which the scenario was
+killing those processes. Timing now ends at the last answer, and the askers run only on idle CPU.
 
 A walk through history also tries the three events before a child as its parent, since the anchor of each parent
 would be in a block of its own. That was not measured alone.
+
+## `cairn compact` against live events
+
+One node on three cores, with 500 rooms and 250 events/s of `everyday`. Six clients sent meanwhile, and these are their
+90th percentiles in two rounds. In calm they were 25 to 56 ms.
+
+| Version | While cutting | While giving space back | Both took |
+|---|---|---|---|
+| 16 cuts at once, then every shard at once | 194, 91 ms | 148, 361 ms | 8 to 9 s |
+| Both in the back lane, and one shard at a time | 45, 64 ms | 65, 51 ms | 17 to 20 s |
+| Also one cut at a time for each worker, and no sealing of tables under 32 KiB | 38, 44 ms | 80, 79 ms | 11 to 13 s |
+
+We had blamed the cuts. The worse part came after them, when 48 shards each sealed a dozen tables and wrote a snapshot.
 
 ## A burst outran the governor
 
