@@ -67,3 +67,7 @@ change cannot be credited with all of it. Copying sessions across was only reaso
 
 **Which node.** Each old front used to forward through one new node picked at random, which gives some four shares and others none.
 Requests now spread by their token, so a device keeps its front. This was reasoned, and not measured by itself.
+
+**Not explained.** In one run of the twelve-node fault tests, at commit 87be138, the first two failed before their faults were applied, about
+two minutes apart, which is how long a test waits for a cluster to start. Their logs were lost. The same tests then passed at that
+commit on that machine.

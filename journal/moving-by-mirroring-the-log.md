@@ -38,8 +38,8 @@ reasoned about and dropped, as an unprivileged process cannot raise it again at 
 **What went wrong.** One copy in the first 30 runs of the fault tests never caught up, and logged nothing. Its log
 was gone by the time we looked. The likely cause was found elsewhere in the same hour: a snapshot overtaking a trim
 left a list of segments that ended early, on which a restore spun. A restore now fails if it cannot advance, and
-`move status` says what the copy is waiting for. That guess was later tested by taking the fix out again: 3 of about 100 copies hung, and
-the two whose state was kept had such a list. With the fix, none of 50 did.
+`move status` says what the copy is waiting for. That guess was later tested by taking the fix out again: 3 of about 120 copies hung, and
+the two whose state was kept had such a list. With the fix, none of 43 did.
 
 A second move once gave the third cluster the wrong server name, and it refused every token. The command took the name from the directory
 that it was run in, and a copy of a standby's directory learns the name only if a node runs there. It now asks the log.
