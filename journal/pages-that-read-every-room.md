@@ -38,7 +38,7 @@ for 1,000 and 24 ms for 10,000.
 |---|---|
 | Gallop over them | Reasoned only. A live event in the middle of a late queue would be skipped, and it can be the right answer |
 | An index by timestamp | Reasoned only. A row for each event |
-| The least and greatest timestamp of each 128 events | Built: 2.3 and 4.0 ms. A span is read only if it could hold something nearer |
+| The least and greatest timestamp of each 128 events | Built: 1.7 and 1.8 ms. A span is read only if it could hold something nearer |
 
 The spans are counted in memory and written when they end, so one that straddles a restart has no row and is read.
 So is one that history was later fetched into.
@@ -46,7 +46,8 @@ So is one that history was later fetched into.
 ## `/keys/changes`
 
 Opening each of the caller's rooms cost 7 ms for 100 rooms and 20 for 1,000. Remembering each room's last device change
-left 4 and 11, most of it listing the rooms. A front that serves the caller's `/sync` has that list already. A log of each
+left 4 and 11, most of it listing the rooms. A front that serves the caller's `/sync` has that list already, which
+leaves 2.3 and 4.2. A log of each
 shard's changes was only reasoned about: it grows with the server, where this grows with the account.
 
 ## Left as it is
