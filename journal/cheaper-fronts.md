@@ -52,10 +52,7 @@ the square of the cluster, so it should matter more on twelve nodes; that was no
 
 ## Pushing to fronts, or a home front for each member
 
-Only pushing was built. A home front would get each of a member's rooms once however the member's
-requests roam, but adds a proxied hop to nearly every `/sync`, whose cost is mostly the HTTP exchange
-itself. The simulator's members keep one connection, as real clients mostly do, so they already behave as
-if each had a home, and routing could only add to the figures above. That is reasoning, not measurement.
+Only pushing was built then, on the reasoning that clients keep their connection. [Later runs](home-fronts.md) compare three ways.
 
 ## Faults found on the way
 

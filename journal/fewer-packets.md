@@ -47,7 +47,7 @@ uvloop allocates 256 KiB for each connection, and OpenSSL's memory buffers never
 |---|---|
 | Python's thresholds | Stalls of 200 to 370 ms on real machines, as the young generation grew unnoticed |
 | Every 0.2 s, as on shard workers | 20 to 47 ms a pass there, and 21% of a front that answered 3,300 long-polls a second. It also leaked |
-| Set new objects aside unseen, and collect one turn in ten as a sample | Kept |
+| Set new objects aside unseen, and collect one turn in ten as a sample | Kept. A reply among many now takes 171 µs, in one run on a busy machine |
 
 The leak was one cycle for each write request, from its task through its context and back. Half of those outlived 0.2 s, and so waited
 for the half-hourly full collection. With the cycle gone, a front makes next to no cyclic garbage, so there is nothing to walk for. If a

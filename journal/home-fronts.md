@@ -40,7 +40,18 @@ their connection, no routing and Issuer take the same path, so one run stands fo
 | **Issuer** | 3,340 | 66 | 2.1 | 0.93 | 81 | 246 |
 
 CPU on this machine varied by up to half between runs of one program, so it separates none of these. It is high throughout because 17
-processes share a light load. The counts do not depend on the machine. Nothing here was run on twelve real machines.
+processes share a light load. The counts do not depend on the machine.
+
+So `everyday` was run again on three virtual machines of 4 cores that ran nothing else, each taking the variants in another order, with
+`--rate 200 --scale 0.03 --cores 3 --warmup 8`. Each machine was still one node: nothing here was run on a cluster of twelve.
+
+| `everyday`, each run | CPU an event, ms | Reply p99 | Limits |
+|---|---|---|---|
+| Own connections: no routing, or **Issuer** | 11.4, 12.5, 12.8 | 45, 58, 74 | Held |
+| Own connections: Member | 11.5, 12.9, 14.5 | 49, 72, 99 | Held |
+| Roaming: no routing | 15.4, 18.8 | 711, 3,126 | Missed. A third run gave no result within its 85 s |
+| Roaming: Member | 13.1, 13.2, 14.3 | 74, 80, 112 | Held |
+| Roaming: **Issuer** | 11.6, 14.3 | 41, 89 | Held |
 
 ## Choice
 

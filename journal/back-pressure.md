@@ -1,0 +1,39 @@
+# Where work waits under overload
+
+**Problem.** Nothing was refused early, and only 6 s of overload had been tried. Offered 3,600 events/s of `everyday` for 25 s, one node
+on 3 cores lost nothing, but its slowest 1% were acknowledged after 42 s and readable only after 58 s. A shard serves its queue in
+order, so each step of fetching a missing parent waited behind every open transaction. Memory was bounded only by the number of senders.
+
+All runs are single, on a shared 32-core AMD EPYC machine whose speed varied by up to half.
+
+| Option | Verdict |
+|---|---|
+| Refuse when busy | Reasoned only. A few seconds of errors cost ten minutes of Synapse's back-off |
+| A window on each front, adapted to its calls' delay | Reasoned only. A slow log looks like overload, and shrinking the window then loses throughput for nothing |
+| A fixed window on each front | Reasoned only. Divided among 24 fronts it is one transaction, which slows a busy origin at normal load |
+| Strict priority for work under way | Reasoned only. In a busy room the queue is at the room's lock, where waiting costs no CPU and so looks like idleness |
+| A window at the worker, counted until a call has run | Built: `cluster/lobby.py` |
+
+The worker's window needs no estimate of delay and no division among fronts. Its weakness is a call that is stuck rather than busy, so
+those stop counting when nothing has ended for 0.1 s. In the worst case it is then the plain queue that it replaced. The same run then
+served 1,620/s rather than 1,221, with 34 s to the reply and 40 s to `/sync`. Part of that may be the machine.
+
+Fronts got two smaller gates: a budget for starting requests in each turn, and a bound on parsed transactions. Neither was measured on its
+own. [Overload](../docs/overload.md) has the rules, and [Performance](../docs/performance.md#overload) the longer runs.
+
+## Wrong guesses
+
+- **One call from each line in turn is fair.** A send is one event and a transaction up to fifty, and a busy shard got no more turns than
+  a quiet one. Its members waited over 10 s and were refused. A line now sends in 32 KiB at a turn, and the runs of a minute refused nobody.
+- **The simulator's usual world would show a front's overload.** It has 60 servers, and its shard worker fills first. With one front,
+  300 servers and up to 3,840 members sending at once, most trouble came before HTTP. libuv accepts one connection in each turn of the
+  loop, and a client that had timed out was still given its handshake.
+
+| One front, `--scale 0.1`, 3,600/s for 20 s | Served/s | Retries (every sample was a timeout) | Sends given up after 60 s | Front's memory |
+|---|---|---|---|---|
+| Before any of this (`177c5aa`) | 435 | 37,205 | 6,783 | 612 MB |
+| With the queues (`d33693b`) | 505 | 38,862 | 7,630 | 465 MB |
+| Sixteen accepts a turn, and no handshake for those who left (`b790679`) | 591 | 19,177 | 2,188 | 416 MB |
+
+That is better and not solved. Handshakes get a fifth of a front's time, and these clients wait only 10 s for one. No run lost an
+acknowledged event or caused a failover.
