@@ -4,7 +4,8 @@
 where the target is 2,000/s for both and the aim 8,000/s. We set out to halve its CPU for each event, from 0.27
 and 0.7 ms.
 
-**That mostly failed, and `everyday` reached 2,000/s anyway.** The limits were queues and cliffs. Some of the gain
+**That mostly failed, and `everyday` reached 2,000/s only for 15 s.** Over 75 s it missed the limits in three
+runs of three, and 1,500/s held in two. What gain there is came from queues and cliffs. Some of it
 came from the inbox's rewrite and from fronts filling a limited `/sync` themselves, which landed at the same time.
 
 Runs of the simulator are `--rooms 1 --scale 0.001 --cores 10 --compact 10s` on a 32-core virtual machine, one
