@@ -41,6 +41,19 @@ so only the large differences mean anything.
 | Heartbeats and their reads too; standbys read once a second | `bulk` 5,000, 10,000, 15,000/s, scale 0.5 | 20 at 10,000/s, 87 at 20,000/s | 146, 156, 304 and 1,040 |
 | No shards on the leader's machine; five groups in flight, not two | `bulk` 15,000/s, scale 1 | 25 at 20,000/s | 326 and 482 |
 
+The last comparison was the cleanest: commit f342a21, `everyday` at 2,000/s and scale 0.5 with compaction, and eight stages of 15 s in
+one run. Heartbeats always used the scribe, and only the way of the data changed.
+
+| Data goes | A worker's rest between commits | p99 to the reply, ms, in two stages |
+|---|---|---|
+| **Through the scribe** | **20 ms** | **182, 139** |
+| Through the scribe | 8 ms | 246, 218 |
+| Straight to etcd | 20 ms | 445, 554 |
+| Straight to etcd | 30 ms | 810, 427 |
+
+Straight to etcd, the median commit was quicker (16 to 20 ms against 19 to 21). But the slowest worker's median was 37 to 116 ms,
+against 22 to 32, and the slowest worker is what a 99th percentile sees.
+
 **The first version made things worse.** It put two more steps on the one machine that was already full, and it took
 away less than half of etcd's messages. The rest were heartbeats and linearizable reads, which we had thought too
 rare to count.
