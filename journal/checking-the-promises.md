@@ -57,6 +57,8 @@ disk's own cache, and the clock jumps reach only Python.
 | **After a second move, a third of the requests got 401s**, for unknown tokens or "another server" | `move start` took the name from the operator's copy of the directory, in which no node had run, and passed the placeholder on | The name comes from the log (af8c4cb). `test_moving_on_from_a_copy_of_the_directory_in_which_no_node_ran` |
 | **Five events never reached any member of `everyday`'s busiest room, while their children did** | One request for missing parents timed out during a fault. Another peer then vouched for the state, and the gap stayed | A gap is crossed only once its origin has failed for a minute (2a18b27). `test_a_passing_fault_of_the_origin_opens_no_gap` |
 | A first sync had none of the user's receipts, in most runs | A newer receipt had replaced the row while the sync was being built, and lay past its position | The sync gives the newer one (7ac5b45). `test_a_sync_that_overlaps_a_new_receipt_still_has_one` |
+| **The 31-minute run on twelve machines failed `everyday`.** Members fell up to 626 s behind, 1.7% of deliveries to members never came, and 209 events came without a parent | Not known. Replies and remote servers were at most 65 s late, so it is in reading. A guess is that members of many rooms filled gaps from `/messages` more slowly than events came, until compaction overtook them. `cairn compact` had stopped finishing before the move, so SQLite is not the only suspect | **Open**, with no regression test. No run of 8 minutes or less showed it. `everyday` keeps no history, so its report cannot say whether those gaps were marked |
+| With five nodes unable to send, some rooms stalled for the whole 15 s. The other direction cost 5 s | Not known. Seen once, on twelve machines | Open. It costs time only |
 | `KeyError` in a callback when a front stops | Two errands of one user are cancelled, the later first | Harmless: the front is stopping anyway |
 
 ## Where the checker was wrong
@@ -73,3 +75,6 @@ disk's own cache, and the clock jumps reach only Python.
   where it began.
 - Flipped fragments must be scrubbed before the next fault. `healthy` cannot know of damage that nothing
   has read, and erasing other nodes meanwhile would exceed the minority that is promised.
+- A server with fencing planted out passed two of six runs, once fronts turned to a new owner sooner. The first guess was
+  that every writer was soon waiting on the paused node, so that no value changed. Hasty writers did not cure it. The
+  test now wakes the workers a second before their etcd, and caught the plant in eight runs of eight.
