@@ -68,7 +68,8 @@ async def test_any_node_reports_on_all_even_without_a_majority(start_cairn, new_
 async def test_status_tells_of_history_and_of_slow_and_absent_servers(
     start_cairn, new_user, authority
 ):
-    cairn = start_cairn(shards=4, settings={"federation.patience": "1s"})
+    # One front, as each keeps its own survey, and a second might answer with an older one.
+    cairn = start_cairn(shards=4, settings={"federation.patience": "1s", "processes.fronts": "1"})
 
     async def status_with(check):
         async def look():
