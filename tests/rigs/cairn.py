@@ -23,9 +23,9 @@ def running_cairn(directory, authority, *, nodes=1, settings=None, **options):
             shutil.rmtree(log, ignore_errors=True)
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cairn(tmp_path_factory, authority):
-    """One server for the whole session: use fresh users and rooms, and never stop it."""
+    """One server for a file of tests: use fresh users and rooms, and never stop it."""
     with running_cairn(tmp_path_factory.mktemp("cairn"), authority) as server:
         yield server
 
