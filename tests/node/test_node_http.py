@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import socket
 import ssl
 from types import SimpleNamespace
@@ -95,6 +96,16 @@ async def serve(request, authority):
     start.servers = servers
     yield start
     for server in servers:
+        await server.drain(1)
+
+
+async def test_a_shared_listener_never_blocks_while_another_front_starts():
+    """The flag belongs to every copy, and a front that accepted then would stop altogether."""
+    with socket.create_server(("127.0.0.1", 0)) as in_use:
+        in_use.setblocking(False)
+        server = HttpServer(SimpleNamespace(), Router([]))
+        server.serve(socket.socket(fileno=os.dup(in_use.fileno())), None)
+        assert not os.get_blocking(in_use.fileno())
         await server.drain(1)
 
 

@@ -59,6 +59,8 @@ class HttpServer:
             context.set_alpn_protocols(["http/1.1"])
             context.options |= ssl.OP_NO_RENEGOTIATION
             context.num_tickets = 1  # One resumes only at this front, so a second is seldom used.
+        # Else `dup` makes it block, for every front that shares it, and one may hang in `accept`.
+        listener.setblocking(False)
         with listener:
             for _ in range(ACCEPTS_IN_A_TURN):
                 self._tasks.spawn(self._listen(listener.dup(), context))
