@@ -152,6 +152,41 @@ async def test_typing_receipts_and_presence_arrive_only_from_their_own_server(ad
     assert present == [user]
 
 
+def read_by(user, room, event_id):
+    content = {room.id: {"m.read": {user: {"event_ids": [event_id], "data": {"ts": 5}}}}}
+    return {"edu_type": "m.receipt", "content": content}
+
+
+@pytest.mark.parametrize("padding", [0, 2 << 20], ids=["whole", "in parts"])
+async def test_no_receipt_is_dropped_from_a_crowded_transaction(ada, peers, padding):
+    server, user, room = await joined_peer(peers, ada)
+    (event_id,) = await ada.say(room.id, "hello")
+    read = {"event_ids": [event_id], "data": {"ts": 5}}
+    strangers = {server.user(f"stranger{number}"): read for number in range(3000)}
+    edus = [{"edu_type": "m.receipt", "content": {room.id: {"m.read": strangers}}}]
+    edus += [{"edu_type": "padding", "content": {"text": "x" * (padding // 4)}}] * 4
+    await peers.link(server).send([], [*edus, read_by(user, room, event_id)])
+    shown = ephemeral(await ada.now(), room.id, "m.receipt")
+    assert shown == [{event_id: {"m.read": {user: {"ts": 5}}}}]
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+@pytest.mark.parametrize("is_new", [False, True])
+async def test_a_receipt_is_stored_before_its_transaction_is_answered(ada, peers, is_new, has_key):
+    server, user, room = await joined_peer(peers, ada)
+    if is_new:
+        user = server.user("newcomer")
+        join = {"membership": "join"}
+        event = room.add(server.signer, user, "m.room.member", join, state_key=user)
+    else:
+        event = room.add(server.signer, user, "m.room.message", {"body": "hello"})
+    key = {"sender": user, "type": "t", "message_id": "1", "messages": {ada.user_id: {"*": {}}}}
+    edus = [{"edu_type": "m.direct_to_device", "content": key}] * has_key
+    assert not await peers.link(server).send([event], [*edus, read_by(user, room, event.id)])
+    shown = ephemeral(await ada.now(), room.id, "m.receipt")
+    assert shown == [{event.id: {"m.read": {user: {"ts": 5}}}}]
+
+
 async def test_a_redaction_with_no_right_to_its_target_is_withheld(ada, peers):
     server = await peers.add_server()
     room = await peers.link(server).join(await ada.create_room(), server.user("remote"))

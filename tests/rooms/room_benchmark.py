@@ -31,7 +31,8 @@ from cairn.node.garbage import collect_garbage
 from cairn.node.modules import import_everything
 from cairn.protocol.events import Event
 from cairn.rooms.actions.sending import send_message
-from cairn.rooms.client.updates import ROOM
+from cairn.rooms.client.receipts import receive_receipts, trim_receipts
+from cairn.rooms.client.updates import ROOM, Receipt
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room
@@ -196,6 +197,27 @@ async def busy(bench, options):
     report("local", spent(cpu_s, wall_s, 5000))
 
 
+async def receipts(bench, options):
+    """For each of 2,000 readers' receipts, with trimming as at 2,000 a second."""
+    branch, shard, chance = await bench.start(), await bench.local.shard(0), bench.chance
+    users = [user(number) for number in range(2000)]
+    await bench.feed(map(branch.member, users), len(users))
+    shard.local(Audience).add(Listener(), (ROOM.name, bench.room_id))
+
+    def take_ten_transactions():
+        for _ in range(10):
+            read = f"${chance.randbytes(21).hex()}"
+            some = [Receipt(0, who, "m.read", "", read, 1) for who in chance.sample(users, 2)]
+            receive_receipts(shard, {bench.room_id: some})
+
+    cpu_s, wall_s = time.thread_time(), time.monotonic()
+    for count in range(20, options.events + 1, 20):
+        await shard.run(take_ten_transactions)
+        if count % 20_000 == 0:
+            await shard.run(lambda: trim_receipts(shard))
+    report("receipts", spent(cpu_s, wall_s, options.events))
+
+
 def spent(cpu_s, wall_s, events):
     return {
         "cpu_us_per_event": round((time.thread_time() - cpu_s) / events * 1e6, 1),
@@ -277,7 +299,8 @@ async def stalls(bench, options):
 
 
 async def main():
-    scenarios = {each.__name__: each for each in (messages, forks, busy, members, late, stalls)}
+    known = (messages, forks, busy, receipts, members, late, stalls)
+    scenarios = {each.__name__: each for each in known}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=scenarios)
     parser.add_argument("--events", type=int, default=50_000)

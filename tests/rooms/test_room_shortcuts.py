@@ -196,7 +196,7 @@ def test_a_flood_of_receipts_is_readable_at_once_and_saved_when_trimmed(on_shard
         receive(room, *map(Branch(room).member, users))
         for user, event_id in heard:
             receipt = Receipt(0, user, "m.read", "", event_id, 1)
-            receipts.receive_receipts(shard, 0, [(room.room_id, receipt)])
+            receipts.receive_receipts(shard, {room.room_id: [receipt]})
         assert shown(shard) == expected
         receipts.trim_receipts(shard)
         assert shown(shard) == expected

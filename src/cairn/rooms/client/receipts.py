@@ -1,11 +1,11 @@
 """Read receipts: each member's newest of each kind and thread."""
 
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Callable
 
-from cairn.cluster.operations import job, operation, unhurried
+from cairn.cluster.operations import job, operation
 from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Retention, key_of
+from cairn.cluster.tables import Keep, Records, Retention, key_of, parts_of
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.latest import Latest
@@ -23,6 +23,9 @@ MAX_IN_SNAPSHOT = 200
 MAX_KEPT = 1000
 TRIM_AFTER = 250
 MAX_PER_USER = 200
+MAX_IN_STEP = 100
+
+ByRoom = dict[str, list[Receipt]]
 
 RECEIPTS = Latest(
     73,
@@ -33,18 +36,48 @@ RECEIPTS = Latest(
         f"A room's newest {MAX_KEPT}, and each local member's newest {MAX_PER_USER} threads.",
     ),
 )
+FLOODS = Records(
+    84,
+    "receipts, not yet sorted in",
+    list[Receipt],
+    Retention(Keep.QUEUE, "A busy room's last 10 seconds, until they are trimmed."),
+)
+"""By room and position: receipts as they came, a transaction's in one row. Most of a busy room's
+would go into `RECEIPTS` only to be trimmed, at several reads and writes each."""
 
 on_receipt: Hook[Callable[[Room, Receipt], None]] = Hook()
 """A local user's receipt has moved."""
 
 
+class _Flood:
+    """A room's rows in `FLOODS`."""
+
+    def __init__(self) -> None:
+        self.rows: deque[int] = deque()
+        self.newest: OrderedDict[tuple[str, str], Receipt] = OrderedDict()
+        """Those of their receipts that are still to go into `RECEIPTS`, oldest first."""
+
+    def note(self, receipts: list[Receipt]) -> None:
+        self.rows.append(receipts[-1].position)
+        for receipt in receipts:
+            self.newest[subject := (receipt.user_id, receipt.thread_id)] = receipt
+            self.newest.move_to_end(subject)
+            if len(self.newest) > MAX_KEPT:
+                self.newest.popitem(last=False)
+
+
 class _Growth:
     def __init__(self, shard: Shard) -> None:
         self.added: dict[str, int] = {}
-        """Remote receipts in each room since it was last trimmed."""
-        self.unsaved: dict[str, OrderedDict[tuple[str, str], Receipt]] = {}
-        """The newest of those past `TRIM_AFTER`, oldest first. In a busy room most receipts would
-        be written only to be trimmed, so these wait for the trimming. A failover loses them."""
+        """Remote receipts in each room since it was last trimmed, up to about `TRIM_AFTER`."""
+        self.floods: dict[str, _Flood] = {}
+        for key, receipts in FLOODS.under(shard):
+            self.flood_in(parts_of(key, str)[0]).note(receipts)
+
+    def flood_in(self, room_id: str) -> _Flood:
+        if room_id not in self.floods:
+            self.floods[room_id] = _Flood()
+        return self.floods[room_id]
 
 
 def receipts_for(room: Room, viewer: Viewer, since: int | None) -> list[Receipt]:
@@ -55,8 +88,8 @@ def receipts_for(room: Room, viewer: Viewer, since: int | None) -> list[Receipt]
     """
     limit = MAX_IN_SNAPSHOT if since is None else MAX_KEPT
     found = RECEIPTS.newest(room, since or 0, room.shard.position, limit)
-    if unsaved := room.shard.local(_Growth).unsaved.get(room.room_id):
-        found += [receipt for receipt in unsaved.values() if receipt.position > (since or 0)]
+    if flood := room.shard.local(_Growth).floods.get(room.room_id):
+        found += [receipt for receipt in flood.newest.values() if receipt.position > (since or 0)]
         found = sorted(found, key=_position)[-limit:]
     if len(found) == limit:
         own = own_receipts(room, viewer.user_id)
@@ -111,45 +144,53 @@ def add_receipt(
         broadcast_edu(shard, room_id, "m.receipt", {room_id: {kind: read}})
 
 
-@unhurried
-@operation
-def receive_receipts(shard: Shard, index: int, receipts: list[tuple[str, Receipt]]) -> None:
+def receive_receipts(shard: Shard, by_room: ByRoom) -> None:
     """A remote server has put its users' receipts in order, so the last to arrive is the newest."""
-    growth = shard.local(_Growth)
-    for room_id, receipt in receipts:
-        if room := room_of_speaker(shard, room_id, receipt.user_id):
-            growth.added[room_id] = count = growth.added.get(room_id, 0) + 1
-            if count <= TRIM_AFTER:
-                _store(room, receipt)
-            else:
-                _put_off(room, receipt, growth)
-        shard.pause()
+    for room_id, receipts in by_room.items():
+        for start in range(0, len(receipts), MAX_IN_STEP):
+            some = receipts[start : start + MAX_IN_STEP]
+            if allowed := [r for r in some if room_of_speaker(shard, room_id, r.user_id)]:
+                _take(require_room(shard, room_id), allowed)
+            shard.pause()
 
 
-def _put_off(room: Room, receipt: Receipt, growth: _Growth) -> None:
-    if (unsaved := growth.unsaved.get(room.room_id)) is None:
-        unsaved = growth.unsaved[room.room_id] = OrderedDict()
-    receipt.position, subject = room.shard.next_position(), (receipt.user_id, receipt.thread_id)
-    unsaved[subject] = receipt
-    unsaved.move_to_end(subject)
-    if len(unsaved) > MAX_KEPT:
-        unsaved.popitem(last=False)
-    ROOM.publish(room.shard, room.room_id, receipt)
+def _take(room: Room, receipts: list[Receipt]) -> None:
+    shard, growth = room.shard, room.shard.local(_Growth)
+    count = growth.added.get(room.room_id, 0)
+    if count < TRIM_AFTER and room.room_id not in growth.floods:
+        growth.added[room.room_id] = count + len(receipts)
+        for receipt in receipts:
+            _store(room, receipt)
+        return
+    for receipt in receipts:
+        receipt.position = shard.next_position()
+        ROOM.publish(shard, room.room_id, receipt)
+    FLOODS.put(shard, room.room_id, receipts[-1].position, value=receipts)
+    growth.flood_in(room.room_id).note(receipts)
 
 
 @job(10.0)
 def trim_receipts(shard: Shard) -> None:
     growth = shard.local(_Growth)
-    for room_id in [room_id for room_id, count in growth.added.items() if count >= TRIM_AFTER]:
-        room, unsaved = require_room(shard, room_id), growth.unsaved.get(room_id)
-        # The count stays until all are saved, so that no newer receipt is stored ahead of them.
-        while unsaved:
-            _, receipt = unsaved.popitem(last=False)
-            RECEIPTS.put(room, _subject(receipt), receipt)
-            shard.pause()
-        del growth.added[room_id]
-        growth.unsaved.pop(room_id, None)
+    grown = {room_id for room_id, count in growth.added.items() if count >= TRIM_AFTER}
+    for room_id in grown | growth.floods.keys():
+        room = require_room(shard, room_id)
+        _sort_in(room, growth.flood_in(room_id))
+        # Only now may receipts be stored directly: one left in the flood would replace them.
+        del growth.floods[room_id]
+        growth.added.pop(room_id, None)
         _trim(room)
+
+
+def _sort_in(room: Room, flood: _Flood) -> None:
+    """The oldest rows go first, so that whatever a new owner finds of them is harmless to redo."""
+    while flood.rows:
+        if flood.newest:
+            _, receipt = flood.newest.popitem(last=False)
+            RECEIPTS.put(room, _subject(receipt), receipt)
+        else:
+            FLOODS.delete(room.shard, room.room_id, flood.rows.popleft())
+        room.shard.pause()
 
 
 def _trim(room: Room) -> None:

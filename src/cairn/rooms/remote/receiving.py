@@ -9,6 +9,7 @@ from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.cluster.tables import parts_of
 from cairn.protocol.events import Event
+from cairn.rooms.client.receipts import ByRoom, receive_receipts
 from cairn.rooms.model import Missing
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote.escorts import SET_ASIDE, Escort, Escorted
@@ -41,8 +42,13 @@ def version_of(shard: Shard, room_id: str) -> tuple[str, bool] | None:
 
 
 @operation
-def receive_events(shard: Shard, index: int, origin: str, events: list[Event]) -> dict[str, str]:
-    """Errors by event ID. A rejected event is no error: it is stored, as its children need it."""
+def receive_events(
+    shard: Shard, index: int, origin: str, events: list[Event], receipts: ByRoom | None = None
+) -> dict[str, str]:
+    """Errors by event ID. A rejected event is no error: it is stored, as its children need it.
+
+    Receipts come last, since one of the events may be their reader's join.
+    """
     errors: dict[str, str] = {}
     by_room: dict[str, deque[Event]] = {}
     for event in events:
@@ -53,19 +59,31 @@ def receive_events(shard: Shard, index: int, origin: str, events: list[Event]) -
             with room.writing() if room else nullcontext():
                 _receive_some(shard, room, origin, waiting, errors)
             shard.pause()
+    if receipts:
+        receive_receipts(shard, receipts)
     return errors
 
 
 @operation
-def set_aside(shard: Shard, index: int, escort: Escort, events: list[Event]) -> bool:
+def set_aside(
+    shard: Shard, index: int, escort: Escort, events: list[Event], receipts: ByRoom | None = None
+) -> bool:
     """False if they must come by `receive_events`, as when it would have an error to give."""
+    readers = {receipt.user_id for of_room in (receipts or {}).values() for receipt in of_room}
+    if any(event.membership == "join" and event.state_key in readers for event in events):
+        return False
     for room_id in {event.room_id for event in events}:
         room = open_room(shard, room_id)
         if room is None or not room.is_joined or not is_allowed(room, escort.origin):
             return False
         if not shard.local(Inbox).has_space(room_id, escort.origin):
             return False
-    return shard.local(Escorted).add(escort, events)
+    if not shard.local(Escorted).add(escort, events):
+        return False
+    if receipts:
+        shard.pause()
+        receive_receipts(shard, receipts)
+    return True
 
 
 @operation

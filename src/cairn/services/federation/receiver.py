@@ -7,6 +7,7 @@ fails the whole request, which the sender repeats; it would never repeat a per-e
 import asyncio
 import logging
 import os
+from collections import defaultdict
 from collections.abc import Coroutine, Sized
 from contextlib import suppress
 from operator import attrgetter
@@ -26,6 +27,7 @@ from cairn.protocol.identifiers import is_room_id, is_user_id
 from cairn.protocol.names import MEMBER
 from cairn.protocol.parsing import UnverifiedEvent, claimed_event_id, parse_pdu
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
+from cairn.rooms.client.receipts import ByRoom
 from cairn.rooms.remote.escorts import Escort
 from cairn.rooms.remote.receiving import (
     NOT_IN_ROOM,
@@ -37,9 +39,9 @@ from cairn.rooms.remote.receiving import (
 )
 from cairn.rooms.remote.releasing import is_passing
 from cairn.services.federation.edus import EDU_HANDLERS
+from cairn.services.federation.receipts import receipts_in
 from cairn.services.federation.verifier import KeysUnavailable, Verifier
 from cairn.services.front import Front
-from cairn.storage.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +54,13 @@ _BY_DEPTH = attrgetter("depth")
 
 _Parsed = tuple[UnverifiedEvent, RoomVersion, JsonObject]
 _Contents = dict[str, list[JsonObject]]
+
+
+class _Share(NamedTuple):
+    """What a transaction holds for one shard. It is one call, and as a rule one commit."""
+
+    events: list[Event]
+    receipts: ByRoom
 
 
 class _Ahead(NamedTuple):
@@ -75,13 +84,13 @@ class Receiver:
         if not isinstance(pdus, list) or not isinstance(edus, list):
             raise bad_json("pdus and edus must be arrays")
         _check_counts(pdus, edus)
-        contents = _by_type(edus)
+        contents, receipts = _by_type(edus), receipts_in(edus, origin)
         durable = {t: contents.pop(t) for t in list(contents) if EDU_HANDLERS[t].is_durable}
         if durable:
-            results = await self._receive_behind(origin, pdus, durable)
+            results = await self._receive_behind(origin, pdus, receipts, durable)
         else:
-            results = await self._receive_pdus(origin, pdus) if pdus else {}
-        # These come last, since a receipt or a typist may depend on one of the events.
+            results = await self._deliver(origin, pdus, receipts)
+        # These come last, since a typist may depend on one of the events.
         if contents and self._loose_handlers < MAX_LOOSE_HANDLERS:
             self._loose_handlers += 1
             self._front.tasks.spawn(self._handle_loose_edus(origin, contents))
@@ -95,10 +104,12 @@ class Receiver:
         _check_counts(pdus, edus)
         await self._handle_edus_in_parts(origin, edus, is_durable=True)
         for part in parsed_in_parts(pdus):
-            results |= await self._receive_pdus(origin, part)
+            results |= await self._deliver(origin, part, {})
             await asyncio.sleep(0)
-        with suppress(MatrixError, Unavailable):
-            await self._handle_edus_in_parts(origin, edus, is_durable=False)
+        for part in parsed_in_parts(edus):
+            await self._deliver(origin, [], receipts_in(part, origin))
+            await asyncio.sleep(0)
+        await self._handle_edus_in_parts(origin, edus, is_durable=False)
         return results
 
     async def finish(self, index: int, escort: Escort) -> None:
@@ -111,18 +122,20 @@ class Receiver:
             finally:
                 self._finishing.remove(escort.name)
 
-    async def _receive_behind(self, origin: str, pdus: list[Any], durable: _Contents) -> JsonObject:
+    async def _receive_behind(
+        self, origin: str, pdus: list[Any], receipts: ByRoom, durable: _Contents
+    ) -> JsonObject:
         """No event may be seen before these EDUs. See `rooms.remote.escorts`."""
         text = b""
         with suppress(orjson.JSONEncodeError):
             text = orjson.dumps(durable) if pdus else b""
         if not 0 < len(text) <= MAX_ESCORT_BYTES:
             await self._handle_durable_edus(origin, durable)
-            return await self._receive_pdus(origin, pdus) if pdus else {}
+            return await self._deliver(origin, pdus, receipts)
         stored = asyncio.create_task(self._handle_durable_edus(origin, durable))
         try:
             ahead = _Ahead(Escort(os.urandom(12).hex(), origin, text), stored)
-            return await self._receive_pdus(origin, pdus, ahead)
+            return await self._deliver(origin, pdus, receipts, ahead)
         finally:
             await stored
 
@@ -164,8 +177,8 @@ class Receiver:
         finally:
             self._loose_handlers -= 1
 
-    async def _receive_pdus(
-        self, origin: str, pdus: list[Any], ahead: _Ahead | None = None
+    async def _deliver(
+        self, origin: str, pdus: list[Any], receipts: ByRoom, ahead: _Ahead | None = None
     ) -> JsonObject:
         results: JsonObject = {}
         parsed = await self._parse(pdus, results)
@@ -174,12 +187,14 @@ class Receiver:
             with suppress(TimeoutError):
                 async with asyncio.timeout(KEY_PATIENCE_S):
                     await verifier.fetch_keys(unverified for unverified, _, _ in parsed)
-        by_shard: dict[int, list[Event]] = {}
+        shares: defaultdict[int, _Share] = defaultdict(lambda: _Share([], {}))
+        for room_id, of_room in receipts.items():
+            shares[self._cluster.shard_of(room_id)].receipts[room_id] = of_room
         for unverified, version, pdu in parsed:
             event_id, room_id, error = unverified.event_id, unverified.room_id, ""
             try:
                 event = verifier.verify(unverified, version)
-                by_shard.setdefault(self._cluster.shard_of(room_id), []).append(event)
+                shares[self._cluster.shard_of(room_id)].events.append(event)
             except KeysUnavailable:
                 if ahead:
                     await ahead.stored
@@ -189,10 +204,7 @@ class Receiver:
                 error = refusal.message
             results[event_id] = {"error": error} if error else {}
         await _all(
-            [
-                self._store(index, origin, events, results, ahead)
-                for index, events in by_shard.items()
-            ]
+            [self._store(index, origin, share, results, ahead) for index, share in shares.items()]
         )
         return results
 
@@ -233,21 +245,17 @@ class Receiver:
         return ROOM_VERSIONS.get(known.room_version) if known else None
 
     async def _store(
-        self,
-        index: int,
-        origin: str,
-        events: list[Event],
-        results: JsonObject,
-        ahead: _Ahead | None,
+        self, index: int, origin: str, share: _Share, results: JsonObject, ahead: _Ahead | None
     ) -> None:
+        events, receipts = share
         events.sort(key=_BY_DEPTH)
-        if ahead:
-            is_aside = await self._cluster.call(set_aside, index, ahead.escort, events)
+        if ahead and events:
+            is_aside = await self._cluster.call(set_aside, index, ahead.escort, events, receipts)
             await ahead.stored
             if is_aside:
                 self._front.tasks.spawn(self._let_through(index, ahead.escort))
                 return
-        errors = await self._cluster.call(receive_events, index, origin, events)
+        errors = await self._cluster.call(receive_events, index, origin, events, receipts)
         for event in events if errors else ():
             error = errors.get(event.event_id)
             if error and not (error == NOT_IN_ROOM and await self._ends_invite(event)):

@@ -1,9 +1,8 @@
-"""Typing notices, receipts and presence from other servers, passed on in batches."""
+"""Typing notices and presence from other servers, passed on in batches."""
 
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Iterator
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -11,11 +10,10 @@ import msgspec
 from cairn.cluster.operations import Operation
 from cairn.cluster.shard import now_ms
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject
-from cairn.protocol.identifiers import fits_identifier, is_event_id, is_room_id, server_of
+from cairn.protocol.identifiers import is_room_id, server_of
 from cairn.rooms.client.presence import MAX_STATUS_CHARS, PresenceSettings, receive_presence
-from cairn.rooms.client.receipts import PUBLIC_RECEIPT, receive_receipts
 from cairn.rooms.client.typists import receive_typing
-from cairn.rooms.client.updates import Presence, Receipt
+from cairn.rooms.client.updates import Presence
 from cairn.services.federation.edus import edu_handler
 from cairn.services.front import Front
 
@@ -61,16 +59,6 @@ class _Typing(msgspec.Struct):
     typing: bool
 
 
-class _ReceiptData(msgspec.Struct):
-    ts: int = 0
-    thread_id: str = ""
-
-
-class _Receipt(msgspec.Struct):
-    event_ids: list[str]
-    data: _ReceiptData
-
-
 class _Presence(msgspec.Struct):
     user_id: str
     presence: Literal["online", "unavailable", "offline"]
@@ -104,24 +92,3 @@ async def on_typing(front: Front, origin: str, contents: list[JsonObject]) -> No
         if server_of(notice.user_id) == origin and is_room_id(notice.room_id):
             item = (notice.room_id, notice.user_id, notice.typing)
             front.service(_Relay).add(receive_typing, notice.room_id, item)
-
-
-@edu_handler("m.receipt")
-async def on_receipts(front: Front, origin: str, contents: list[JsonObject]) -> None:
-    for content in contents:
-        for room_id, kinds in content.items():
-            if is_room_id(room_id) and isinstance(kinds, dict):
-                for receipt in _receipts_in(kinds.get(PUBLIC_RECEIPT), origin):
-                    front.service(_Relay).add(receive_receipts, room_id, (room_id, receipt))
-
-
-def _receipts_in(users: Any, origin: str) -> Iterator[Receipt]:
-    for user_id, value in users.items() if isinstance(users, dict) else ():
-        try:
-            receipt = msgspec.convert(value, _Receipt)
-        except msgspec.ValidationError:
-            continue
-        event_id, data = next(iter(receipt.event_ids), None), receipt.data
-        is_sound = fits_identifier(data.thread_id) and 0 <= data.ts <= MAX_INTEGER
-        if server_of(user_id) == origin and is_event_id(event_id) and is_sound:
-            yield Receipt(0, user_id, PUBLIC_RECEIPT, data.thread_id, event_id, data.ts)

@@ -1,0 +1,72 @@
+"""A remote receipt that was committed outlives its shard's owner, however busy the room."""
+
+import random
+from contextlib import suppress
+
+import pytest
+
+from cairn.cluster import keeper
+from cairn.cluster.operations import JOBS
+from cairn.rooms.client import receipts
+from cairn.rooms.client.news import Viewer
+from cairn.rooms.client.updates import Receipt
+from cairn.rooms.registry import require_room, room_ids
+from tests.rooms.room_rig import ADA, Branch, new_room, receive
+
+USERS = [f"@guest{number}:other.test" for number in range(8)]
+
+
+class Stopped(Exception):
+    pass
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_receipts_survive_failovers_before_and_during_trimming(on_shard, monkeypatch, seed):
+    monkeypatch.setattr(receipts, "TRIM_AFTER", 4)
+    others = [job for job in JOBS if job.step is not receipts.trim_receipts]
+    monkeypatch.setattr(keeper, "JOBS", others)
+    chance, newest = random.Random(seed), {}
+
+    def the_room(shard):
+        return require_room(shard, next(room_ids(shard)))
+
+    def hear(shard):
+        heard = [(user, f"${chance.random()}") for user in chance.choices(USERS, k=2)]
+        batch = [Receipt(0, user, "m.read", "", event_id, 1) for user, event_id in heard]
+        receipts.receive_receipts(shard, {the_room(shard).room_id: batch})
+        newest.update(heard)
+
+    def check(shard):
+        found = receipts.receipts_for(the_room(shard), Viewer(ADA), 1)
+        assert {receipt.user_id: receipt.event_id for receipt in found} == newest
+
+    def start(shard):
+        room = new_room(shard)
+        receive(room, *map(Branch(room).member, USERS))
+
+    def work_and_stop(shard):
+        """Receipts go on arriving in the trimming's pauses, and one of those is its last."""
+        check(shard)
+        for _ in range(chance.randrange(12)):
+            hear(shard)
+
+        def pause():
+            if chance.random() < 0.1:
+                raise Stopped
+            if chance.random() < 0.2:
+                with monkeypatch.context() as inner:
+                    inner.setattr(shard, "pause", lambda: None)
+                    hear(shard)
+
+        with monkeypatch.context() as patch, suppress(Stopped):
+            patch.setattr(shard, "pause", pause)
+            receipts.trim_receipts(shard)
+        hear(shard)
+        check(shard)
+
+    def finish(shard):
+        receipts.trim_receipts(shard)
+        check(shard)
+        assert list(receipts.FLOODS.under(shard)) == []
+
+    on_shard(start, *[work_and_stop] * 10, finish)
