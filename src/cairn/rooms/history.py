@@ -81,7 +81,8 @@ class StateHistory:
         self._prefix = prefix
         self._head = head
         self._graph = graph
-        self._owner = new_owner()
+        self.owner = new_owner()
+        """Stands for this history in the process's caches."""
 
     @property
     def current(self) -> StateVersion:
@@ -104,14 +105,14 @@ class StateHistory:
         return self._superseded(key_of(*key), version)
 
     def newest(self, key: StateKey) -> Newest:
-        newest = _newest.get((self._owner, key))
+        newest = _newest.get((self.owner, key))
         if newest is None:
             newest = _NEVER_SET
             if (data := CURRENT.get(self._shard, self._prefix + key_of(*key))) is not None:
                 number, since = _VALUE.unpack_from(data)
                 membership, event_id = _MEMBERSHIPS[data[_VALUE.size]], data[_VALUE.size + 1 :]
                 newest = Newest(number, since, membership, event_id.decode())
-            _newest.put((self._owner, key), newest)
+            _newest.put((self.owner, key), newest)
         return newest
 
     def membership(self, key: StateKey, number: int) -> str | None:
@@ -143,15 +144,7 @@ class StateHistory:
     ) -> Difference:
         """Takes time that follows the path between the two versions. `tick` must pause."""
         tick = tick or self._shard.pause
-        net: dict[int, int] = {}
-        left, right = self._parting(old, new)
-        for sign, (first, *rest) in ((-1, left), (1, right)):
-            for span in [(min(left[0], right[0]), first), *((at & ~_PLACE, at) for at in rest)]:
-                for _, numbers in self.changes(*span):
-                    tick()
-                    for removed, added in zip(numbers[::2], numbers[1::2], strict=True):
-                        net[removed] = net.get(removed, 0) - sign
-                        net[added] = net.get(added, 0) + sign
+        net = self._net(old, new, tick)
         difference: Difference = {}
         # In the order they are stored, which is also the order that callers then see.
         for number in sorted(net):
@@ -162,9 +155,47 @@ class StateHistory:
                 difference[key] = (was, number) if sign > 0 else (number, now)
         return difference
 
+    def turnover(self, old: StateVersion, new: StateVersion) -> tuple[list[int], list[int]]:
+        """The events that only `old` has, and those that only `new` has. Pauses."""
+        net = self._net(old, new, self._shard.pause)
+        net.pop(0, None)
+        return [n for n, sign in net.items() if sign < 0], [n for n, s in net.items() if s > 0]
+
+    def _net(
+        self, old: StateVersion, new: StateVersion, tick: Callable[[], None]
+    ) -> dict[int, int]:
+        """How often each event enters on the way, less how often it leaves."""
+        net: dict[int, int] = {}
+        left, right = self._parting(old, new)
+        for sign, (first, *rest) in ((-1, left), (1, right)):
+            for span in [(min(left[0], right[0]), first), *((at & ~_PLACE, at) for at in rest)]:
+                for _, numbers in self.changes(*span):
+                    tick()
+                    for removed, added in zip(numbers[::2], numbers[1::2], strict=True):
+                        net[removed] = net.get(removed, 0) - sign
+                        net[added] = net.get(added, 0) + sign
+        return net
+
+    def unchanged_since(self, trunk: StateVersion) -> Iterator[tuple[int, str]]:
+        """The numbers and IDs of the events that have been current ever since. Pauses."""
+        for _, value in CURRENT.under(self._shard, self._prefix):
+            number, since = _VALUE.unpack_from(value)
+            if number and since <= trunk:
+                yield number, value[_VALUE.size + 1 :].decode()
+            self._shard.pause()
+
+    def replaced_since(self, trunk: StateVersion, last: int) -> list[int]:
+        """The other events of that version, which has none numbered above `last`. Pauses."""
+        replaced, seen = [], {0}
+        for _, numbers in self.changes(trunk, self.current):
+            replaced += [n for n in numbers[::2] if n <= last and n not in seen]
+            seen.update(n for n in numbers if n <= last)
+            self._shard.pause()
+        return replaced
+
     def change_at(self, version: StateVersion) -> list[int]:
         """The old and new event numbers, in turn, by which a version differs from the last."""
-        numbers = _recent_changes.get(self._owner + version)
+        numbers = _recent_changes.get(self.owner + version)
         return numbers or next(self.changes(version - 1, version))[1]
 
     def distance(self, one: StateVersion, other: StateVersion) -> int:
@@ -202,7 +233,7 @@ class StateHistory:
                 SUPERSEDED.put(shard, row_key + version.to_bytes(4), value)
             summary = b"%c%b" % (_MEMBERSHIPS.index(membership), new.event_id.encode())
             CURRENT.put(shard, row_key, _VALUE.pack(number, version) + summary)
-            _newest.put((self._owner, key), new)
+            _newest.put((self.owner, key), new)
             applied.append(StateChange(key, old.number, number, old.membership, membership))
         numbers = [number for change in applied for number in (change.old, change.new)]
         self._save_changes(version, numbers)
@@ -258,14 +289,14 @@ class StateHistory:
             self._line(version).end = version
         CHANGES.put(self._shard, self._key(version), pack_numbers(numbers))
         if len(numbers) <= _FEW_NUMBERS:
-            _recent_changes.put(self._owner + version, numbers)
+            _recent_changes.put(self.owner + version, numbers)
 
     def _branch(self, parent: StateVersion) -> StateVersion:
         self._head.lines += 1
         line = self._head.lines
         LINES.put(self._shard, self._key(line), parent.to_bytes(8))
         save_head(self._shard, self._prefix, self._head)
-        _lines.put(self._owner + line, _Line(self.ancestry(parent), line << LINE_SHIFT))
+        _lines.put(self.owner + line, _Line(self.ancestry(parent), line << LINE_SHIFT))
         return line << LINE_SHIFT
 
     # The trunk.
@@ -304,13 +335,13 @@ class StateHistory:
 
     def _line(self, version: StateVersion) -> _Line:
         number = version >> LINE_SHIFT
-        line = _lines.get(self._owner + number)
+        line = _lines.get(self.owner + number)
         if line is None:
             parent = LINES.get(self._shard, self._key(number))
             if parent is None:
                 raise ValueError(f"{self._head.room_id} has no state version {version}")
             line = _Line(self.ancestry(int.from_bytes(parent)), number << LINE_SHIFT)
-            _lines.put(self._owner + number, line)
+            _lines.put(self.owner + number, line)
         return line
 
     def _indexed_line(self, version: StateVersion) -> _Line:
@@ -331,7 +362,7 @@ class StateHistory:
 
     def changes(self, after: StateVersion, last: StateVersion) -> Iterator[tuple[int, list[int]]]:
         """Each version in the span, with its old and new event numbers in turn."""
-        while after < last and (numbers := _recent_changes.get(self._owner + after + 1)):
+        while after < last and (numbers := _recent_changes.get(self.owner + after + 1)):
             after += 1
             yield after, numbers
         while after < last:

@@ -13,9 +13,9 @@ from cairn.cluster.shard import now_ms
 from cairn.cluster.tables import Keep, Retention, Table
 from cairn.rooms import checkpoints, schema
 from cairn.rooms.compaction import pins
-from cairn.rooms.compaction.digest import digest_of
+from cairn.rooms.compaction.tally import digest_at_cut
 from cairn.rooms.head import save_head
-from cairn.rooms.model import END, START, Checkpoint, Cursor, StateVersion
+from cairn.rooms.model import END, START, Checkpoint, Cursor
 from cairn.rooms.observers import on_cut
 from cairn.rooms.record import KEPT, KIND, MARK, PLACED, UNSETTLED
 from cairn.rooms.room import Room
@@ -52,7 +52,7 @@ def make_cut(room: Room, cut: int) -> Checkpoint:
     """The caller holds the room's compaction lock, and has chosen a cut past the present one."""
     previous, state = room.checkpoint, room.events.kept_record(cut).current
     extremities = _extremities_at(room, cut, previous)
-    digest, size = _digest(room, state, previous)
+    digest, size = digest_at_cut(room, state, previous)
     held = set(pins.held(room))
     pinned = _pin(room, pins.needed(room, cut, extremities), held)
     extremity_ids = tuple(sorted(map(room.event_id, extremities)))
@@ -143,12 +143,6 @@ def _extremities_at(room: Room, cut: int, previous: Checkpoint | None) -> list[i
     if slot or previous is None:
         return [slot]
     return list(map(room.events.require, previous.extremities))
-
-
-def _digest(room: Room, state: StateVersion, previous: Checkpoint | None) -> tuple[str, int]:
-    if previous is not None and previous.state == state:
-        return previous.state_digest, previous.state_events
-    return digest_of(room, state)
 
 
 def _pin(room: Room, numbers: set[int], held: set[int]) -> set[int]:

@@ -5,7 +5,7 @@ It needs nothing but the IDs, so any server's `/state_ids` can be compared with 
 
 from array import array
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from hashlib import sha256
 
 from cairn.protocol.events import compute_event_id
@@ -13,8 +13,12 @@ from cairn.protocol.signing import encode_base64
 from cairn.rooms.model import StateVersion
 from cairn.rooms.room import Room
 
-_HASH_BYTES = 32
+HASH_BYTES = 32
 _STRETCH_BITS = 12
+
+
+def hash_id(event_id: str) -> bytes:
+    return sha256(event_id.encode()).digest()
 
 
 class StateDigest:
@@ -25,15 +29,15 @@ class StateDigest:
         self._buckets: defaultdict[int, bytearray] = defaultdict(bytearray)
 
     def add(self, event_id: str) -> None:
-        hashed = sha256(event_id.encode()).digest()
+        hashed = hash_id(event_id)
         self._buckets[hashed[0]] += hashed
         self.count += 1
 
     def finish(self, pause: Callable[[], None] = lambda: None) -> str:
         total = sha256()
         for _, bucket in sorted(self._buckets.items()):
-            starts = range(0, len(bucket), _HASH_BYTES)
-            total.update(b"".join(sorted(bucket[at : at + _HASH_BYTES] for at in starts)))
+            starts = range(0, len(bucket), HASH_BYTES)
+            total.update(b"".join(sorted(bucket[at : at + HASH_BYTES] for at in starts)))
             pause()
         return encode_base64(total.digest())
 
@@ -42,16 +46,20 @@ def digest_of(room: Room, state: StateVersion) -> tuple[str, int]:
     """A state's digest and size. Each ID is hashed again from the stored body, past all caches."""
     digest = StateDigest()
     with room.shard.in_background():
-        for number in _in_storage_order(room, state):
-            digest.add(compute_event_id(room.events.read(number)[1], room.version))
+        for number in in_storage_order(room, (number for _, number in room.state_items(state))):
+            digest.add(stored_id(room, number))
             room.shard.pause()
         return digest.finish(room.shard.pause), digest.count
 
 
-def _in_storage_order(room: Room, state: StateVersion) -> Iterator[int]:
+def stored_id(room: Room, number: int) -> str:
+    return compute_event_id(room.events.read(number)[1], room.version)
+
+
+def in_storage_order(room: Room, numbers: Iterable[int]) -> Iterator[int]:
     """So that each packed block is unpacked once."""
     stretches: defaultdict[int, array[int]] = defaultdict(lambda: array("Q"))
-    for _, number in room.state_items(state):
+    for number in numbers:
         stretches[number >> _STRETCH_BITS].append(number)
         room.shard.pause()
     for stretch in sorted(stretches):
