@@ -1,6 +1,7 @@
 """What a reader or a slow peer is given around history that is missing, late or compacted."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -70,8 +71,13 @@ async def test_a_forgotten_parent_leaves_a_marked_gap(scene):
 
 @pytest.mark.parametrize("is_pushed", [False, True])
 async def test_paging_on_from_a_sync_repeats_nothing_that_it_showed(scene, is_pushed):
-    """`first` looks unrelated to `last`, and moves ahead of it when `withheld` comes."""
-    first, withheld, last = (scene.say(body) for body in ("first", "withheld", "last"))
+    """`first` looks unrelated to `last`, and moves ahead of it when `withheld` comes.
+
+    It is pushed to the fronts only if the depths deny that it could move.
+    """
+    first, withheld = scene.say("first"), scene.say("withheld")
+    understated = SimpleNamespace(id=withheld.id, depth=first.depth - 1)
+    last = scene.say("last", [understated if is_pushed else withheld])
     forget(scene, withheld, last, knows_state=True)
     await scene.link.send([last])
     await scene.alice.wait_for_event(scene.room.id, last.id)
@@ -89,19 +95,59 @@ async def test_paging_on_from_a_sync_repeats_nothing_that_it_showed(scene, is_pu
     assert sorted(seen) == sorted(e["event_id"] for e in await scene.alice.history(scene.room.id))
 
 
-async def test_an_older_token_repeats_an_event_that_moved_behind_it_but_hides_none(scene):
-    """The token cannot tell a reader whose later sync showed `first` from one who missed it."""
+async def said_before(scene, token):
+    pages = [page async for page in scene.alice.pages(scene.room.id, token, limit=1)]
+    events = [event for page in pages for event in page["chunk"]]
+    return [e["content"]["body"] for e in events if e["content"].get("msgtype") == "m.text"]
+
+
+@pytest.mark.parametrize("sync_between", ["received", "lost", "none"])
+async def test_an_event_that_moves_behind_an_older_token_is_given_just_once(scene, sync_between):
+    """The token is the same whether or not a later sync showed `first`."""
     first, withheld, last = (scene.say(body) for body in ("first", "withheld", "last"))
     forget(scene, withheld, last, knows_state=True)
     await scene.alice.sync(0)
     await scene.link.send([last])
-    token = (await next_timeline(scene, last.id))["prev_batch"]
+    token, since = (await next_timeline(scene, last.id))["prev_batch"], scene.alice.since
     await scene.link.send([first])
-    await next_timeline(scene, first.id)
+    if sync_between != "none":
+        await next_timeline(scene, first.id)
     await scene.link.send([withheld])
-    pages = [page async for page in scene.alice.pages(scene.room.id, token)]
-    said = [e["event_id"] for page in pages for e in page["chunk"] if "body" in e["content"]]
-    assert said == [withheld.id, first.id]
+    if sync_between == "received":
+        assert await said_before(scene, token) == ["withheld"]
+    else:
+        scene.alice.since = since
+        timeline = (await scene.alice.sync(0))["rooms"]["join"][scene.room.id]["timeline"]
+        assert (timeline["events"], timeline["limited"]) == ([], True)
+        assert await said_before(scene, token) == ["withheld", "first"]
+    assert await bodies(scene.alice, scene.room.id) == ["first", "withheld", "last"]
+
+
+async def test_ancestors_of_a_compacted_event_go_behind_the_cut(cairn, scene):
+    said = [scene.say(body) for body in ("first", "second", "withheld", "compacted", "last")]
+    first, second, withheld, compacted, last = said
+    forget(scene, withheld, compacted, knows_state=True)
+    await scene.link.send([compacted])
+    await scene.alice.wait_for_event(scene.room.id, compacted.id)
+    await compact(cairn, scene.room.id, 0)
+    await scene.link.send([first, last, second, withheld])
+    assert await bodies(scene.alice, scene.room.id) == ["last"]
+    assert await scene.alice.wait_for_event(scene.room.id, first.id)
+    await compact(cairn, scene.room.id, 1)
+    await asyncio.to_thread(cairn.run, "verify", "--room", scene.room.id)
+
+
+async def test_a_gap_before_a_rejected_event_makes_the_sync_limited(scene):
+    forgotten = scene.say("forgotten")
+    stranger = scene.peer.user("stranger")
+    rejected = scene.room.add(scene.peer.signer, stranger, "m.room.message", text("rejected"))
+    last = scene.say("last")
+    scene.room._state_before[rejected.id] = scene.room.state_before(rejected.id)
+    del scene.room.events[forgotten.id]
+    await scene.alice.sync(0)
+    await scene.link.send([rejected, last])
+    await scene.alice.wait_for_event(scene.room.id, last.id)
+    assert (await next_timeline(scene, last.id))["limited"]
 
 
 def break_endpoints(monkeypatch, peer, endpoints, failure):

@@ -8,6 +8,13 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from cairn.rooms.client.cursors import position_token
+from cairn.rooms.client.filters import EVERYTHING
+from cairn.rooms.client.news import News, View, Viewer
+from cairn.rooms.client.pages import Walk, read_messages
+from cairn.rooms.client.sight import Sight
+from cairn.rooms.client.stretch import Stretch
+from cairn.rooms.compaction import expiry
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.model import END, START, Missing, Unknown
 from cairn.rooms.timeline import between
@@ -148,3 +155,43 @@ def test_there_is_always_a_cursor_between_two(places):
         at = place % (len(keys) - 1)
         keys.insert(at + 1, between(keys[at], keys[at + 1]))
         assert keys[at] < keys[at + 1] < keys[at + 2]
+
+
+def test_a_token_from_before_the_oldest_anchor_still_meets_the_cut(on_shard):
+    def work(shard):
+        room = new_room(shard)
+        viewer = Viewer(say(room).event.sender)
+        since, lost = room.position, [say(room) for _ in range(8)]
+        branch = Branch(room)
+        receive(room, *(branch.member(f"@u{number}:b.test") for number in range(4)))
+        checkpoint = compact_room(shard, room.room_id).checkpoint
+        expiry.expire(room, expiry.choose_horizon(room, 2**62))
+        assert room.head.horizon == room.head.cut
+        say(room)
+        news = News(room.room_id)
+        Stretch(Sight(room, viewer), View(10), news, since, room.position).add_timeline()
+        assert (len(news.timeline), news.is_limited, news.cut) == (1, True, checkpoint)
+        for newest in (lost[3].position, room.position):
+            ends = position_token(newest), position_token(since)
+            for walk in (Walk(*ends, True, 9, EVERYTHING), Walk(*ends[::-1], False, 9, EVERYTHING)):
+                assert read_messages(shard, room.room_id, viewer, walk).cut == checkpoint
+
+    on_shard(work)
+
+
+def test_a_gap_that_is_filled_during_a_read_is_not_lost(on_shard, monkeypatch):
+    """Reading a sealed row suspends the reader, and lets writers in."""
+
+    def work(shard):
+        room, (missed,), _ = room_with_gap(shard, 1)
+        entry = room.events.entry
+
+        def fill_first(number):
+            monkeypatch.setattr(room.events, "entry", entry)
+            receive(room, missed)
+            return entry(number)
+
+        monkeypatch.setattr(room.events, "entry", fill_first)
+        assert missed in [each.event for each in room.timeline(END, 5, backwards=True).entries]
+
+    on_shard(work)

@@ -15,7 +15,7 @@ from cairn.rooms.arrival import Arrival
 from cairn.rooms.event_store import LIVE, kind_of
 from cairn.rooms.head import Tip, save_head
 from cairn.rooms.model import Cursor, Entry, StateChange, StateVersion, Verdict
-from cairn.rooms.observers import on_event, on_gap_filled
+from cairn.rooms.observers import on_event, on_gap_filled, on_gap_hidden
 from cairn.rooms.outline import is_plain
 from cairn.rooms.record import DISPLACED, KEPT, MARK, PLACED, REDACTED, UNSETTLED, Record
 from cairn.rooms.schema import (
@@ -156,7 +156,8 @@ def commit(
     """The one step that gives a stored event its place. It never pauses."""
     head, events = room.head, room.events
     is_shown = arrival.verdict is Verdict.ACCEPTED
-    if (is_shown and arrival.cursor is None) or outcome.changes or outcome.target is not None:
+    is_news = arrival.cursor is None and (is_shown or bool(arrival.absent_parents))
+    if is_news or outcome.changes or outcome.target is not None:
         head.position = room.shard.next_position()
     changes = _move_tips(room, arrival, record.number, outcome, is_own)
     slot = record
@@ -174,6 +175,9 @@ def commit(
         current.announce(room, changes)
     if is_shown:
         _announce(room, arrival, record, cursor)
+    elif is_news:
+        for observer in on_gap_hidden.observers:
+            observer(room)
     save_head(room.shard, room.prefix, head)
     return record
 
@@ -219,7 +223,7 @@ def _place(room: "Room", arrival: Arrival, record: Record, slot: int, outcome: O
     if arrival.children:
         room.order.close_gap(arrival.event.event_id, arrival.fingerprint, arrival.children)
     if arrival.absent_parents:
-        room.order.open_gap(record.number, cursor, arrival.absent_parents)
+        room.order.open_gap(record.number, arrival.event.depth, cursor, arrival.absent_parents)
     # A slot with no row here stands for its own event being the only extremity.
     is_usual = arrival.cursor is None and len(head.tips) == 1 and head.tips[0].number == slot
     if not is_usual and (arrival.cursor is None or outcome.tips is not None):

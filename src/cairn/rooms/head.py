@@ -76,6 +76,8 @@ class Head(Struct, array_like=True):
     """How often an event has changed its place in the timeline."""
     card: Card | None = None
     """Kept by `client.cards`. None in a row from before this field."""
+    gap_depth: int = 0
+    """The greatest depth of an event that was placed without a parent."""
 
 
 _encode = msgspec.msgpack.Encoder().encode

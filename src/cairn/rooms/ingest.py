@@ -157,7 +157,8 @@ def _take_place(room: "Room", arrival: Arrival, filler: GapFiller, planned: Curs
     if child is not None and (planned is None or planned > child):
         planned = filler.reserve(filler.latest_of(arrival.event.prev_events), child)
     arrival.cursor = planned
-    filler.pull_ancestors(arrival.event, planned or START)
+    if planned is not None:
+        filler.pull_ancestors(arrival.event, planned)
 
 
 def _plan_places(room: "Room", ordered: list[Event], filler: GapFiller) -> dict[str, Cursor]:

@@ -147,6 +147,8 @@ class Page(Struct):
     """Those in the stretch that was covered, oldest first."""
     cut: Checkpoint | None = None
     """Set if the stretch that was asked for reaches compacted history."""
+    vacated: list[Cursor] = []
+    """The places in the stretch that was covered from which an event has moved back."""
 
 
 class StateChange(Struct, gc=False):

@@ -37,6 +37,9 @@ on_event: Hook[Callable[["Room", Entry], None]] = Hook()
 on_gap_filled: Hook[Callable[["Room", Entry], None]] = Hook()
 """An accepted event went into a gap, or before the oldest event we had."""
 
+on_gap_hidden: Hook[Callable[["Room"], None]] = Hook()
+"""An event that no reader sees joined the end without a parent. `room.position` is new."""
+
 on_redaction: Hook[Callable[["Room", Entry, Entry], None]] = Hook()
 """A stored event was redacted: the target as it was until now, and the redaction."""
 

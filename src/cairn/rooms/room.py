@@ -26,6 +26,7 @@ from cairn.rooms.ground import GROUND_KEYS, Ground
 from cairn.rooms.head import Head
 from cairn.rooms.history import StateHistory
 from cairn.rooms.model import (
+    START,
     ChainLink,
     Checkpoint,
     Compacted,
@@ -250,11 +251,17 @@ class Room:
     @property
     def cut(self) -> Cursor:
         """Entries with a lesser cursor are out of the timeline, even if their bodies are held."""
-        return self.order.boundary_after(self.head.cut)
+        return self.order.cut
 
     def cursor_at(self, position: int) -> Cursor:
         """The boundary between entries up to this shard position and later ones."""
         return self.order.boundary_after(self.events.last_at_position(position))
+
+    def cursor_since(self, position: int) -> Cursor:
+        """Like `cursor_at`, for the older end of a stretch: never later than the true boundary."""
+        number = self.events.last_at_position(position)
+        has_expired = 0 < number <= self.head.horizon and position < self.position
+        return START if has_expired else self.order.boundary_after(number)
 
     def cursor_at_time(self, received_ms: int) -> Cursor:
         """The boundary between entries that had arrived by this second and later ones."""

@@ -27,6 +27,8 @@ from cairn.rooms.schema import (
 )
 
 MAX_PAGE = 1000
+MAX_DEPTH_AHEAD = 10_000
+"""Of the extremities. A refused event that claims more must not make every later one suspect."""
 _VACATED = bytes(NUMBER_BYTES)
 _DIGIT = 4
 _LONG_AGO = bytes(NUMBER_BYTES) + LIVE
@@ -53,10 +55,15 @@ class Timeline:
         self._prefix = prefix
         self._head = head
         self._events = events
+        self._insertions = 0
 
     def boundary_after(self, number: int) -> Cursor:
         # The newest event may be an outlier that is about to take its own slot.
         return (min(number, self._head.last_slot) + 1).to_bytes(NUMBER_BYTES)
+
+    @property
+    def cut(self) -> Cursor:
+        return self.boundary_after(self._head.cut)
 
     def is_behind_cut(self, cursor: Cursor) -> bool:
         return int.from_bytes(cursor[:NUMBER_BYTES]) <= self._head.cut
@@ -79,8 +86,18 @@ class Timeline:
         if stop is None:
             stop = START if backwards else END
         low, high = (stop, start) if backwards else (start, stop)
-        limit = max(1, min(limit, MAX_PAGE))
-        rows = self.rows(max(low, self.boundary_after(self._head.cut)), high, limit + 1, backwards)
+        while True:
+            # A read may suspend. Rows from before a gap was filled would lack both it and its mark.
+            before = self._insertions, self._head.cut
+            found = self._page(low, high, max(1, min(limit, MAX_PAGE)), backwards, soft_failed)
+            if before == (self._insertions, self._head.cut):
+                return found
+
+    def _page(
+        self, low: Cursor, high: Cursor, limit: int, backwards: bool, soft_failed: bool
+    ) -> tuple[Page, bool]:
+        cut = self.cut
+        rows = self.rows(max(low, cut), high, limit + 1, backwards)
         onward = None
         if len(rows) > limit:
             del rows[limit:]
@@ -95,16 +112,24 @@ class Timeline:
             and entry.verdict <= worst
             and entry.cursor == cursor
         ]
-        # Read again, as a cut may have come while the bodies were read.
-        cut = self.boundary_after(self._head.cut)
+        vacated = [cursor for cursor, number in rows if not number]
         is_cut = self._head.cut > 0 and low < min(cut, high)
-        return Page(entries, onward, self.gaps(max(low, cut), high)), is_cut
+        return Page(entries, onward, self.gaps(max(low, cut), high), None, vacated), is_cut
 
     def gaps(self, low: Cursor, high: Cursor, limit: int = MAX_PAGE) -> list[Gap]:
         if not self._head.gaps:
             return []
         rows = GAPS.scan(self._shard, self._prefix + low, self._prefix + high, limit)
         return [Gap(key[len(self._prefix) :], _decode_ids(ids)) for key, ids in rows]
+
+    def may_move(self, depth: int) -> bool:
+        """Whether an event so deep could prove to lie before a gap, if its depth is honest."""
+        return self._head.gaps > 0 and depth < self._head.gap_depth
+
+    def has_left(self, vacated: Cursor, low: Cursor) -> bool:
+        """Whether the event that was there may have moved below `low`."""
+        slot = vacated[:NUMBER_BYTES]
+        return vacated != slot + LIVE or self.cursor_of(int.from_bytes(slot)) < low
 
     def waiting_children(self, fingerprint: bytes) -> list[int]:
         """The events that were placed without this parent."""
@@ -127,12 +152,15 @@ class Timeline:
         if cursor != record.number.to_bytes(NUMBER_BYTES) + LIVE:
             value = record.number.to_bytes(NUMBER_BYTES)
             record.flags |= DISPLACED
+            self._insertions += 1
             PLACES.put(self._shard, self._events.key(record.number), cursor)
             if self.is_behind_cut(cursor):
                 return
         TIMELINE.put(self._shard, self._prefix + cursor, value)
 
-    def open_gap(self, number: int, cursor: Cursor, missing: list[str]) -> None:
+    def open_gap(self, number: int, depth: int, cursor: Cursor, missing: list[str]) -> None:
+        deepest = max((tip.depth for tip in self._head.tips), default=0)
+        self._head.gap_depth = max(self._head.gap_depth, min(depth, deepest + MAX_DEPTH_AHEAD))
         for event_id in missing:
             fingerprint = self._events.fingerprint(event_id)
             children = self.waiting_children(fingerprint)
@@ -158,7 +186,8 @@ class Timeline:
         TIMELINE.put(self._shard, old, _VACATED)
         if (missing := GAPS.get(self._shard, old)) is not None:
             GAPS.delete(self._shard, old)
-            GAPS.put(self._shard, self._prefix + cursor, missing)
+            if not self.is_behind_cut(cursor):
+                GAPS.put(self._shard, self._prefix + cursor, missing)
         self.place(record, cursor)
         self._events.save(record)
         moves = [*self.moves_of(number), (self._head.moves, old[len(self._prefix) :])]
@@ -194,20 +223,22 @@ class GapFiller:
     def pull_ancestors(self, event: Event, cursor: Cursor) -> None:
         """Move ahead of `cursor` any ancestors that looked unrelated until this event came.
 
-        They move oldest first, so the order is causal at every pause.
+        They move oldest first, so the order is causal at every pause. If the event goes behind the
+        cut, so do they: anywhere else they would follow a descendant that some reader holds.
         """
+        floor = max(cursor, self._timeline.cut)
         late: dict[int, Cursor] = {}
-        pending = [] if self._timeline.is_behind_cut(cursor) else list(event.prev_events)
+        pending = list(event.prev_events)
         while pending:
             self._shard.pause()
             record = self._events.find(pending.pop())
             if record is None or record.number in late:
                 continue
-            if (place := self._events.cursor(record) or START) > cursor:
+            if (place := self._events.cursor(record) or START) >= floor:
                 late[record.number] = place
                 pending += self._events.event(record.number).prev_events
         for number in sorted(late, key=late.__getitem__):
-            self._timeline.move(number, self._before(cursor))
+            self._timeline.move(number, self._before(cursor) if cursor == floor else cursor)
             self._shard.pause()
 
     def _before(self, high: Cursor) -> Cursor:

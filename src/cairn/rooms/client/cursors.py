@@ -24,9 +24,10 @@ def position_token(position: int, shown_through: int | None = None) -> str:
     return f"p{position}" if shown_through is None else f"p{position}_{shown_through}"
 
 
-def cursor_from(room: Room, token: str) -> Cursor:
+def cursor_from(room: Room, token: str, *, is_older_end: bool = False) -> Cursor:
     if not _TOKEN.fullmatch(token):
         raise invalid_param("This server did not issue that token")
     if token[0] == "c":
         return bytes.fromhex(token[1:].partition("_")[0])
-    return room.cursor_at(min(int(token[1:].partition("_")[0]), room.position))
+    position = min(int(token[1:].partition("_")[0]), room.position)
+    return room.cursor_since(position) if is_older_end else room.cursor_at(position)

@@ -1,7 +1,7 @@
 """Pushing each new event to the fronts that follow its room, rendered once for all its readers.
 
-An event that follows a gap or that not every member may see, and a large change of state, are
-pushed as a fresh start instead. That sends each reader to the shard.
+An event that follows a gap, may yet move or is hidden from some members, and a large change of
+state, are pushed as a fresh start instead. That sends each reader to the shard.
 """
 
 from cairn.cluster.shard import now_ms
@@ -24,7 +24,7 @@ from cairn.rooms.client.summary import SUMMARY_TYPES, summary_of
 from cairn.rooms.client.unread import remember_mentions
 from cairn.rooms.client.updates import ROOM, Alert, Correction, Line, Start
 from cairn.rooms.model import Entry, StateChange, Verdict
-from cairn.rooms.observers import on_event, on_state_change
+from cairn.rooms.observers import on_event, on_gap_hidden, on_state_change
 from cairn.rooms.room import Room
 from cairn.rooms.schema import GAPS
 
@@ -41,6 +41,11 @@ def _publish_resolution(room: Room, changes: list[StateChange]) -> None:
     for change in changes:
         if change.new != room.last_number or not _has_just_arrived(room, change.new):
             _correct(room, change.key, change.new)
+
+
+@on_gap_hidden
+def _publish_gap(room: Room) -> None:
+    ROOM.publish(room.shard, room.room_id, Start(room.position, card_of(room)))
 
 
 def _has_just_arrived(room: Room, number: int) -> bool:
@@ -83,6 +88,8 @@ def _publish_event(room: Room, entry: Entry) -> None:
 def _is_plain(room: Room, entry: Entry) -> bool:
     head, before = room.head, entry.state_before
     if head.gaps and GAPS.get(room.shard, room.prefix + (entry.cursor or b"")) is not None:
+        return False
+    if room.order.may_move(entry.event.depth):
         return False
     return (
         entry.state_after == head.current

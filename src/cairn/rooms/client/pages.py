@@ -9,6 +9,7 @@ from cairn.cluster.shard import Shard
 from cairn.protocol import names
 from cairn.rooms.client.cursors import cursor_from, cursor_token
 from cairn.rooms.client.filters import EventFilter
+from cairn.rooms.client.handed import Handed, handed_to, note_handed
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.rendering import render_member, render_state, with_room_id
 from cairn.rooms.client.sight import Sight, look_into, visibility_at
@@ -74,8 +75,8 @@ def read_messages(shard: Shard, room_id: str, viewer: Viewer, walk: Walk) -> Chu
     if walk.start is None:
         start = end if walk.backwards else START
     else:
-        start = min(cursor_from(room, walk.start), end)
-    stop = None if walk.stop is None else cursor_from(room, walk.stop)
+        start = min(cursor_from(room, walk.start, is_older_end=not walk.backwards), end)
+    stop = None if walk.stop is None else cursor_from(room, walk.stop, is_older_end=walk.backwards)
     if not walk.backwards:
         stop = end if stop is None else min(stop, end)
     chunk, entries = (_walk_back if walk.backwards else _walk)(sight, start, stop, walk)
@@ -99,17 +100,20 @@ def read_context(
     shard: Shard, room_id: str, viewer: Viewer, event_id: str, limit: int, wanted: EventFilter
 ) -> tuple[Context | None, Absent | None]:
     sight, readable = look_into(shard, room_id, viewer)
-    entry = find_visible(sight, event_id)
-    if not isinstance(entry, Entry):
-        return None, entry
-    if entry.cursor is None:
-        nothing = Chunk(cursor_token(START), reached=cursor_token(START))
-        return Context(sight.render(entry), nothing, nothing, []), None
-    back, moves = Walk(None, None, True, limit // 2, wanted), sight.room.head.moves
-    before, earlier = _walk(sight, entry.cursor, None, back)
+    back = Walk(None, None, True, limit // 2, wanted)
     forth = Walk(None, None, False, limit - back.limit, wanted)
-    after, later = _walk(sight, entry.after, _end_for(sight), forth)
-    if before.end is not None and moves == sight.room.head.moves:
+    while True:
+        moves, entry = sight.room.head.moves, find_visible(sight, event_id)
+        if not isinstance(entry, Entry):
+            return None, entry
+        if entry.cursor is None:
+            nothing = Chunk(cursor_token(START), reached=cursor_token(START))
+            return Context(sight.render(entry), nothing, nothing, []), None
+        before, earlier = _walk(sight, entry.cursor, None, back)
+        after, later = _walk(sight, entry.after, _end_for(sight), forth)
+        if moves == sight.room.head.moves:
+            break
+    if before.end is not None:
         before.end += Trail(cursor_from(sight.room, after.reached)).suffix(moves, has_gone_on=True)
     last = later[-1] if later else entry
     # A former member sees their own later invites, but not the room as it was by then.
@@ -143,6 +147,9 @@ def _walk_back(
         chunk, entries = _walk(sight, start, stop, walk, trail)
         if moves == head.moves:
             break
+    if entries and stop is not None and trail.stretches:  # It fills a limited sync.
+        stretch = Handed(entries[-1].cursor or START, start, moves)
+        note_handed(sight.room, sight.viewer, stretch, entries)
     if chunk.end is not None:
         chunk.end += trail.suffix(moves, has_gone_on=chunk.end != chunk.start)
     return chunk, entries
@@ -162,7 +169,7 @@ def _walk(
         chunk.gap, chunk.crosses_gap = gaps[0], walk.crosses_gap
         if not walk.crosses_gap:
             return _finish(sight, chunk, shown, start), shown
-    at = start
+    at, handed = start, handed_to(room, sight.viewer) if trail else []
     scanned = size = 0
     while scanned < MAX_SCANNED and size < MAX_PAGE_BYTES:
         batch = max(min(walk.limit - len(shown), 128), min(scanned, 128), 1)
@@ -175,7 +182,7 @@ def _walk(
             if len(shown) == walk.limit:
                 return _finish(sight, chunk, shown, at), shown
             at = (entry.cursor or START) if walk.backwards else entry.after
-            if trail and trail.has_shown(room, entry):
+            if trail and trail.has_shown(room, entry, handed):
                 continue
             if walk.wanted.allows_room(room.room_id) and sight.wants(entry, walk.wanted):
                 shown.append(entry)

@@ -13,13 +13,14 @@ from msgspec.structs import replace
 from cairn.protocol import names
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.cursors import cursor_token
+from cairn.rooms.client.handed import Handed, note_handed, take_back
 from cairn.rooms.client.news import ANY, News, View
 from cairn.rooms.client.rendering import render_member, render_state
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.summary import SUMMARY_TYPES, heroes_for
 from cairn.rooms.client.trails import Trail
 from cairn.rooms.client.updates import Summary
-from cairn.rooms.model import EMPTY_STATE, START, Entry, StateVersion
+from cairn.rooms.model import EMPTY_STATE, START, Cursor, Entry, StateVersion
 
 MAX_SCANNED = 5000
 MAX_TIMELINE_BYTES = 4 << 20
@@ -56,15 +57,22 @@ class Stretch:
         self._shows_state = was_in
 
     def add_timeline(self) -> None:
-        moves = self._room.head.moves
-        newest_first = self._read_back()
+        room, viewer = self._room, self._sight.viewer
+        stop = None if self._since is None else room.cursor_since(self._since)
+        while True:
+            moves = room.head.moves
+            newest_first = self._read_back(stop)
+            if moves == room.head.moves:
+                break
         if not self._view.state_after and self._shows_state:
             self._stop_at_loser(newest_first)
         entries = self._entries = newest_first[::-1]
         self._news.timeline = [self._sight.render(entry, with_room_id=False) for entry in entries]
-        self._news.prev_batch = cursor_token((entries[0].cursor or START) if entries else self._end)
-        if entries and moves == self._room.head.moves:
-            self._news.prev_batch += Trail(self._end).suffix(moves, has_gone_on=True)
+        low = (entries[0].cursor or START) if entries else self._end
+        self._news.prev_batch = cursor_token(low) + Trail(self._end).suffix(moves, has_gone_on=True)
+        if stop is not None:
+            take_back(room, viewer, stop)
+            note_handed(room, viewer, Handed(low, self._end, moves), entries)
 
     def add_state(self, *, full: bool) -> bool:
         """Returns whether the room's summary may have changed."""
@@ -91,17 +99,20 @@ class Stretch:
     def add_heroes(self, summary: Summary) -> None:
         self._add_members(heroes_for(summary, self._sight.viewer.user_id))
 
-    def _read_back(self) -> list[Entry]:
-        """Visible entries from the end, as far as the limit, the nearest gap or the cut."""
+    def _read_back(self, stop: Cursor | None) -> list[Entry]:
+        """Visible entries from the end, as far as the limit, the nearest gap or the cut.
+
+        If an event has moved out of the stretch, the reader must page back for it.
+        """
         room, news, wanted = self._room, self._news, self._view.timeline
         found: list[Entry] = []
         if not wanted.allows_room(room.room_id):
             return found
-        stop = None if self._since is None else room.cursor_at(self._since)
-        start, scanned, size = self._end, 0, 0
+        start, scanned, size, has_lost = self._end, 0, 0, False
         while scanned < MAX_SCANNED:
             batch = max(self._view.limit + 1 - len(found), min(scanned, 256))
             page = room.timeline(start, batch, backwards=True, stop=stop)
+            has_lost |= any(stop and room.order.has_left(each, stop) for each in page.vacated)
             floor = page.gaps[-1].cursor if page.gaps else START
             for entry in page.entries:
                 if (entry.cursor or START) < floor:
@@ -114,7 +125,7 @@ class Stretch:
                     size += len(entry.event.json)
             if page.gaps or page.next is None:
                 news.cut = None if page.gaps else page.cut
-                news.is_limited = bool(page.gaps or page.cut)
+                news.is_limited = bool(page.gaps or page.cut or has_lost)
                 return found
             start, scanned = page.next, scanned + batch
             room.shard.pause()
