@@ -46,17 +46,6 @@ _decode_frame = msgspec.msgpack.Decoder(list[tuple[int, int, str, Raw]]).decode
 _decode_refusal = msgspec.msgpack.Decoder(tuple[int, str, str, dict[str, Any]]).decode
 
 
-def _is_worth_logging(record: logging.LogRecord) -> bool:
-    """When connecting is given up just as the handshake ends, uvloop still writes its last
-    message to the closed socket, and calls that fatal. The caller has its error already."""
-    error = record.exc_info[1] if record.exc_info else None
-    is_late_write = isinstance(error, RuntimeError) and str(error).endswith("handler is closed")
-    return not (is_late_write and str(record.msg).startswith("Fatal error on SSL protocol"))
-
-
-logging.getLogger("asyncio").addFilter(_is_worth_logging)
-
-
 def pack(value: object) -> Raw:
     return Raw(_encode(value))
 

@@ -148,8 +148,13 @@ class Dialer:
                     await loop.create_connection(
                         lambda: connection, *split_address(address), ssl=self.tls
                     )
-        except OSError as error:
-            raise Unavailable(f"Cannot reach {address}: {error!r}") from error
+        except BaseException as error:
+            # When cancelled, uvloop may close the socket without telling its own TLS layer,
+            # which would then write the handshake's last message to it.
+            connection.close()
+            if isinstance(error, OSError):
+                raise Unavailable(f"Cannot reach {address}: {error!r}") from error
+            raise
         return connection
 
     async def _dial(self, address: str) -> Connection:
