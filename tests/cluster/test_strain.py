@@ -2,7 +2,8 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from cairn.cluster.directory import Strain, WorkerInfo
+from cairn.cluster import strain as gauging
+from cairn.cluster.directory import Strain, View, WorkerInfo
 from cairn.cluster.placement import replan
 from cairn.cluster.strain import WINDOWS_TO_RECOVER, WINDOWS_TO_SHED, Quota
 
@@ -64,3 +65,18 @@ def test_every_shard_has_an_owner_when_the_quotas_add_up_to_too_few():
     order, full = list(range(12)), replace(CALM, quota=1)
     plan = settled(settled([], dict.fromkeys("abc", CALM), order), dict.fromkeys("ab", full), order)
     assert {seat.owner for seat in plan} == {"a", "b"}
+
+
+def test_a_worker_measures_itself_only_while_there_is_another(monkeypatch):
+    monkeypatch.setattr(gauging, "WINDOW_S", 0)
+    gauge = gauging.Gauge()
+
+    def strain_among(names):
+        workers = {n: WorkerInfo(n, n, "", "", "", 0, 1.0, False, [], {}, []) for n in names}
+        for _ in range(2):
+            gauge.note_delay(0.5)
+            gauge.review(View(workers=workers), "a")
+        return gauge.strain
+
+    assert strain_among("a") == Strain()
+    assert strain_among("ab").late_s == 0.5

@@ -7,8 +7,9 @@ import pytest
 
 from cairn.cluster.access import Access
 from cairn.cluster.home import Home
-from cairn.node.etcd.control import Control, is_leader
+from cairn.node.etcd.control import Control
 from cairn.node.etcd.seats import Remove
+from cairn.storage.logs.etcd import is_leader
 from tests.node.notes import Notes, healthy, says, status_when
 
 

@@ -23,7 +23,7 @@ class Allowances:
 
 
 def allowances(charter: Charter) -> Allowances:
-    share = charter.budget_bytes // len(charter.roster.storage())
+    share = _node_share(charter)
     least_log = 64 << 20 if charter.has_etcd else 4 << 20
     return Allowances(
         log=min(max(share // 8, least_log), 4 << 30),
@@ -38,8 +38,7 @@ def snapshot_entries(charter: Charter) -> int:
     At the least budget they fit in one file, even at a megabyte each. A snapshot holds up
     commits for a flush, so with more room they are further apart.
     """
-    share = charter.budget_bytes // len(charter.roster.storage())
-    affordable = (share - MIN_ETCD_NODE_BUDGET_BYTES) // 2_000_000
+    affordable = (_node_share(charter) - MIN_ETCD_NODE_BUDGET_BYTES) // 2_000_000
     return min(MIN_SNAPSHOT_ENTRIES + max(0, affordable), MAX_SNAPSHOT_ENTRIES)
 
 
@@ -52,6 +51,10 @@ def log_reserve(charter: Charter, present_bytes: int) -> int:
     """What to set aside for one node's log, which swells and shrinks with the rate of writes."""
     least = _least_reserve(charter)
     return max(least, allowances(charter).log // 4, present_bytes + least // 16)
+
+
+def _node_share(charter: Charter) -> int:
+    return charter.budget_bytes // len(charter.roster.storage())
 
 
 def _least_reserve(charter: Charter) -> int:

@@ -28,14 +28,16 @@ _YARDSTICK = range(2000)
 class Gauge:
     def __init__(self) -> None:
         self.strain = Strain()
-        self._started, self._cpu_at_start = time.monotonic(), time.thread_time()
-        self._delays: list[float] = []
-        self._paces: list[float] = []
+        self._start_window()
         self._quota = Quota()
         self._is_making_way = False
+        self._is_alone = False
+        """With no worker to compare itself with, it measures nothing."""
 
     def note_delay(self, late_s: float) -> None:
         """Call when a timer fires, with how late it was."""
+        if self._is_alone:
+            return
         started = time.thread_time()
         sum(number * number for number in _YARDSTICK)
         self._paces.append(time.thread_time() - started)
@@ -43,6 +45,11 @@ class Gauge:
 
     def review(self, view: View, name: str) -> None:
         now, cpu = time.monotonic(), time.thread_time()
+        self._is_alone = view.workers.keys() == {name}
+        if self._is_alone:
+            self.strain = Strain()
+            self._start_window()
+            return
         if now < self._started + WINDOW_S or not self._delays or name not in view.workers:
             return
         own = Strain(median(self._delays), median(self._paces))
@@ -53,7 +60,12 @@ class Gauge:
         may_make_way = worker.is_beside_leader and len(nodes) >= LARGE_CLUSTER_NODES
         self._is_making_way = may_make_way and (self._is_making_way or share > BUSY_SHARE)
         self.strain = Strain(own.late_s, own.pace_s, 0 if self._is_making_way else quota)
-        self._started, self._cpu_at_start, self._delays, self._paces = now, cpu, [], []
+        self._start_window()
+
+    def _start_window(self) -> None:
+        self._started, self._cpu_at_start = time.monotonic(), time.thread_time()
+        self._delays: list[float] = []
+        self._paces: list[float] = []
 
 
 class Quota:

@@ -91,10 +91,6 @@ class Control:
         return await _call(self._maintenance.Alarm, request)
 
 
-def is_leader(status: Any) -> bool:
-    return bool(status.leader == status.header.member_id)
-
-
 def has_alarm(status: Any, kind: str) -> bool:
     return any(kind in error for error in status.errors)
 

@@ -18,13 +18,14 @@ from cairn.cluster.scribe import serve_as_scribe
 from cairn.cluster.tasks import Tasks
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd import standing as calls
-from cairn.node.etcd.control import Control, is_leader
+from cairn.node.etcd.control import Control
 from cairn.node.etcd.process import EtcdProcess
 from cairn.node.etcd.recovery import Found, Plan, Reseed, Testimony, Wait, decide
 from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each
 from cairn.node.etcd.upkeep import purge_released_files, shrink_database
 from cairn.node.etcd.warden import Warden
 from cairn.storage.errors import Unavailable
+from cairn.storage.logs.etcd import is_leader
 
 logger = logging.getLogger(__name__)
 

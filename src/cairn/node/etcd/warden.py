@@ -10,7 +10,7 @@ from cairn.cluster.access import Access
 from cairn.cluster.allowances import allowances
 from cairn.cluster.directory import decode
 from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
-from cairn.node.etcd.control import Control, has_alarm, is_leader
+from cairn.node.etcd.control import Control, has_alarm
 from cairn.node.etcd.seats import (
     Add,
     Seat,
@@ -22,6 +22,7 @@ from cairn.node.etcd.seats import (
 )
 from cairn.node.etcd.standing import Admission, Phase, ask_each, standing
 from cairn.storage.errors import Unavailable
+from cairn.storage.logs.etcd import is_leader
 
 logger = logging.getLogger(__name__)
 

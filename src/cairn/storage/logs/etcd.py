@@ -78,6 +78,11 @@ class _Member:
         return status if status.leader and not status.isLearner else None
 
 
+def is_leader(status: Any) -> bool:
+    """Whether the member that gave this status leads."""
+    return bool(status.leader == status.header.member_id)
+
+
 class EtcdLog:
     def __init__(
         self, endpoints: Callable[[], Sequence[str]], tls: EtcdTls, quota_bytes: int
@@ -184,8 +189,7 @@ class EtcdLog:
         self._current, status = chosen
         self._term = max(self._term, status.raftTerm)
         self._used_bytes = status.dbSizeInUse
-        is_leader = status.leader == status.header.member_id
-        self._is_led_here = is_leader and self._current == endpoints[0]
+        self._is_led_here = is_leader(status) and self._current == endpoints[0]
         serving = {self._current, *(endpoint for endpoint, _ in well)}
         for call in self._calls:
             is_lost = call.endpoint not in serving or 0 < call.term < self._term
