@@ -76,12 +76,9 @@ usually does. Rewriting every state since the join has no bound (reasoned). Inst
 filled in too, and an event that a later state rejects is judged once more with the restored events that it cites
 (`rooms/restored.py`). Accepted events pay nothing for this.
 
-## The repeat that stays
+## The repeat that stayed
 
-A late link can move an event behind a `prev_batch` that was issued before the event came. A reader who synced in between
-has it already. One who did not will never get it from `/sync`, as its descendant was shown first. Both hold the same
-token. Skipping the event would lose it for the second, so we repeat it for the first. Telling them apart needs a durable
-record of what each device's syncs showed, which is a write for each sync (reasoned, not built).
+A late link could make an older token repeat an event. We thought that the cure was a write for each sync, and [were wrong](moved-events.md).
 
 ## Conformance tests that script the requests
 

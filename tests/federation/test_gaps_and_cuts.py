@@ -44,6 +44,26 @@ async def test_a_child_is_not_shown_while_its_peer_has_neither_parent_nor_state(
     assert await bodies(scene.alice, scene.room.id) == ["forgotten", "child"]
 
 
+@pytest.mark.parametrize("voucher", ["origin", "another server"])
+async def test_a_room_goes_on_from_the_first_event_whose_state_is_known(scene, peers, voucher):
+    other = await peers.add_server()
+    await peers.link(other).join(scene.room.id, other.user("carol"))
+    forgotten, *said = (scene.say(number) for number in ["forgotten", *range(9)])
+    forget(scene, forgotten, said[5], knows_state=True)
+    if voucher != "origin":
+        scene.peer.refused = {"state", "state_ids"}
+    link = scene.link if voucher == "origin" else peers.link(other)
+    assert await scene.link.send(said[:3]) == await link.send(said[3:]) == {}
+    await scene.alice.wait_for_event(scene.room.id, said[5].id)
+    assert await link.send([scene.say("later")]) == {}
+    pages = [page async for page in scene.alice.pages(scene.room.id)]
+    assert [gap["reason"] for gap in pages[0]["coop.kettleworth.gaps"]] == ["missing"]
+    assert await bodies(scene.alice, scene.room.id) == [*"5678", "later"]
+    assert await scene.link.send([forgotten]) == {}
+    await scene.alice.wait_for_event(scene.room.id, said[4].id)
+    assert await bodies(scene.alice, scene.room.id) == ["forgotten", *"012345678", "later"]
+
+
 async def test_a_passing_fault_of_the_origin_opens_no_gap(scene, peers):
     """Another server is ready to vouch for the state, though it cannot give the parent."""
     other = await peers.add_server()

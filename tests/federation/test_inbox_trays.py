@@ -6,8 +6,9 @@ import msgspec
 import pytest
 
 from cairn.cluster.connection import pack
+from cairn.protocol.errors import MatrixError
 from cairn.rooms.registry import require_room
-from cairn.rooms.remote import errands, releasing
+from cairn.rooms.remote import errands, inbox, receiving, releasing
 from cairn.rooms.remote.errands import Errand, Errands
 from cairn.rooms.remote.gaps import Step, stash
 from cairn.rooms.remote.inbox import EVENTS, Inbox
@@ -129,6 +130,33 @@ async def test_each_rest_is_twice_the_last(scene, monkeypatch):
     await scene.push("a.test", child)
     await eventually(lambda: len(scene.sent) >= 6)
     assert all(e.blocked[0].stuck_s >= 0.01 * (2**n - 1) for n, e in enumerate(scene.sent))
+
+
+async def test_the_last_event_to_come_is_tried_as_a_way_past_a_resting_hole(scene, monkeypatch):
+    for name, value in (("FIRST_REST_S", 0.0), ("BYPASS_AFTER_S", 0.0), ("HEARD_EVERY_S", 0.5)):
+        monkeypatch.setattr(errands, name, value)
+    monkeypatch.setattr(errands, "_longer", lambda _: 3600)
+    scene.answer = False
+    _, first, *others = await scene.set(12)
+    await scene.push("a.test", first)
+    await eventually(lambda: scene.sent)
+    await scene.push("b.test", *others)
+    offered = await eventually(lambda: scene.sent[-1].bypasses)
+    assert (offered[-1].origin, offered[-1].blocked.event_id) == ("b.test", others[-1].event_id)
+
+
+async def test_a_full_tray_that_is_stuck_does_not_hold_up_its_origin(scene, monkeypatch):
+    missing, held, refused = await scene.set(3)
+    await scene.push("a.test", held)
+    monkeypatch.setattr(inbox, "SMALL_TRAY_BYTES", 0)
+    monkeypatch.setattr(inbox, "LARGEST_QUOTA", 0)
+    with pytest.raises(MatrixError) as refusal:
+        await scene.push("a.test", refused)
+    assert refusal.value.status == 429
+    monkeypatch.setattr(inbox, "STUCK_AFTER_S", 0.0)
+    errors = await scene.run(lambda shard: receive_events(shard, 0, "a.test", [refused, missing]))
+    assert errors == {refused.event_id: receiving.STUCK}
+    await scene.reaches(held)
 
 
 async def test_a_new_owner_finds_the_holes_again(scene):

@@ -5,7 +5,8 @@ never how much is waiting. All of it is a hint: only judging an event says what 
 """
 
 import time
-from collections.abc import Callable, Iterable
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 FIRST_STRIDE = 20
@@ -99,6 +100,17 @@ class Backlog:
     def is_first(self, waiter: Waiter) -> bool:
         """Whether it waits for no other waiter."""
         return self.waiters.keys().isdisjoint(waiter.lacks)
+
+    def heirs(self, event_ids: Iterable[str]) -> Iterator[Waiter]:
+        """The waiters that descend from these, nearest first. The caller may pause."""
+        pending = deque(event_ids)
+        seen = set(pending)
+        while pending:
+            for child in list(self.children.get(pending.popleft(), ())):
+                if child.event_id not in seen:
+                    seen.add(child.event_id)
+                    pending.append(child.event_id)
+                    yield child
 
     def _unlink(self, waiter: Waiter, event_id: str) -> None:
         self.children[event_id].remove(waiter)

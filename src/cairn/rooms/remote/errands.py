@@ -29,7 +29,7 @@ from cairn.rooms.registry import require_room
 from cairn.rooms.remote.backlog import FIRST_STRIDE, Hole
 from cairn.rooms.remote.escorts import Escort, Escorted
 from cairn.rooms.remote.gaps import Step, Survey, survey_of
-from cairn.rooms.remote.inbox import UNVERIFIED, Inbox
+from cairn.rooms.remote.inbox import HEARD_EVERY_S, UNVERIFIED, Inbox
 from cairn.rooms.remote.left_out import NO_ORIGIN, has_left_out, rooms_with_left_out
 from cairn.rooms.remote.releasing import arrival_in, copy_of, release_later, sort_trays
 from cairn.rooms.remote.servers import is_allowed
@@ -49,6 +49,8 @@ PATIENCE_S = 1.0
 SORTING_POLL_S = 0.1
 MAX_OTHERS_ASKED = 8
 OTHER_SOURCES = 2
+BYPASS_AFTER_S = 5.0
+"""A hole that has been open for so long may be left behind, if the state is known further on."""
 
 
 class Blocked(msgspec.Struct):
@@ -63,6 +65,13 @@ class Blocked(msgspec.Struct):
     """Its sender's server, if our join had to leave out events from there."""
 
 
+class Bypass(msgspec.Struct):
+    """A descendant of a blocked event. Its sender may know the state there, if not at the hole."""
+
+    origin: str
+    blocked: Blocked
+
+
 class Errand(msgspec.Struct):
     """With no survey, it is to verify the events whose keys could not be fetched before."""
 
@@ -73,6 +82,8 @@ class Errand(msgspec.Struct):
     others: list[str] = []
     """Whom to ask if the origin is no help."""
     step: Step = Step(FIRST_STRIDE, False)
+    bypasses: list[Bypass] = []
+    """Nearest first, since those that one passes go on waiting."""
 
 
 @dataclass(slots=True)
@@ -109,6 +120,7 @@ class Errands:
         self._sorting: dict[str, bool] = {}
         """For each room being sorted, whether that must be done once more."""
         self._verifying: dict[tuple[str, str], asyncio.Event] = {}
+        self._to_revisit: set[str] = set()
         for room_id in rooms_with_left_out(shard):
             self._inbox.ask_to_verify(room_id, NO_ORIGIN)
         shard.tasks.repeat(self._look, 0)
@@ -160,6 +172,17 @@ class Errands:
                 self._wake(hole, hole.due_at)
             elif time.monotonic() > hole.since + PATIENCE_S:
                 self._ask_other(hole, origin)
+        if backlog and room_id not in self._to_revisit:
+            self._to_revisit.add(room_id)
+            self._at(time.monotonic() + HEARD_EVERY_S, partial(self._revisit, room_id))
+
+    def _revisit(self, room_id: str) -> None:
+        """Any event that has come since may be a way past, though no more is heard."""
+        self._to_revisit.remove(room_id)
+        backlog = self._inbox.backlogs.get(room_id)
+        for hole in islice(backlog.holes.values(), HOLES_PER_ERRAND) if backlog else ():
+            if hole.due_at is not None:
+                self._wake(hole, hole.due_at)
 
     def _wake(self, hole: Hole, due_at: float) -> None:
         if hole.due_at == due_at and self._is_open(hole):
@@ -252,7 +275,27 @@ class Errands:
             start = int(own[0].rest_s).bit_length() * OTHER_SOURCES % len(others)
             others = (others[start:] + others[:start])[:OTHER_SOURCES]
         step = Step(max(hole.stride for hole in holes), any(hole.is_stock for hole in own))
-        return Errand(room.room_id, server, survey, list(blocked.values()), others, step)
+        stuck = [b for b in blocked.values() if b.may_cross and b.stuck_s >= BYPASS_AFTER_S]
+        bypasses = self._bypasses(room, stuck) if stuck else []
+        return Errand(room.room_id, server, survey, list(blocked.values()), others, step, bypasses)
+
+    def _bypasses(self, room: Room, stuck: list[Blocked]) -> list[Bypass]:
+        """The nearest descendant, and those 1, 4, 16... from the end.
+
+        Each success leaves fewer waiting, so the tries close in on the first whose state is known.
+        """
+        backlog, heirs = self._inbox.backlogs.get(room.room_id), []
+        for heir in backlog.heirs(b.event_id for b in stuck) if backlog else ():
+            heirs.append(heir)
+            self._shard.pause()
+        spread = [heirs[-(1 << power)] for power in range(0, len(heirs).bit_length(), 2)]
+        stuck_s, bypasses = min(b.stuck_s for b in stuck), []
+        for heir in dict.fromkeys(heirs[:1] + spread[::-1]):
+            if (copy := copy_of(room, heir)) is not None:
+                missing = room.missing_for([copy[1]])
+                if self._shard.local(Escorted).event_ids.keys().isdisjoint(missing.parents):
+                    bypasses.append(Bypass(copy[0], Blocked(heir.event_id, missing, True, stuck_s)))
+        return bypasses
 
     def _blocked_by(self, room: Room, server: str, hole: Hole) -> Blocked | None:
         """One child of a hole. If that proves not to need it, the hole is closed."""

@@ -65,17 +65,22 @@ def stash(
 
 @operation
 def cross(
-    shard: Shard, room_id: str, event_id: str, parent_states: dict[str, StateVersion]
+    shard: Shard,
+    room_id: str,
+    event_id: str,
+    parent_states: dict[str, StateVersion],
+    is_bypass: bool = False,
 ) -> bool:
     """Judge an event on the word of a peer about the state after its missing parents.
 
+    With `is_bypass` those may be waiting themselves, and are left in the gap.
     Whether it has stopped waiting for that, in this way or another.
     """
     room, inbox = require_room(shard, room_id), shard.local(Inbox)
     with room.writing():
         backlog = inbox.backlogs.get(room_id)
         waiter = backlog.waiters.get(event_id) if backlog else None
-        if backlog is None or waiter is None or not backlog.is_first(waiter):
+        if backlog is None or waiter is None or not (is_bypass or backlog.is_first(waiter)):
             return True
         release(room, judge(room, waiter, parent_states))
     return not waiter.copies

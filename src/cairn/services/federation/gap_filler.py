@@ -144,10 +144,18 @@ class _Run:
         # An origin that is merely away may yet close the gap, which is better than crossing it.
         patience_s = AWAY_PATIENCE_S if failure else 0.0
         due = [b for b in errand.blocked if b.may_cross and b.stuck_s >= patience_s]
-        if failure and not (others and due):
-            raise failure
         sources = others if failure else [origin, *others]
-        return any([await self._get_across(blocked, sources) for blocked in due])
+        outcomes = [await self._get_across(blocked, sources) for blocked in due]
+        if any(outcomes) or None in outcomes:
+            return any(outcomes)
+        for bypass in errand.bypasses:
+            source = Source(self._front, bypass.origin, self._room_id, survey)
+            is_due = bypass.blocked.stuck_s >= patience_s
+            if is_due and await self._get_across(bypass.blocked, [source], is_bypass=True):
+                return True
+        if failure:
+            raise failure
+        return False
 
     async def _step_back(self, source: Source, wanted: dict[str, str], min_depth: int) -> bool:
         step, starts = self._errand.step, dict(list(wanted.items())[:MAX_STARTS])
@@ -181,15 +189,18 @@ class _Run:
                 raise
             return []
 
-    async def _get_across(self, blocked: Blocked, sources: Sequence[Source]) -> bool:
+    async def _get_across(
+        self, blocked: Blocked, sources: Sequence[Source], is_bypass: bool = False
+    ) -> bool | None:
+        """None if it waits only for keys."""
         for source in sources:
             try:
                 if (states := await _parent_states(source, blocked)) is None:
                     continue
                 await source.store_auth_chain(blocked.event_id, blocked.missing.auth_events)
                 if states and source.is_missing_keys and blocked.stuck_s < KEY_PATIENCE_S:
-                    return False
-                if await self._call(cross, self._room_id, blocked.event_id, states):
+                    return None
+                if await self._call(cross, self._room_id, blocked.event_id, states, is_bypass):
                     return True
             except RemoteError as error:
                 logger.info("The gap before %s stays open: %s", blocked.event_id, error.message)

@@ -1,0 +1,67 @@
+# An event that moves after it was shown
+
+**Problem.** Take `first ← withheld ← last`. `last` arrives across a gap, and a sync gives it with a token T. `first` arrives,
+looks unrelated, and joins the end. Then `withheld` links them, and `first` moves behind T. Reader A synced in between and
+holds `first`. Reader B did not. In 0.2.0, paging from T gave `first` to both, so A had it twice.
+
+## What cannot be had
+
+**No server can put A's events in causal order.** A was shown `last` and then `first` while no link was known. The server
+cannot tell this run from one in which `first` is an unrelated event, which it must deliver. So the promise can only be about
+ancestors that are known when they are shown.
+
+**No server that keeps nothing about devices can serve both readers.** A and B send the same request with the same T. If the
+page has `first`, A gets it twice. If not, B gets it only from `/sync`, after a known descendant, or never.
+
+**No server can be perfect when a reply is lost.** Let the sync that gave A `first` be lost, and let A page from T before it
+retries. The server has seen the same requests as when the reply arrived, so it must leave `first` out. The retry can then
+give it out of order, or leave it out and say `limited`. We do the second. A stock client then drops its timeline and pages afresh.
+
+## Options
+
+| Option | A | B | Cost |
+|---|---|---|---|
+| Give it to both (0.2.0) | Twice | Right, unless a front's tail still held it, which gave it after the link | |
+| Old tokens see the old order (reasoned) | Once | Once, but after a known descendant. That is the common case: a peer resends a gap oldest first | None stored |
+| Put a shallow event in the gap on arrival (reasoned) | Once | Right | A late fork that is no ancestor never reaches `/sync` |
+| Record every sync (reasoned) | Once | Right | A write for each sync |
+| **Record only syncs that show an event which may move** | Once | Right | Such events are served by the shard, with one row for each device and room |
+
+**Choice.** The last (`rooms/client/handed.py`). We had rejected a record as a write for each sync. But only an event that is
+shallower than an open gap's child can move, and live traffic is deeper. A false depth brings back the repeat and loses nothing.
+A sync from an older token takes the record back. Fresh walks and `/context` neither write it nor lose events to it, since
+we cannot assume that a client merges those with its timeline.
+
+matrix-js-sdk drops a repeat by its ID, as far as we know its code, so A's screen is as before. The gain for people is the `limited`
+sync: a reader who had already paged across the gap used to miss `first` until a reload.
+
+## Slow readers
+
+A long fault run reported 209 children without a parent at readers who were minutes behind. `tests/client/test_slow_readers.py`
+has such readers fill their gaps a page at a time, among forks, late ancestors, cuts, crashes and failovers. It found no unmarked
+gap. The workload's readers did not look at marks, so a cut that overtook them is the likely cause; the run's record cannot prove it.
+Reading the code found four other faults, each of which now has a test:
+
+| Fault | Fix |
+|---|---|
+| A gap before a rejected event took no position, so no sync was `limited` | It takes one |
+| A token older than the anchor horizon became the horizon, and missed the mark when that was the cut | As the older end of a stretch it means the start |
+| A gap that was filled while a read was suspended lost both its events and its mark | The page is read again |
+| Ancestors of a compacted event stayed after its descendants | They move behind the cut, and can still be fetched by ID |
+
+**A wrong guess.** We first moved those last ones to the front of what was left, to keep them visible. The property test failed
+in 4 of 15 runs: slow readers held the compacted descendant, and then paged to its ancestor.
+
+## A parent that nobody has, nor its state
+
+Every descendant waited for ever, which in a live room is every later remote event. Once the origin's tray was full, its
+transactions got 429s, for all its rooms.
+
+| Option | Trouble |
+|---|---|
+| Judge the child on our own current state (reasoned) | A guess: a wrong verdict is final, and we would serve that state to others |
+| Drop the child (reasoned) | It was acknowledged |
+| **Take a sender's word for the state at a later event** | The events that are passed over stay unseen, behind a marked gap |
+
+The last trusts nobody further than crossing any gap does. A tray that stays full gives errors for single events after ten
+minutes. Those events are not acknowledged, and are fetched as ancestors if the room recovers.
