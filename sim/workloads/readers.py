@@ -12,6 +12,7 @@ from sim.workloads.witness import Witness
 _FILTER = {"room": {"timeline": {"limit": 100}, "state": {"lazy_load_members": True}}}
 _FIRST_FILTER = '{"room":{"timeline":{"limit":1},"state":{"lazy_load_members":true}}}'
 _GAP_PAGE = 1000
+_COMPACTED = "coop.kettleworth.compacted"
 _PAUSE_AFTER_FAILURE_SECONDS = 0.5
 
 
@@ -41,15 +42,18 @@ class Reader:
     async def _read(self, since: str | None) -> None:
         """Nothing is shown to the witness until all is fetched, so a failure can start again."""
         reply = await self._client.sync(sync_filter=self._filter_id)
-        timelines = []
+        timelines, answered, has_gaps = [], time.time(), False
         for room_id, room in reply.get("rooms", {}).get("join", {}).items():
             timeline = room.get("timeline", {})
             events = timeline.get("events", [])
             if timeline.get("limited"):
                 events = await self._fill_gap(room_id, timeline["prev_batch"], since) + events
+                has_gaps = True
             timelines.append((room_id, events))
         witness, now = self._witness(), time.time()
         witness.tally.count("syncs")
+        if has_gaps:
+            witness.tally.gap_fill.record(now - answered)
         for room_id, events in timelines:
             witness.member_got(self._member, room_id, events, now)
         for message in reply.get("to_device", {}).get("events", ()):
@@ -57,5 +61,7 @@ class Reader:
 
     async def _fill_gap(self, room_id: str, start: str, since: str | None) -> list[Json]:
         self._witness().tally.count("gaps_filled")
-        pages = self._client.pages(room_id, start, since, _GAP_PAGE)
-        return [event async for page in pages for event in page["chunk"]][::-1]
+        pages = [page async for page in self._client.pages(room_id, start, since, _GAP_PAGE)]
+        if any(_COMPACTED in page for page in pages):
+            self._witness().member_was_cut_off(self._member, room_id)
+        return [event for page in pages for event in page["chunk"]][::-1]

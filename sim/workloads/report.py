@@ -40,6 +40,7 @@ def report(stage: Stage, tally: Tally, cost: ServerCost | None = None) -> Json:
     latencies = {"reply": reply, "sync": tally.sync, "remote": tally.remote}
     quick = all(latencies[name].quantile(0.99) <= most for name, most in P99_LIMITS_SECONDS.items())
     latencies |= {"client_reply": tally.client_reply, "transaction_reply": tally.transaction_reply}
+    latencies["gap_fill"] = tally.gap_fill
     correct, complete = not reckoning.wrong.counts, is_complete(tally)
     seconds = max(stage.seconds, tally.last_read_seconds)
     return {
@@ -56,6 +57,9 @@ def report(stage: Stage, tally: Tally, cost: ServerCost | None = None) -> Json:
             "local": reckoning.local,
         },
         "latency_ms": {name: _quantiles(histogram) for name, histogram in latencies.items()},
+        "longest_sync_s_by_minute": {
+            str(minute): round(lag, 1) for minute, lag in sorted(tally.sync_lag_by_minute.items())
+        },
         "fan_out": {
             "members": _ratio(tally.sync.count(), reckoning.acknowledged),
             "servers": _ratio(tally.remote.count(), reckoning.local),

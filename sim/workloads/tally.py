@@ -88,7 +88,11 @@ class Tally(msgspec.Struct):
     transaction_reply: Histogram = msgspec.field(default_factory=Histogram)
     sync: Histogram = msgspec.field(default_factory=Histogram)
     remote: Histogram = msgspec.field(default_factory=Histogram)
+    gap_fill: Histogram = msgspec.field(default_factory=Histogram)
+    """From a limited sync's reply until all its gaps are filled."""
     lateness: Histogram = msgspec.field(default_factory=Histogram)
+    sync_lag_by_minute: dict[int, float] = {}
+    """The longest, in seconds."""
     counts: dict[str, int] = {}
     wrong: Incidents = msgspec.field(default_factory=Incidents)
     """Answers that no load or fault excuses."""
@@ -103,9 +107,14 @@ class Tally(msgspec.Struct):
     def count(self, name: str, amount: int = 1) -> None:
         self.counts[name] = self.counts.get(name, 0) + amount
 
+    def note_sync_lag(self, minute: int, seconds: float) -> None:
+        self.sync_lag_by_minute[minute] = max(seconds, self.sync_lag_by_minute.get(minute, 0.0))
+
     def add(self, other: "Tally") -> None:
-        for name in ("client_reply", "transaction_reply", "sync", "remote", "lateness"):
+        for name in ("client_reply", "transaction_reply", "sync", "remote", "gap_fill", "lateness"):
             getattr(self, name).add(getattr(other, name))
+        for minute, seconds in other.sync_lag_by_minute.items():
+            self.note_sync_lag(minute, seconds)
         self.wrong.add(other.wrong)
         self.trouble.add(other.trouble)
         _add_counts(self.counts, other.counts)

@@ -16,6 +16,7 @@ _MAX_EVENTS_PER_ROOM = 1 << 26
 class _Seen:
     flags: bytearray = field(default_factory=bytearray)
     digest: int = 0
+    was_cut_off: bool = False
 
 
 class Witness:
@@ -31,7 +32,7 @@ class Witness:
 
     def member_got(self, member: int, room_id: str, events: Iterable[Json], now: float) -> None:
         tally = self.tally
-        elapsed = now - self.stage.start
+        elapsed, longest = now - self.stage.start, 0.0
         for event in events:
             text = marked_text(event["content"])
             if (marker := self._marker(text)) is None:
@@ -41,8 +42,15 @@ class Witness:
                 tally.wrong.record("synced twice", f"{event['event_id']} to member {member}")
                 continue
             seen.digest += fingerprint(event["event_id"], event["sender"], text)
-            tally.sync.record(elapsed - marker[2] / TICKS_PER_SECOND)
-            tally.last_read_seconds = elapsed
+            tally.sync.record(lag := elapsed - marker[2] / TICKS_PER_SECOND)
+            tally.last_read_seconds, longest = elapsed, max(longest, lag)
+        if longest:
+            tally.note_sync_lag(int(elapsed // 60), longest)
+
+    def member_was_cut_off(self, member: int, room_id: str) -> None:
+        """The server said that events which this member had yet to read were compacted."""
+        self.tally.count("gaps_compacted")
+        _entry(self._members, room_id, member).was_cut_off = True
 
     def server_got(self, server: int, pdu: Json, now: float) -> None:
         """Federation may deliver twice, and may pass on other servers' events."""
@@ -89,7 +97,8 @@ class Witness:
         for distance in marker[3:]:
             if distance and not flags[number - distance]:
                 detail = f"event {number} of {room_id} came before {number - distance}, to {party}"
-                self.tally.wrong.record(f"child before parent at a {role}", detail)
+                excuse = ", who was told of a cut" if seen.was_cut_off else ""
+                self.tally.wrong.record(f"child before parent at a {role}{excuse}", detail)
         return True
 
 

@@ -26,7 +26,7 @@ EVENTS = [event(0, "@a:far"), event(1, "@b:far"), event(2, "@c:target")]
 LOCAL = {"room_id": ROOM, "sender": "@c:target", "content": {"body": write_marker(3, 2, 0.5, [])}}
 
 
-def judge(timeline=EVENTS, pdus=(LOCAL,), member=MEMBERS[1], delay=0.1, offered=3):
+def judge(timeline=EVENTS, pdus=(LOCAL,), member=MEMBERS[1], delay=0.1, offered=3, is_cut=False):
     """The report when one member gets `timeline`, in another process than the sender's."""
     sender, receiver = Witness(STAGE, Tally(), "target"), Witness(STAGE, Tally(), "target")
     digest = sum(fingerprint(e["event_id"], e["sender"], e["content"]["body"]) for e in EVENTS)
@@ -35,6 +35,8 @@ def judge(timeline=EVENTS, pdus=(LOCAL,), member=MEMBERS[1], delay=0.1, offered=
     sender.tally.count("offered", offered)
     sender.tally.generator_cpu_seconds = [0.1]
     sender.member_got(MEMBERS[0], ROOM, EVENTS, 1000.6)
+    if is_cut:
+        receiver.member_was_cut_off(member, ROOM)
     receiver.member_got(member, ROOM, timeline, 1000.5 + delay)
     for pdu in pdus:
         receiver.server_got(SERVER, pdu, 1000.6)
@@ -57,6 +59,10 @@ def test_a_faithful_server_passes():
         ({"timeline": [*EVENTS, EVENTS[2]]}, "synced twice"),
         ({"timeline": EVENTS[::-1]}, "child before parent at a member"),
         ({"timeline": EVENTS[::2]}, "child before parent at a member"),
+        (
+            {"timeline": EVENTS[1:], "is_cut": True},
+            "child before parent at a member, who was told of a cut",
+        ),
         ({"timeline": [*EVENTS[:2], EVENTS[2] | {"event_id": "$x"}]}, "altered ID, sender or text"),
         ({"timeline": [*EVENTS, event(3, "@a:far")]}, "events that nobody sent"),
         ({"member": 10}, "delivered to an outside member"),
@@ -91,6 +97,7 @@ def test_late_deliveries_fail_the_limits_and_lower_the_rate():
     assert result["complete"]
     assert not result["limits_held"]
     assert result["readable_per_second"] == 1.5
+    assert result["longest_sync_s_by_minute"] == {"0": 1.5}
 
 
 def test_quantiles_round_up_by_about_a_percent():
