@@ -38,15 +38,16 @@ sync: a reader who had already paged across the gap used to miss `first` until a
 ## Slow readers
 
 A long fault run reported 209 children without a parent at readers who were minutes behind. `tests/client/test_slow_readers.py`
-has such readers fill their gaps a page at a time, among forks, late ancestors, cuts, crashes and failovers. It found no unmarked
+has such readers fill their gaps a page at a time, among forks, late ancestors, cuts, crashes, failovers and a move. It found no unmarked
 gap. The workload's readers did not look at marks, so a cut that overtook them is the likely cause; the run's record cannot prove it.
+`sim run everyday --rate 200 --scale 0.003 --rooms 3 --compact 1s --sync-pause 6 --seconds 40` gave 8 such reports, all at readers who had been told of a cut.
 Reading the code found four other faults, each of which now has a test:
 
 | Fault | Fix |
 |---|---|
 | A gap before a rejected event took no position, so no sync was `limited` | It takes one |
 | A token older than the anchor horizon became the horizon, and missed the mark when that was the cut | As the older end of a stretch it means the start |
-| A gap that was filled while a read was suspended lost both its events and its mark | The page is read again |
+| A gap that was filled while a read was suspended lost both its events and its mark. An event that moved meanwhile came twice | It is read again |
 | Ancestors of a compacted event stayed after its descendants | They move behind the cut, and can still be fetched by ID |
 
 **A wrong guess.** We first moved those last ones to the front of what was left, to keep them visible. The property test failed

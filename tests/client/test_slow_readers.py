@@ -13,6 +13,7 @@ from sim.remote.federation import Federation
 from sim.target import Target
 from tests.client.readers import COMPACTED, Member, room_filter, section
 from tests.federation.scenes import Scene, crash
+from tests.move.moving_rig import start_pair
 from tests.rigs.waiting import eventually
 
 GAPS = "coop.kettleworth.gaps"
@@ -94,7 +95,7 @@ class World:
         if fault:
             self.scene.peer.refused |= {"state", "state_ids"}
             await self.scene.link.send([last])
-            await asyncio.to_thread(fault, self.server)
+            self.server = await asyncio.to_thread(fault, self.server) or self.server
         self.scene.peer.refused = {"state", "state_ids"}
         await self.deliver([last])
         self.scene.peer.refused = set(WITHHOLDING)
@@ -192,7 +193,7 @@ class Reader:
             assert heirs <= new.union(*(lineage[each] for each in new)), "after a descendant"
 
 
-async def play(server, peers, enrol, seed, fault=None):
+async def play(server, peers, enrol, seed, faults=()):
     rng = random.Random(seed)
     scene = await Scene.set(await enrol(server, "ada"), peers)
     members = [await enrol(server, "reader") for _ in range(4)]
@@ -205,10 +206,11 @@ async def play(server, peers, enrol, seed, fault=None):
         await member.now()
     changes = [world.speak, world.speak_here, world.leave_a_gap, world.pass_through_the_inbox]
     changes += [world.send_late] * 4
-    cuts, faults = rng.sample(range(10, 60), 2), rng.sample(range(10, 60), 2) if fault else ()
+    cuts = rng.sample(range(10, 60), 2)
+    faults = dict(zip(rng.sample(range(10, 60), len(faults)), faults, strict=True))
     for world.step in range(60):
         if world.step in faults:
-            await world.pass_through_the_inbox(fault)
+            await world.pass_through_the_inbox(faults[world.step])
         await (world.cut if world.step in cuts else rng.choice(changes))()
         for reader, eagerness in zip(readers, (1.0, 0.7, 0.3, 0.08), strict=True):
             if rng.random() < eagerness:
@@ -238,4 +240,16 @@ def fail_over(server):
 async def test_they_do_so_through_faults(start_cairn, authority, enrol, nodes, fault):
     server = start_cairn(nodes=nodes, settings={"up.restart_nodes": "false"})
     with Federation(authority.issue(), Target.of(server)) as peers:
-        await play(server, peers, enrol, seed=nodes, fault=fault)
+        await play(server, peers, enrol, seed=nodes, faults=[fault] * 2)
+
+
+async def test_they_do_so_through_a_move(start_cairn, authority, enrol):
+    old, new = await start_pair(start_cairn, new={"engine": "sqlite"})
+
+    def move(_):
+        old.run("move", "start", "--to", str(new.data))
+        old.run("move", "cutover")
+        return new
+
+    with Federation(authority.issue(), Target.of(old)) as peers:
+        await play(old, peers, enrol, seed=5, faults=[move])

@@ -1,5 +1,6 @@
 """No event precedes a known ancestor or appears twice, and every gap is marked."""
 
+import json
 import random
 from functools import partial
 from itertools import pairwise
@@ -11,7 +12,7 @@ from hypothesis import strategies as st
 from cairn.rooms.client.cursors import position_token
 from cairn.rooms.client.filters import EVERYTHING
 from cairn.rooms.client.news import News, View, Viewer
-from cairn.rooms.client.pages import Walk, read_messages
+from cairn.rooms.client.pages import Walk, read_context, read_messages
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.stretch import Stretch
 from cairn.rooms.compaction import expiry
@@ -193,5 +194,34 @@ def test_a_gap_that_is_filled_during_a_read_is_not_lost(on_shard, monkeypatch):
 
         monkeypatch.setattr(room.events, "entry", fill_first)
         assert missed in [each.event for each in room.timeline(END, 5, backwards=True).entries]
+
+    on_shard(work)
+
+
+@pytest.mark.parametrize("endpoint", ["sync", "context"])
+def test_an_event_that_moves_during_a_read_is_shown_once(on_shard, monkeypatch, endpoint):
+    def work(shard):
+        room, (first, link), _ = room_with_gap(shard, 2)
+        last = room.extremities[-1]
+        receive(room, first)
+        viewer, timeline = Viewer(say(room).event.sender), room.timeline
+
+        def short_pages(start, _, **options):
+            page = timeline(start, 1, **options)
+            if first in [entry.event for entry in page.entries]:
+                receive(room, link)
+            return page
+
+        monkeypatch.setattr(room, "timeline", short_pages)
+        if endpoint == "sync":
+            news = News(room.room_id)
+            Stretch(Sight(room, viewer), View(50), news, None, room.position).add_timeline()
+            events = news.timeline
+        else:
+            found, _ = read_context(shard, room.room_id, viewer, last, 50, EVERYTHING)
+            events = [*found.before.events[::-1], found.event, *found.after.events]
+        shown = [json.loads(event)["event_id"] for event in events]
+        assert shown[-4:-1] == [first.event_id, link.event_id, last]
+        assert len(shown) == len(set(shown))
 
     on_shard(work)
