@@ -55,8 +55,9 @@ def held(room: "Room") -> list[int]:
 
 def _lasting(room: "Room") -> list[int]:
     numbers = []
-    for key, until in PINS.under(room.shard, room.prefix):
-        if int.from_bytes(until) * 1000 > now_ms():
+    for key, _ in PINS.under(room.shard, room.prefix):
+        # Read afresh, as it may have been renewed since its page was.
+        if int.from_bytes(PINS.get(room.shard, key) or b"") * 1000 > now_ms():
             numbers.append(int.from_bytes(key[-8:]))
         else:
             PINS.delete(room.shard, key)
