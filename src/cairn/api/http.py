@@ -48,6 +48,8 @@ class Request(ABC):
     path: str
     """As sent, still percent-encoded."""
     query_string: str
+    is_dispensable = False
+    """Its task is cancelled if the client leaves."""
     _query: dict[str, list[str]] | None = None
 
     @abstractmethod

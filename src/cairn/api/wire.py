@@ -29,8 +29,6 @@ _REFUSAL = b"HTTP/1.1 %b\r\ncontent-length: 0\r\nconnection: close\r\n\r\n"
 class WireRequest(Request):
     task: "asyncio.Task[None] | None" = None
     is_whole = False
-    is_dispensable = False
-    """Its task is cancelled if the client leaves."""
     _body: bytes | None = None
 
     def __init__(self, connection: "Connection", target: bytes, headers: dict[bytes, bytes]):

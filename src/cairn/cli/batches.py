@@ -22,7 +22,7 @@ def room_path(room_id: str, action: str) -> str:
 def post_all(client: AdminClient, label: str, paths: Sequence[str], body: Any = None) -> list[Any]:
     console, pool = Console(stderr=True), ThreadPoolExecutor(AT_ONCE)
     try:
-        replies = pool.map(lambda path: client.call("POST", path, body, LONG_CALL_S), paths)
+        replies = pool.map(lambda path: client.persist("POST", path, body, LONG_CALL_S), paths)
         is_quiet = not console.is_terminal
         return list(track(replies, label, len(paths), console=console, disable=is_quiet))
     finally:

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -16,6 +17,12 @@ from cairn.node.directories import NodeDirectory
 from cairn.node.ports import is_loopback
 
 T = TypeVar("T")
+
+RECOVERY_PATIENCE_S, RETRY_REST_S = 120.0, 1.0
+
+
+class NoAnswer(SetupError):
+    """The node failed, or none is running."""
 
 
 def with_access(directory: Path, work: Callable[[Access], Awaitable[T]]) -> T:
@@ -37,13 +44,26 @@ class AdminClient:
     def __init__(self, directory: Path) -> None:
         self.home = Home.around(directory)
         self.charter = self.home.read_charter()
+        self._has_been_running = False
 
     def call(self, method: str, path: str, body: Any = None, timeout_s: float = 120.0) -> Any:
         """The JSON of a successful reply. Anything else ends the command with its message."""
-        status, reply = self.request(method, path, body, timeout_s)
-        if status >= http.client.BAD_REQUEST:
-            raise click.ClickException(str(reply.get("error", f"The server answered {status}")))
-        return reply
+        return _accepted(*self.request(method, path, body, timeout_s))
+
+    def persist(self, method: str, path: str, body: Any = None, timeout_s: float = 120.0) -> Any:
+        """Like `call`, through failovers and restarts, for what is harmless to repeat."""
+        deadline = None
+        while True:
+            is_last = deadline is not None and time.monotonic() > deadline
+            try:
+                status, reply = self.request(method, path, body, timeout_s)
+                if is_last or status < http.client.BAD_REQUEST or "retry_after_ms" not in reply:
+                    return _accepted(status, reply)
+            except NoAnswer:
+                if is_last or not self._has_been_running:
+                    raise
+            deadline = deadline or time.monotonic() + RECOVERY_PATIENCE_S
+            time.sleep(RETRY_REST_S)
 
     def request(
         self, method: str, path: str, body: Any = None, timeout_s: float = 120.0
@@ -58,7 +78,7 @@ class AdminClient:
                 response = connection.getresponse()
                 return response.status, json.load(response)
         except (OSError, http.client.HTTPException, ValueError) as error:
-            raise SetupError(f"The server did not answer ({error}). See cairn status.") from error
+            raise NoAnswer(f"The server did not answer ({error}). See cairn status.") from error
 
     def address(self) -> tuple[str, int]:
         """Only a running node's port gets the secret: anything could be behind another."""
@@ -66,7 +86,12 @@ class AdminClient:
             raise SetupError("The server has moved. Run this command on the new cluster.")
         for node in self.charter.roster.nodes:
             if NodeDirectory(self.home, node.name).run.is_awake():
+                self._has_been_running = True
                 return node.host if is_loopback(node.host) else "127.0.0.1", node.port
-        raise SetupError(
-            f"No node of {self.home.path} is running on this machine. Start one first."
-        )
+        raise NoAnswer(f"No node of {self.home.path} is running on this machine. Start one first.")
+
+
+def _accepted(status: int, reply: Any) -> Any:
+    if status >= http.client.BAD_REQUEST:
+        raise click.ClickException(str(reply.get("error", f"The server answered {status}")))
+    return reply

@@ -85,12 +85,14 @@ async def compact(request: Request, room_id: str) -> Reply:
     if age_ms is None and wish.keep_newest is None:
         age_ms = int(front.settings.of(HistorySettings).min_age * 1000)
     before_ms = max(1000, now_ms() - age_ms) if age_ms else None
+    request.is_dispensable = True
     return await front.service(ByHand).compact(room_id, wish.keep_newest, before_ms, wish.dry_run)
 
 
 @route("POST", ADMIN + "/reclaim")
 async def reclaim(request: Request) -> Reply:
     await require_admin(request)
+    request.is_dispensable = True
     await request.front.service(ByHand).reclaim()
     return {}
 

@@ -45,5 +45,5 @@ def command(
 
 
 def _rooms_not_exempt(client: AdminClient) -> list[str]:
-    listed = client.call("GET", f"{ADMIN}/rooms")
+    listed = client.persist("GET", f"{ADMIN}/rooms")
     return sorted(set(listed["rooms"]) - set(listed["exempt"]))

@@ -19,7 +19,9 @@ from cairn.cli.connect import AdminClient
 def command(room: str | None, against: str | None, directory: Path, as_json: bool) -> None:
     """Check checkpoints, state, auth chains and fragments. Exits with 1 if anything is wrong."""
     client = AdminClient(directory)
-    listed: Any = {"rooms": [room], "shards": 0} if room else client.call("GET", f"{ADMIN}/rooms")
+    listed: Any = {"rooms": [room], "shards": 0}
+    if not room:
+        listed = client.persist("GET", f"{ADMIN}/rooms")
     action = "verify?" + urlencode({"against": against} if against else {})
     checks = post_all(client, "Rooms", [room_path(each, action) for each in listed["rooms"]])
     paths = [f"{ADMIN}/fragments/verify?shard={index}" for index in range(listed["shards"])]

@@ -60,6 +60,7 @@ class Tree:
         self.sealing: Sealing | None = None
         self.hot_bytes = 0
         """Written since the last sealing began, whether or not overwritten or dropped since."""
+        self.write_count = 0
         self.is_measured = False
         self.reclaim_at = 0.0
         self.unmerged_runs = min(len(self.manifest.runs), 1)
@@ -76,6 +77,7 @@ class Tree:
             stored = DELETED if self.has_sealed_rows() else None
         self.shard.store.set(self.shape.prefix + key, stored)
         self.hot_bytes += len(key) + len(stored or b"")
+        self.write_count += 1
         if self.sealing is not None:
             self.sealing.rewritten.add(key)
 

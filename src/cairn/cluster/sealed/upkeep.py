@@ -1,5 +1,6 @@
 """The jobs that keep a shard's sealed tables small, and their accounts."""
 
+import math
 import time
 
 import msgspec
@@ -14,6 +15,8 @@ from cairn.cluster.shard import Shard
 RECLAIM_INTERVAL_S = 600.0
 """Unless a range has just been dropped."""
 QUIET_S = 20.0
+SNAPSHOT_DELAY_S = 300.0
+"""A snapshot costs as much as the shard is large, and a busy one soon takes its own."""
 LEAST_QUIET_BYTES = 32 << 10
 """Fewer hot bytes than this would save nothing as a blob."""
 
@@ -52,6 +55,14 @@ def settle(shard: Shard, least_bytes: int = 0) -> None:
     shard.wants_snapshot = True
 
 
+def free_dropped(shard: Shard) -> None:
+    """The part of `settle` that a busy shard gains by. Its snapshot follows in a few minutes."""
+    for tree in _trees(shard):
+        _reclaim(tree, is_thorough=True)
+    activity = shard.local(_Activity)
+    activity.snapshot_at = min(activity.snapshot_at, time.monotonic() + SNAPSHOT_DELAY_S)
+
+
 @job(0.25, follows_writes=True)
 def seal_largest(shard: Shard) -> None:
     trees = _trees(shard)
@@ -66,17 +77,21 @@ def seal_largest(shard: Shard) -> None:
 class _Activity:
     def __init__(self, shard: Shard) -> None:
         self.hot_bytes: list[int] = []
+        self.snapshot_at = math.inf
 
 
 @job(QUIET_S)
 def seal_when_quiet(shard: Shard) -> None:
     """A shard that has stopped growing should not keep its last rows in their costliest form."""
     activity, trees = shard.local(_Activity), _trees(shard)
-    if activity.hot_bytes == [tree.hot_bytes for tree in trees]:
+    is_quiet = activity.hot_bytes == [tree.hot_bytes for tree in trees]
+    if is_quiet:
         for tree in trees:
             if tree.hot_bytes >= LEAST_QUIET_BYTES:
                 seal(tree)
                 shard.wants_snapshot = True
+    if time.monotonic() > activity.snapshot_at or (is_quiet and activity.snapshot_at < math.inf):
+        shard.wants_snapshot, activity.snapshot_at = True, math.inf
     activity.hot_bytes = [tree.hot_bytes for tree in trees]
 
 

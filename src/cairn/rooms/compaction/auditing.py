@@ -4,13 +4,14 @@ from msgspec import Struct
 
 from cairn.cluster.operations import operation
 from cairn.cluster.sealed import settle
-from cairn.cluster.sealed.upkeep import LEAST_QUIET_BYTES
+from cairn.cluster.sealed.upkeep import LEAST_QUIET_BYTES, free_dropped
 from cairn.cluster.shard import Shard
 from cairn.protocol.errors import forbidden
 from cairn.rooms.compaction.digest import digest_of
 from cairn.rooms.model import Found, Unknown
 from cairn.rooms.registry import open_room, peek_head, require_room, room_ids
 from cairn.rooms.remote.servers import shared_room
+from cairn.rooms.schema import RECORDS
 
 
 class StateBefore(Struct):
@@ -59,6 +60,16 @@ def rooms_on(shard: Shard, index: int) -> list[str]:
 
 
 @operation
-def free_space_now(shard: Shard, index: int) -> None:
+def records_written(shard: Shard, index: int) -> int:
+    """It moves with every event that the shard's present owner stores."""
+    return RECORDS.tree(shard).write_count
+
+
+@operation
+def free_space_now(shard: Shard, index: int, written_before: int) -> None:
+    """Where events are still arriving, sealing the newest would free space only for a moment."""
     with shard.in_background():
-        settle(shard, LEAST_QUIET_BYTES)
+        if records_written(shard, index) > written_before:
+            free_dropped(shard)
+        else:
+            settle(shard, LEAST_QUIET_BYTES)

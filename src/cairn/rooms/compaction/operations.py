@@ -54,6 +54,8 @@ def compact_room(
     if keep_newest is not None and keep_newest < 0:
         raise invalid_param("The number of events to keep cannot be negative")
     room = require_room(shard, room_id)
+    if room.head.last - room.head.swept < (keep_newest or 0) and room.head.swept == room.head.cut:
+        return Compaction(room_id, 0, 0, None)
     with _compacting(room), shard.in_background():
         cutting.sweep(room)
         cut = cutting.choose_cut(room, keep_newest, before_ms)

@@ -66,10 +66,16 @@ def _lasting(room: "Room") -> list[int]:
 
 
 def _parents(room: "Room", numbers: set[int]) -> set[int]:
+    """Most are among the events themselves. Each other one has its anchor in a block of its own."""
     parents: set[int] = set()
+    met: dict[str, int] = {}
     for entry in filter(None, map(room.entry, sorted(numbers))):
-        records = map(room.events.find, entry.event.prev_events)
-        parents.update(record.number for record in records if record is not None)
+        met[entry.event.event_id] = entry.number
+        for parent in entry.event.prev_events:
+            if parent in met:
+                parents.add(met[parent])
+            elif (record := room.events.find(parent)) is not None:
+                parents.add(record.number)
         room.shard.pause()
     return parents
 

@@ -1,9 +1,12 @@
-"""`cairn compact`. Nothing is short of space, so it is spread out and live traffic goes first."""
+"""`cairn compact`. Nothing is short of space, so it is spread out and live traffic goes first.
+
+Either call may be cancelled. A shard then finishes what it has begun, and begins no more.
+"""
 
 import asyncio
 from weakref import WeakValueDictionary
 
-from cairn.rooms.compaction.auditing import free_space_now
+from cairn.rooms.compaction.auditing import free_space_now, records_written
 from cairn.rooms.compaction.operations import Compaction, compact_room
 from cairn.services.front import Front
 
@@ -27,16 +30,20 @@ class ByHand:
             cutting = asyncio.create_task(
                 cluster.call(compact_room, room_id, keep_newest, before_ms, dry_run)
             )
-            await asyncio.wait([cutting], timeout=LONGEST_TURN_S)
+            try:
+                await asyncio.wait([cutting], timeout=LONGEST_TURN_S)
+            except asyncio.CancelledError:
+                cutting.cancel()
+                raise
         return await cutting
 
     async def reclaim(self) -> None:
         """A few shards at a time, as each writes to every node's disk, beside the log."""
-        waiting = iter(range(self._cluster.shard_count))
+        waiting = enumerate(await self._cluster.call_all(records_written))
 
         async def work_through() -> None:
-            for index in waiting:
-                await self._cluster.call(free_space_now, index)
+            for index, written in waiting:
+                await self._cluster.call(free_space_now, index, written)
 
         at_once = 1 + len(self._cluster.view.workers) // WORKERS_PER_RECLAIM
         await asyncio.gather(*(work_through() for _ in range(at_once)))

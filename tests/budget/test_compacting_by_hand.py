@@ -1,0 +1,134 @@
+"""`cairn compact` on a server that is busy or failing, and when the command itself is stopped."""
+
+import asyncio
+from types import SimpleNamespace
+
+import click
+import pytest
+
+from cairn.api.admin import budget
+from cairn.cli import connect
+from cairn.cluster.sealed import settle, upkeep, usage
+from cairn.rooms import schema
+from cairn.rooms.compaction import cutting
+from cairn.rooms.compaction.auditing import free_space_now, records_written
+from cairn.rooms.compaction.operations import compact_room
+from cairn.services.budget.by_hand import ByHand
+from sim.clients import Client
+from sim.target import Target
+from tests.rigs.local import LocalCluster
+from tests.rooms.room_rig import new_room, say
+
+
+def chat(shard, messages):
+    room = new_room(shard)
+    for _ in range(messages):
+        say(room, "words " * 100)
+        shard.pause()
+    return room
+
+
+@pytest.mark.parametrize("is_busy", [True, False])
+async def test_a_busy_shard_frees_what_was_cut_and_puts_off_the_rest(
+    tmp_path, monkeypatch, is_busy
+):
+    monkeypatch.setattr(upkeep, "SNAPSHOT_DELAY_S", 0)
+
+    def work(shard):
+        room = chat(shard, 100)
+        settle(shard)
+        compact_room(shard, room.room_id)
+        for _ in range(100):
+            say(room, "words " * 100)
+        shard.wants_snapshot, written = False, records_written(shard, 0)
+        if is_busy:
+            say(room)
+        free_space_now(shard, 0, written)
+        assert usage(shard)["messages"].sealed_rows == (0 if is_busy else 100)
+        assert shard.wants_snapshot != is_busy
+        upkeep.seal_when_quiet(shard)
+        assert shard.wants_snapshot
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, work)
+
+
+async def test_a_cut_looks_up_few_anchors_and_a_short_room_none(tmp_path, monkeypatch):
+    looked_up, get = [], schema.ANCHORS.get
+
+    def prepare(shard):
+        return chat(shard, 200).room_id
+
+    def work(shard):
+        with monkeypatch.context() as patch:
+            patch.delattr(cutting, "choose_cut")
+            assert compact_room(shard, room_id, 300).events == 0
+        monkeypatch.setattr(schema.ANCHORS, "get", lambda *at: looked_up.append(at) or get(*at))
+        assert compact_room(shard, room_id, 100).events == 104
+        assert 0 < len(set(looked_up)) < 10
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        room_id = await local.on_shard(0, prepare)
+        await local.reopen(0)
+        await local.on_shard(0, work)
+
+
+async def test_nothing_more_is_begun_for_a_command_that_has_gone(monkeypatch):
+    begun = []
+
+    async def call(operation, *arguments):
+        begun.append(operation)
+        await asyncio.sleep(0.05)
+
+    async def everywhere(*_):
+        return [0] * 8
+
+    async def wish(kind, empty):
+        return kind(keep_newest=1)
+
+    view = SimpleNamespace(plan=[], workers={})
+    cluster = SimpleNamespace(call=call, call_all=everywhere, view=view)
+    by_hand = ByHand(SimpleNamespace(cluster=cluster))
+    front = SimpleNamespace(service=lambda _: by_hand)
+    monkeypatch.setattr(budget, "require_admin", everywhere)
+    requests = [SimpleNamespace(front=front, json=wish, is_dispensable=False) for _ in range(5)]
+    work = [budget.reclaim(requests[0]), *(budget.compact(each, "!a") for each in requests[1:])]
+    tasks = list(map(asyncio.create_task, work))
+    while len(begun) < 2:
+        await asyncio.sleep(0)
+    for request, task in zip(requests, tasks, strict=True):
+        if request.is_dispensable:
+            task.cancel()
+    await asyncio.wait(tasks)
+    await asyncio.sleep(0.2)
+    assert len(begun) == 2
+
+
+async def test_the_command_outlasts_a_restart_of_its_node(start_cairn):
+    server = start_cairn()
+    ada = await Client(Target.of(server)).register("ada")
+    room_id = await ada.create_room()
+    for _ in range(5):
+        await ada.send(room_id, {"msgtype": "m.text", "body": "hi"})
+    client, (node,) = connect.AdminClient(server.data), server.nodes()
+    assert client.persist("GET", f"{budget.ADMIN}/rooms")["rooms"] == [room_id]
+    server.kill(node)
+    assert "Start one first" in server.run("compact", check=False, timeout_seconds=60).stderr
+    path = f"{budget.ADMIN}/rooms/{room_id}/compact"
+    cut = asyncio.create_task(asyncio.to_thread(client.persist, "POST", path, {"keep_newest": 1}))
+    await asyncio.sleep(0.1)
+    server.restart(node)
+    assert (await cut)["checkpoint"]["number"] == 1
+
+
+def test_the_command_retries_only_what_it_is_asked_to_and_not_for_ever(monkeypatch):
+    later, never = (429, {"error": "Later", "retry_after_ms": 1}), (404, {"error": "Never"})
+    client, replies = object.__new__(connect.AdminClient), iter([later, later, (200, {}), never])
+    monkeypatch.setattr(connect, "RETRY_REST_S", 0)
+    client.request = lambda *_: next(replies, later)
+    assert client.persist("POST", "/") == {}
+    with pytest.raises(click.ClickException, match="Never"):
+        client.persist("POST", "/")
+    monkeypatch.setattr(connect, "RECOVERY_PATIENCE_S", 0.01)
+    with pytest.raises(click.ClickException, match="Later"):
+        client.persist("POST", "/")
