@@ -90,11 +90,12 @@ async def test_nothing_more_is_begun_for_a_command_that_has_gone(monkeypatch):
     cluster = SimpleNamespace(call=call, call_all=everywhere, view=view)
     by_hand = ByHand(SimpleNamespace(cluster=cluster))
     front = SimpleNamespace(service=lambda _: by_hand)
+    monkeypatch.setattr("cairn.services.budget.by_hand.LOOK_S", 0)
     monkeypatch.setattr(budget, "require_admin", everywhere)
     requests = [SimpleNamespace(front=front, json=wish, is_dispensable=False) for _ in range(5)]
     work = [budget.reclaim(requests[0]), *(budget.compact(each, "!a") for each in requests[1:])]
     tasks = list(map(asyncio.create_task, work))
-    while len(begun) < 2:
+    while len(set(begun)) < 2:
         await asyncio.sleep(0)
     for request, task in zip(requests, tasks, strict=True):
         if request.is_dispensable:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 
 from cairn.cluster.shard import now_ms
 from cairn.rooms.admission import NEAR
+from cairn.rooms.compaction.descent import Descents
 from cairn.rooms.schema import FAR_CHILDREN, PINNED, PINS
 
 if TYPE_CHECKING:
@@ -66,16 +67,9 @@ def _lasting(room: "Room") -> list[int]:
 
 
 def _parents(room: "Room", numbers: set[int]) -> set[int]:
-    """Most are among the events themselves. Each other one has its anchor in a block of its own."""
     parents: set[int] = set()
-    met: dict[str, int] = {}
-    for entry in filter(None, map(room.entry, sorted(numbers))):
-        met[entry.event.event_id] = entry.number
-        for parent in entry.event.prev_events:
-            if parent in met:
-                parents.add(met[parent])
-            elif (record := room.events.find(parent)) is not None:
-                parents.add(record.number)
+    for descent in filter(None, map(Descents(room).of, sorted(numbers))):
+        parents.update(descent.parents)
         room.shard.pause()
     return parents
 

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.rooms.compaction import pins
+from cairn.rooms.compaction.descent import Descents
 from cairn.rooms.model import Entry, StateChange
 from cairn.rooms.observers import on_event, on_state_change
 from cairn.rooms.remote.intents import is_being_joined_by
@@ -47,18 +48,15 @@ def _parents_owed(room: Room, cut: int) -> Iterator[int]:
 
     It asks for them by naming their child, which must therefore stay too.
     """
-    ours, find = set(), room.events.find
+    descents = Descents(room)
     for event, late in room.shard.local(OutboundLog).events_overdue(room.room_id):
-        if server_of(event.sender) == room.shard.server_name:
-            ours.add(event.event_id)
-        for parent in event.prev_events if late else ():
-            record = None if parent in ours else find(parent)
-            if record and record.number <= cut and (entry := room.entry(record.number)):
-                server = server_of(entry.event.sender)
-                if server != room.shard.server_name and late != {server}:
-                    yield record.number
-                    if child := find(event.event_id):
-                        yield child.number
+        child = room.events.find(event.event_id) if late else None
+        if child and (descent := descents.of(child.number, event)):
+            for number in descent.parents:
+                parent = descents.of(number) if number <= cut else None
+                if parent and parent.server != room.shard.server_name and late != {parent.server}:
+                    yield number
+                    yield child.number
         room.shard.pause()
 
 

@@ -13,6 +13,8 @@ from cairn.services.front import Front
 LONGEST_TURN_S = 1.0
 """A large room's cut is mostly a background read, and other rooms need not wait for its end."""
 WORKERS_PER_RECLAIM = 16
+LOOK_S = 0.2
+"""For a busy shard to show itself as one."""
 
 
 class ByHand:
@@ -40,6 +42,7 @@ class ByHand:
     async def reclaim(self) -> None:
         """A few shards at a time, as each writes to every node's disk, beside the log."""
         waiting = enumerate(await self._cluster.call_all(records_written))
+        await asyncio.sleep(LOOK_S)
 
         async def work_through() -> None:
             for index, written in waiting:

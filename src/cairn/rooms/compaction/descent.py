@@ -1,0 +1,58 @@
+"""Who sent an event, and on which parents. One cut after another asks about the same events."""
+
+from sys import intern
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
+from cairn.rooms.cache import Cache
+from cairn.rooms.record import PLACED
+
+if TYPE_CHECKING:
+    from cairn.rooms.room import Room
+
+
+class Descent(Struct, gc=False):
+    server: str
+    parents: tuple[int, ...]
+    """Those that we know."""
+
+
+_descents: Cache[int, Descent] = Cache(60_000)
+
+
+class Descents:
+    """For one pass over a room's events, best by rising number."""
+
+    def __init__(self, room: "Room") -> None:
+        self._room = room
+        self._met: dict[str, int] = {}
+        """Most parents are among these. Any other has its anchor in a block of its own."""
+
+    def of(self, number: int, event: Event | None = None) -> Descent | None:
+        """None if it takes a body that is compacted."""
+        room, key = self._room, self._room.history.owner + number
+        if (descent := _descents.get(key)) is not None:
+            return descent
+        if event is None:
+            if (entry := room.entry(number)) is None:
+                return None
+            event = entry.event
+            if entry.cursor is not None:
+                self._met[event.event_id] = number
+        # A parent that is missing or has no place yet may still get another number.
+        parents, is_final = [], True
+        for parent in event.prev_events:
+            if parent in self._met:
+                parents.append(self._met[parent])
+            elif (record := room.events.find(parent)) is not None:
+                parents.append(record.number)
+                is_final = is_final and bool(record.flags & PLACED)
+            else:
+                is_final = False
+        descent = Descent(intern(server_of(event.sender)), tuple(parents))
+        if is_final:
+            _descents.put(key, descent)
+        return descent

@@ -1,0 +1,59 @@
+from cairn.rooms.compaction import pins
+from cairn.rooms.compaction.operations import compact_room
+from tests.rooms.room_rig import Branch, new_room, receive, say
+
+
+def test_a_pin_renewed_while_a_cut_forgets_old_ones_still_holds(on_shard, monkeypatch):
+    def work(shard):
+        room = new_room(shard)
+        said = [say(room, str(number)) for number in range(20)]
+        first, renewed = said[2], said[8]
+        room.pin([first.event.event_id, renewed.event.event_id], -60)
+        pause = shard.pause
+
+        def renew_once_the_first_is_forgotten():
+            if pins.PINS.get(shard, room.events.key(first.number)) is None:
+                monkeypatch.setattr(shard, "pause", pause)
+                room.pin([renewed.event.event_id], 60)
+            pause()
+
+        monkeypatch.setattr(shard, "pause", renew_once_the_first_is_forgotten)
+        compact_room(shard, room.room_id)
+        assert room.entry(first.number) is None
+        assert room.entry(renewed.number) is not None
+
+    on_shard(work)
+
+
+def test_a_second_cut_reads_no_body_again_for_the_same_pins(on_shard, monkeypatch):
+    def work(shard):
+        room = new_room(shard)
+        said = [say(room) for _ in range(100)]
+        room.pin([entry.event.event_id for entry in said[10:90:10]], 60)
+        compact_room(shard, room.room_id)
+        held, read, entry = pins.held(room), [], room.entry
+        say(room)
+        monkeypatch.setattr(room, "entry", lambda number: read.append(number) or entry(number))
+        compact_room(shard, room.room_id)
+        assert (len(held), pins.held(room)[:24]) == (27, held[:24])
+        assert min(read) > said[90].number
+
+    on_shard(work)
+
+
+def test_a_parent_that_turns_up_between_two_cuts_is_pinned_by_the_second(on_shard):
+    def work(shard):
+        room = new_room(shard)
+        branch, state = Branch(room), room.current
+        early = say(room)
+        parent, child = branch.say(), branch.say()
+        with room.writing():
+            room.receive(child, {parent.event_id: state})
+        room.pin([child.event_id], 60)
+        assert compact_room(shard, room.room_id, 1).checkpoint.cut == early.number
+        (placed,) = receive(room, parent)
+        [say(room) for _ in range(5)]
+        compact_room(shard, room.room_id)
+        assert placed.number in pins.held(room)
+
+    on_shard(work)
