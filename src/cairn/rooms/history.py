@@ -9,8 +9,8 @@ A version is its line's number and its place on that line, and what it names nev
 import heapq
 import struct
 from bisect import bisect_right
-from collections.abc import Callable, Iterator, Mapping
-from itertools import groupby, islice
+from collections.abc import Callable, Collection, Iterator, Mapping
+from itertools import chain, groupby, islice
 from operator import itemgetter
 
 from msgspec import Struct
@@ -192,6 +192,20 @@ class StateHistory:
             seen.update(n for n in numbers if n <= last)
             self._shard.pause()
         return replaced
+
+    def keys_varying(self, versions: Collection[StateVersion], most: int) -> set[StateKey] | None:
+        """Every other key has one value in all these states. None past `most` changes."""
+        ends: dict[int, StateVersion] = {}
+        ancestries = list(map(self.ancestry, versions))
+        for at in chain.from_iterable(ancestries):
+            ends[at & ~_PLACE] = max(at, ends.get(at & ~_PLACE, 0))
+        numbers: list[int] = []
+        for start, end in ends.items():
+            for _, pairs in self.changes(start or min(ancestries)[0], end):
+                numbers += map(max, pairs[::2], pairs[1::2])
+                if len(numbers) > most:
+                    return None
+        return {self._graph.node(number).key for number in set(numbers) if number}
 
     def change_at(self, version: StateVersion) -> list[int]:
         """The old and new event numbers, in turn, by which a version differs from the last."""

@@ -55,7 +55,8 @@ class Timeline:
         self._prefix = prefix
         self._head = head
         self._events = events
-        self._insertions = 0
+        self.insertions = 0
+        """Rises whenever an event is placed anywhere but at the end."""
 
     def boundary_after(self, number: int) -> Cursor:
         # The newest event may be an outlier that is about to take its own slot.
@@ -88,9 +89,9 @@ class Timeline:
         low, high = (stop, start) if backwards else (start, stop)
         while True:
             # A read may suspend. Rows from before a gap was filled would lack both it and its mark.
-            before = self._insertions, self._head.cut
+            before = self.insertions, self._head.cut
             found = self._page(low, high, max(1, min(limit, MAX_PAGE)), backwards, soft_failed)
-            if before == (self._insertions, self._head.cut):
+            if before == (self.insertions, self._head.cut):
                 return found
 
     def _page(
@@ -152,7 +153,7 @@ class Timeline:
         if cursor != record.number.to_bytes(NUMBER_BYTES) + LIVE:
             value = record.number.to_bytes(NUMBER_BYTES)
             record.flags |= DISPLACED
-            self._insertions += 1
+            self.insertions += 1
             PLACES.put(self._shard, self._events.key(record.number), cursor)
             if self.is_behind_cut(cursor):
                 return

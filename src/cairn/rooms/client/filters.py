@@ -34,6 +34,11 @@ class EventFilter(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=Tr
     include_redundant_members: bool = False
     unread_thread_notifications: bool = False
 
+    @property
+    def allows_all(self) -> bool:
+        choices = (self.types, self.senders, self.rooms, self.contains_url)
+        return choices == (None,) * 4 and not (self.not_types or self.not_senders or self.not_rooms)
+
     def capped_limit(self, default: int) -> int:
         return min(default if self.limit is None else self.limit, MAX_LIMIT)
 

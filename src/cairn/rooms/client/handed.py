@@ -5,11 +5,13 @@ holds it, and one that has not can only get it by paging. Their tokens are the s
 must remember which is which. Most rooms never have such an event, and then nothing is written.
 """
 
+from collections.abc import Iterable
+
 import msgspec
 
 from cairn.cluster.tables import Keep, Retention, Table, key_of
 from cairn.rooms.client.news import Viewer
-from cairn.rooms.model import Checkpoint, Cursor, Entry
+from cairn.rooms.model import Checkpoint, Cursor
 from cairn.rooms.observers import on_cut
 from cairn.rooms.room import Room
 from cairn.storage.engine import prefix_end
@@ -39,8 +41,8 @@ def handed_to(room: Room, viewer: Viewer) -> list[Handed]:
     return _decode(row) if row else []
 
 
-def note_handed(room: Room, viewer: Viewer, stretch: Handed, entries: list[Entry]) -> None:
-    if not any(room.order.may_move(entry.event.depth) for entry in entries):
+def note_handed(room: Room, viewer: Viewer, stretch: Handed, depths: Iterable[int]) -> None:
+    if not any(map(room.order.may_move, depths)):
         return
     joined: list[Handed] = []
     for each in sorted([*handed_to(room, viewer), stretch]):

@@ -1,5 +1,6 @@
 """Reading a room's past for one user: pages of the timeline, single events and their context."""
 
+from collections.abc import Sequence
 from operator import itemgetter
 
 import msgspec
@@ -10,6 +11,7 @@ from cairn.protocol import names
 from cairn.rooms.client.cursors import cursor_from, cursor_token
 from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.handed import Handed, handed_to, note_handed
+from cairn.rooms.client.leaves import LEAF_SLOTS, Print, print_of, shared_page
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.rendering import render_member, render_state, with_room_id
 from cairn.rooms.client.sight import Sight, look_into, visibility_at
@@ -22,6 +24,7 @@ from cairn.rooms.model import (
     Entry,
     Found,
     Gap,
+    Page,
     StateVersion,
     Unknown,
 )
@@ -115,11 +118,11 @@ def read_context(
             break
     if before.end is not None:
         before.end += Trail(cursor_from(sight.room, after.reached)).suffix(moves, has_gone_on=True)
-    last = later[-1] if later else entry
+    last: Print | Entry = later[-1] if later else entry
     # A former member sees their own later invites, but not the room as it was by then.
     is_too_late = readable != sight.room.current and last.position > sight.standing.left_position
     state = readable if last.state_after is None or is_too_late else last.state_after
-    senders = {e.event.sender for e in (*earlier, entry, *later)}
+    senders = {entry.event.sender, *(each.sender for each in (*earlier, *later))}
     return Context(sight.render(entry), before, after, _state(sight, state, wanted, senders)), None
 
 
@@ -140,7 +143,7 @@ def _end_for(sight: Sight) -> Cursor:
 
 def _walk_back(
     sight: Sight, start: Cursor, stop: Cursor | None, walk: Walk
-) -> tuple[Chunk, list[Entry]]:
+) -> tuple[Chunk, list[Print]]:
     head, trail = sight.room.head, Trail.of(sight.room, walk.start, start)
     while True:
         moves = head.moves
@@ -148,8 +151,8 @@ def _walk_back(
         if moves == head.moves:
             break
     if entries and stop is not None and trail.stretches:  # It fills a limited sync.
-        stretch = Handed(entries[-1].cursor or START, start, moves)
-        note_handed(sight.room, sight.viewer, stretch, entries)
+        stretch = Handed(entries[-1].cursor, start, moves)
+        note_handed(sight.room, sight.viewer, stretch, (each.depth for each in entries))
     if chunk.end is not None:
         chunk.end += trail.suffix(moves, has_gone_on=chunk.end != chunk.start)
     return chunk, entries
@@ -157,10 +160,10 @@ def _walk_back(
 
 def _walk(
     sight: Sight, start: Cursor, stop: Cursor | None, walk: Walk, trail: Trail | None = None
-) -> tuple[Chunk, list[Entry]]:
+) -> tuple[Chunk, list[Print]]:
     """Never go from one side of a gap to the other within a chunk."""
     room, chunk = sight.room, Chunk(cursor_token(start))
-    shown: list[Entry] = []
+    shown: list[Print] = []
     if (
         walk.backwards
         and start > (stop or START)
@@ -168,31 +171,36 @@ def _walk(
     ):
         chunk.gap, chunk.crosses_gap = gaps[0], walk.crosses_gap
         if not walk.crosses_gap:
-            return _finish(sight, chunk, shown, start), shown
+            return _finish(chunk, shown, start), shown
     at, handed = start, handed_to(room, sight.viewer) if trail else []
     scanned = size = 0
     while scanned < MAX_SCANNED and size < MAX_PAGE_BYTES:
-        batch = max(min(walk.limit - len(shown), 128), min(scanned, 128), 1)
-        page = room.timeline(at, batch, backwards=walk.backwards, stop=stop)
+        batch = min(max(walk.limit - len(shown), scanned, 1), LEAF_SLOTS)
+        items, page = _page(sight, at, batch, stop, walk)
         gap = _first_gap(page.gaps, start, walk.backwards)
         chunk.cut = chunk.cut or (None if walk.backwards else page.cut)
-        for entry in page.entries:
-            if gap and ((entry.cursor or START) < gap.cursor) == walk.backwards:
+        for item in items:
+            cursor = item.cursor or START
+            if gap and (cursor < gap.cursor) == walk.backwards:
                 break
             if len(shown) == walk.limit:
-                return _finish(sight, chunk, shown, at), shown
-            at = (entry.cursor or START) if walk.backwards else entry.after
-            if trail and trail.has_shown(room, entry, handed):
+                return _finish(chunk, shown, at), shown
+            at = cursor if walk.backwards else cursor + b"\0"
+            if isinstance(item, Print):
+                shown.append(item)
+            elif (trail and trail.has_shown(room, item, handed)) or not _is_wanted(
+                sight, item, walk
+            ):
                 continue
-            if walk.wanted.allows_room(room.room_id) and sight.wants(entry, walk.wanted):
-                shown.append(entry)
-                size += len(entry.event.json)
+            else:
+                shown.append(print_of(item, sight.render(item)))
+            size += len(shown[-1].json)
         if gap:
             chunk.gap = chunk.gap or gap
-            return _finish(sight, chunk, shown, gap.cursor), shown
+            return _finish(chunk, shown, gap.cursor), shown
         if page.next is None:
             chunk.cut = chunk.cut or page.cut
-            _finish(sight, chunk, shown, at)
+            _finish(chunk, shown, at)
             # Clients page on until there is no end, and the cut must be marked only once.
             if not shown or (walk.backwards and page.cut):
                 chunk.end = None
@@ -201,7 +209,20 @@ def _walk(
         if len(shown) == walk.limit:
             break
         room.shard.pause()
-    return _finish(sight, chunk, shown, at), shown
+    return _finish(chunk, shown, at), shown
+
+
+def _page(
+    sight: Sight, at: Cursor, batch: int, stop: Cursor | None, walk: Walk
+) -> tuple[Sequence[Print | Entry], Page]:
+    if walk.wanted.allows_all and (shared := shared_page(sight, at, batch, walk.backwards, stop)):
+        return shared[0], Page([], shared[1], [])
+    page = sight.room.timeline(at, batch, backwards=walk.backwards, stop=stop)
+    return page.entries, page
+
+
+def _is_wanted(sight: Sight, entry: Entry, walk: Walk) -> bool:
+    return walk.wanted.allows_room(sight.room.room_id) and sight.wants(entry, walk.wanted)
 
 
 def _first_gap(gaps: list[Gap], start: Cursor, backwards: bool) -> Gap | None:
@@ -210,18 +231,18 @@ def _first_gap(gaps: list[Gap], start: Cursor, backwards: bool) -> Gap | None:
     return next((gap for gap in gaps if gap.cursor > start), None)
 
 
-def _finish(sight: Sight, chunk: Chunk, shown: list[Entry], end: Cursor) -> Chunk:
-    chunk.events = [sight.render(entry) for entry in shown]
+def _finish(chunk: Chunk, shown: list[Print], end: Cursor) -> Chunk:
+    chunk.events = [each.json for each in shown]
     chunk.end = chunk.reached = cursor_token(end)
     if shown:
-        chunk.first_ts = shown[0].event.origin_server_ts
-        chunk.last_ts = shown[-1].event.origin_server_ts
+        chunk.first_ts = shown[0].origin_server_ts
+        chunk.last_ts = shown[-1].origin_server_ts
     return chunk
 
 
-def _members_of(sight: Sight, entries: list[Entry]) -> list[bytes]:
+def _members_of(sight: Sight, entries: list[Print]) -> list[bytes]:
     room = sight.room
-    states = {entry.event.sender: entry.state_after for entry in reversed(entries)}
+    states = {each.sender: each.state_after for each in reversed(entries)}
     numbers = {user: room.state_number((names.MEMBER, user), at) for user, at in states.items()}
     members = (render_member(room, user, number) for user, number in numbers.items() if number)
     return [with_room_id(member.json, room.room_id) for member in members]

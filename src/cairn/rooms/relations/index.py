@@ -1,6 +1,6 @@
 """Indexing each event under the one it relates to, and summing up what relates to an event."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from hashlib import blake2b
 
@@ -13,7 +13,7 @@ from cairn.cluster.tables import PAGE_ROWS, Keep, Retention, Table
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import fits_identifier, server_of
 from cairn.rooms.model import END, START, Checkpoint, Cursor, Entry, Found
-from cairn.rooms.observers import on_cut, on_event, on_gap_filled, on_redaction
+from cairn.rooms.observers import Hook, on_cut, on_event, on_gap_filled, on_redaction
 from cairn.rooms.room import Room
 from cairn.rooms.schema import PREFIX_BYTES
 
@@ -62,6 +62,9 @@ THREADS = SealedTable(198, "threads", _WITH_EVENTS, dead_rows=_dead_rows)
 REACTIONS = SealedTable(
     199, "local reactions", _WITH_EVENTS, is_filtered=True, dead_rows=_dead_rows
 )
+
+on_bundle_change: Hook[Callable[[Room, str], None]] = Hook()
+"""Given the ID of the event that shows the bundle."""
 
 _decode_child = msgspec.msgpack.Decoder(Child).decode
 _decode_bundle = msgspec.msgpack.Decoder(Bundle).decode
@@ -197,6 +200,8 @@ def _choose_edit(room: Room, bundle: Bundle, event_id: str) -> None:
 def _store(room: Room, event_id: str, bundle: Bundle, old_last_reply: Cursor) -> None:
     number = room.last_number.to_bytes(_NUMBER_BYTES)
     BUNDLES.put(room.shard, _subject(room, event_id), number + msgspec.msgpack.encode(bundle))
+    for observer in on_bundle_change.observers:
+        observer(room, event_id)
     if bundle.last_reply != old_last_reply:
         if old_last_reply:
             THREADS.delete(room.shard, room.prefix + old_last_reply)
