@@ -10,7 +10,7 @@ from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard, now_ms
 from cairn.cluster.tables import parts_of
 from cairn.federation.absences import ABSENCES
-from cairn.rooms.actions.summaries import summarise
+from cairn.rooms.actions.summaries import state_text
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.room import Room
 from cairn.services.budget.report import BudgetReport, budget_report
@@ -68,13 +68,17 @@ def survey_shard(shard: Shard, index: int) -> Share:
     for key, absence in ABSENCES.under(shard):
         absent.append(Absentee(parts_of(key, str)[0], absence.since_ms, absence.retry_at_ms))
         shard.pause()
-    share = _merge([Share(len(rooms), rooms, rooms, len(absent), absent)])
-    for size in (*share.largest, *share.last_compacted):
-        if (room := open_room(shard, size.room_id)) is not None:
-            summary = summarise(room)
-            name = summary.name or summary.canonical_alias
-            size.name = name and name[:MAX_NAME_CHARACTERS]
-    return share
+    return _merge([Share(len(rooms), rooms, rooms, len(absent), absent)])
+
+
+@operation
+def name_of(shard: Shard, room_id: str) -> str | None:
+    """Only for the few rooms that are listed, as it may unpack a block."""
+    if (room := open_room(shard, room_id)) is None:
+        return None
+    name = state_text(room, "m.room.name", "name")
+    name = name or state_text(room, "m.room.canonical_alias", "alias")
+    return name and name[:MAX_NAME_CHARACTERS]
 
 
 def _size(room: Room) -> RoomSize:
@@ -128,6 +132,11 @@ class Surveyor:
         budget, shares = await asyncio.gather(
             budget_report(self._front), self._front.cluster.call_all(survey_shard)
         )
-        self._latest = Survey(now_ms(), budget, _merge(shares))
+        contents, call = _merge(shares), self._front.cluster.call
+        listed = [*contents.largest, *contents.last_compacted]
+        names = await asyncio.gather(*(call(name_of, size.room_id) for size in listed))
+        for size, name in zip(listed, names, strict=True):
+            size.name = name
+        self._latest = Survey(now_ms(), budget, contents)
         rest_s = min(max(MIN_REST_S, REST_FACTOR * (time.monotonic() - began)), MAX_REST_S)
         self._next_at = time.monotonic() + rest_s

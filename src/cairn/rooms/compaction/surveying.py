@@ -9,12 +9,17 @@ from cairn.cluster.operations import operation
 from cairn.cluster.sealed import usage
 from cairn.cluster.shard import Shard
 from cairn.rooms import schema
+from cairn.rooms.cache import Cache
 from cairn.rooms.compaction.retention import retention_of
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.room import Room
 
 MAX_SAMPLES = 64
 EVENTS_PER_SAMPLE = 16
+MAX_EXACT_STRETCH = 128
+"""Longer ones end at a round number, which the next survey will ask about again."""
+
+_arrivals: Cache[int, int] = Cache(50_000)
 
 _LAYER_OF = {
     schema.MESSAGES.name: "messages",
@@ -43,8 +48,6 @@ class Ages(Struct, array_like=True):
     """Of JSON, before packing."""
     ends_ms: list[int]
     """When the last event of each stretch arrived."""
-    cut_ms: int
-    """When the last compacted event arrived, or 0."""
     oldest_anchor_ms: int | None
 
 
@@ -65,6 +68,14 @@ def message_ages(shard: Shard, index: int) -> list[Ages]:
         return [_ages(room) for room in _rooms(shard)]
 
 
+@operation
+def newest_cut_ms(shard: Shard, index: int) -> int:
+    """When the last compacted event of any room arrived, or 0."""
+    with shard.in_background():
+        cut = (room for room in _rooms(shard) if room.head.cut)
+        return max((_arrival_ms(room, room.head.cut) for room in cut), default=0)
+
+
 def _rooms(shard: Shard) -> Iterator[Room]:
     for room_id in room_ids(shard):
         if (room := open_room(shard, room_id)) is not None:
@@ -73,18 +84,31 @@ def _rooms(shard: Shard) -> Iterator[Room]:
 
 
 def _ages(room: Room) -> Ages:
-    def arrival_ms(number: int) -> int:
-        record = room.events.record(number)
-        return 0 if record is None else record.received_s * 1000
-
     head = room.head
     cut, count, size = head.cut, head.last - head.cut, head.message_bytes
-    samples = min(MAX_SAMPLES, -(-count // EVENTS_PER_SAMPLE))
+    ends = _stretch_ends(cut, count)
     return Ages(
         room_id=room.room_id,
         is_exempt=retention_of(room.shard, room.room_id).is_exempt,
-        stretch_bytes=size // max(1, samples),
-        ends_ms=[arrival_ms(cut + count * step // samples) for step in range(1, samples + 1)],
-        cut_ms=arrival_ms(cut) if cut else 0,
-        oldest_anchor_ms=arrival_ms(head.horizon + 1) if cut > head.horizon else None,
+        stretch_bytes=size // max(1, len(ends)),
+        ends_ms=[_arrival_ms(room, number) for number in ends],
+        oldest_anchor_ms=_arrival_ms(room, head.horizon + 1) if cut > head.horizon else None,
     )
+
+
+def _stretch_ends(cut: int, count: int) -> list[int]:
+    samples = min(MAX_SAMPLES, -(-count // EVENTS_PER_SAMPLE))
+    ends = [cut + count * step // samples for step in range(1, samples + 1)]
+    if (stretch := count // max(1, samples)) > MAX_EXACT_STRETCH:
+        grid = 1 << (stretch.bit_length() - 1)
+        ends[:-1] = [(end + grid // 2) // grid * grid for end in ends[:-1]]
+    return ends
+
+
+def _arrival_ms(room: Room, number: int) -> int:
+    """In a large room, each takes a block of its own from the vault."""
+    if (arrival_ms := _arrivals.get(room.history.owner + number)) is None:
+        record = room.events.record(number)
+        arrival_ms = 0 if record is None else record.received_s * 1000
+        _arrivals.put(room.history.owner + number, arrival_ms)
+    return arrival_ms

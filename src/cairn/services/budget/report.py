@@ -5,7 +5,7 @@ from msgspec import Struct
 
 from cairn.cluster.directory import Pressure
 from cairn.rooms.compaction.retention import RoomRule, list_rules
-from cairn.rooms.compaction.surveying import Ages
+from cairn.rooms.compaction.surveying import newest_cut_ms
 from cairn.services.budget import forecast
 from cairn.services.budget.meter import Meter, floor_of
 from cairn.services.budget.policy import FREE_ABOVE
@@ -59,12 +59,8 @@ async def budget_report(front: Front) -> BudgetReport:
         floor_growth_per_day=growth,
         days_until_full=days,
         floor_history=samples,
-        history_since_ms=_history_since(await meter.ages()),
+        history_since_ms=max(await front.cluster.call_all(newest_cut_ms)) or None,
         refusing=("nothing", "uploads", "sends and uploads")[view.pressure],
         room_rules={room_id: rule for share in rules for room_id, rule in share.items()},
         warnings=warnings,
     )
-
-
-def _history_since(rooms: list[Ages]) -> int | None:
-    return max((room.cut_ms for room in rooms if room.cut_ms), default=None)
