@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import ssl
 import time
 from types import SimpleNamespace
 
@@ -178,7 +179,8 @@ def test_a_front_takes_many_waiting_connections_in_a_turn():
 
 async def test_a_client_that_gave_up_in_line_gets_no_handshake(authority, monkeypatch):
     line, identity = [], authority.issue()
-    monkeypatch.setattr(tls, "handshakes", lambda: SimpleNamespace(join=line.append))
+    queue = SimpleNamespace(join=line.append, leave=line.remove)
+    monkeypatch.setattr(tls, "handshakes", lambda: queue)
     server, listener = HttpServer(None, Router([])), socket.create_server(("127.0.0.1", 0))
     client = socket.create_connection(listener.getsockname())
     server.serve(listener, (identity.certificate, identity.key))
@@ -189,4 +191,23 @@ async def test_a_client_that_gave_up_in_line_gets_no_handshake(authority, monkey
                 await asyncio.sleep(0.01)
         while server._connections:
             await asyncio.sleep(0.01)
+    assert line == []
+    await server.drain(1)
+
+
+async def test_a_hello_in_two_packets_is_answered_only_in_its_turn(authority, monkeypatch):
+    line, identity = asyncio.Queue(), authority.issue()
+    monkeypatch.setattr(tls, "handshakes", lambda: SimpleNamespace(join=line.put_nowait))
+    server, listener = HttpServer(None, Router([])), socket.create_server(("127.0.0.1", 0))
+    reader, writer = await asyncio.open_connection(*listener.getsockname())
+    server.serve(listener, (identity.certificate, identity.key))
+    hello = ssl.MemoryBIO()
+    with pytest.raises(ssl.SSLWantReadError):
+        authority.client_context().wrap_bio(ssl.MemoryBIO(), hello, False, "a.test").do_handshake()
+    async with asyncio.timeout(10):
+        for piece in (hello.read(100), hello.read()):
+            writer.write(piece)
+            (await line.get())()
+        assert await reader.readexactly(1) == b"\x16"
+    writer.close()
     await server.drain(1)

@@ -31,8 +31,8 @@ class SecureConnection(Connection):
         super().__init__(front, begin, everyone)
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
-        self._is_agreed = False
-        self._hello: bytes | None = b""
+        self._is_greeted = self._is_agreed = False
+        self._hello = b""
         """What has arrived, until its turn to be answered comes."""
 
     def write(self, data: bytes) -> None:
@@ -59,8 +59,13 @@ class SecureConnection(Connection):
         self._send_pending()
         super().close()
 
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self._hello:
+            handshakes().leave(self._greet)
+        super().connection_lost(exc)
+
     def data_received(self, data: bytes) -> None:
-        if self._hello is None:
+        if self._is_greeted:
             self._take(data)
             return
         # Reading goes on, or a client that has given up would be answered all the same.
@@ -71,8 +76,9 @@ class SecureConnection(Connection):
             handshakes().join(self._greet)
 
     def _greet(self) -> None:
-        hello, self._hello = self._hello, None
-        if hello and not self.transport.is_closing():
+        """A hello can come in pieces, and only the last is costly. So each takes a turn."""
+        hello, self._hello = self._hello, b""
+        if not self.transport.is_closing():
             self._take(hello)
 
     def _take(self, data: bytes) -> None:
@@ -88,6 +94,7 @@ class SecureConnection(Connection):
             self.transport.close()
             return
         if self._outgoing.pending:
+            self._is_greeted = True
             self._send_pending()
         if plain:
             super().data_received(b"".join(plain))
