@@ -82,6 +82,10 @@ def check_something(shard, table, model, rng):
     window = table.window(shard, key, end := key_of(key[7], key[15] + 30))
     inside = {each: value for each, value in model.items() if key <= each < end}
     assert {each: value for each, value in window.items() if value is not None} == inside
+    rows, reached = table.leading(shard, key, end, limit)
+    inside = {each: value for each, value in model.items() if key <= each < reached}
+    assert key < reached <= end
+    assert {each: value for each, value in rows.items() if value is not None} == inside
 
 
 def write_all(shard, table, rows):

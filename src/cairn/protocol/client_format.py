@@ -34,6 +34,17 @@ class Gist(msgspec.Struct, array_like=True, gc=False):
     content: bytes
 
 
+class StateFields(msgspec.Struct, gc=False):
+    """What clients see of a state event's JSON, unless its type is that of a redaction."""
+
+    content: msgspec.Raw
+    origin_server_ts: int
+    sender: str
+    type: str
+    state_key: str
+
+
+state_fields = msgspec.json.Decoder(StateFields).decode
 _decode_raw_content = msgspec.json.Decoder(_RawContent).decode
 _encode = msgspec.json.Encoder().encode
 
@@ -55,6 +66,14 @@ def gist_json(gist: Gist, key: StateKey) -> bytes:
     """The client form, with no room ID."""
     content, ts = msgspec.Raw(gist.content), gist.origin_server_ts
     return _encode(_ClientEvent(content, gist.event_id, ts, gist.sender, key[0], None, key[1]))
+
+
+def state_json(fields: StateFields, event_id: str, room_id: str | None) -> bytes:
+    """The same as `client_json`, for a caller that has no `Event`."""
+    content, ts, sender = fields.content, fields.origin_server_ts, fields.sender
+    return _encode(
+        _ClientEvent(content, event_id, ts, sender, fields.type, room_id, fields.state_key)
+    )
 
 
 def client_event(

@@ -2,11 +2,12 @@
 
 import secrets
 import time
-from bisect import bisect_right
-from collections.abc import Callable, Iterable
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Iterable, Iterator
 from hashlib import blake2b
 
 from cairn.cluster.shard import Shard
+from cairn.cluster.tables import PAGE_ROWS
 from cairn.protocol.events import Event, compute_event_id, load_event
 from cairn.protocol.names import AUTH_TYPES, HISTORY_VISIBILITY
 from cairn.protocol.versions import ROOM_VERSIONS
@@ -15,6 +16,7 @@ from cairn.rooms.cache import Cache, new_owner
 from cairn.rooms.head import Head
 from cairn.rooms.horizon import HORIZONS
 from cairn.rooms.model import Cursor, Entry, StateVersion, Verdict
+from cairn.rooms.packs.abridging import abridge
 from cairn.rooms.record import (
     AUTH,
     DISPLACED,
@@ -32,6 +34,7 @@ from cairn.rooms.schema import NUMBER_BYTES, PREFIX_BYTES
 
 FINGERPRINT_BYTES = 10
 MAX_ID_BYTES = 255
+FEW_EVENTS = 64
 LIVE = b"\xff"
 """Ends the cursor of an event that joined the end of the timeline. Gap fillers sort before it."""
 
@@ -169,6 +172,38 @@ class EventStore:
         if body is None and (body := schema.LAPSED.get(self._shard, self.key(number))) is None:
             raise MissingEventError(f"{self._head.room_id} lacks the body of event {number}")
         return _split(body)
+
+    def read_many(
+        self, numbers: list[int], may_abridge: bool = False
+    ) -> Iterator[list[tuple[int, str, bytes]]]:
+        """The number, ID and JSON of each of these state events, which must be in rising order.
+
+        A long list is read by ranges and past the cache, so that it costs the same for each event
+        however long it is, and evicts nothing that live events need. It pauses after each batch.
+        An abridged event has only what clients are shown, and an empty ID.
+        """
+        done, prefix, decode = 0, self._prefix, abridge if may_abridge else None
+        while done < len(numbers):
+            first = numbers[done]
+            if len(numbers) <= FEW_EVENTS and (event := self.cached(first)):
+                batch = [(first, event.event_id, event.json)]
+            else:
+                span = self.key(first), self.key(numbers[-1] + 1)
+                most = min(PAGE_ROWS, len(numbers) - done)
+                rows, end = schema.AUTH_EVENTS.leading(self._shard, *span, most, decode)
+                stop = min(bisect_left(numbers, end, done, key=self.key), done + PAGE_ROWS)
+                batch = []
+                for number in numbers[done:stop]:
+                    body = rows.get(prefix + number.to_bytes(8))
+                    event_id, json = _split(body) if body else self._other_state(number)
+                    batch.append((number, event_id, json))
+            done += len(batch)
+            yield batch
+            self._shard.pause()
+
+    def _other_state(self, number: int) -> tuple[str, bytes]:
+        event = self.cached(number)
+        return self.read(number, False) if event is None else (event.event_id, event.json)
 
     def cached(self, number: int) -> Event | None:
         return _events.get(self._owner + number)

@@ -115,6 +115,12 @@ class StateHistory:
             _newest.put((self.owner, key), newest)
         return newest
 
+    def newest_name(self, key: StateKey) -> tuple[int, str]:
+        """The number and ID of a key's current event, past the cache: for a read of many keys."""
+        if (data := CURRENT.get(self._shard, self._prefix + key_of(*key))) is None:
+            return 0, ""
+        return int.from_bytes(data[:8]), data[_VALUE.size + 1 :].decode()
+
     def membership(self, key: StateKey, number: int) -> str | None:
         """That of a state event under this key. The current one's is at hand."""
         newest = self.newest(key)
@@ -138,6 +144,33 @@ class StateHistory:
             merged = heapq.merge(own, rows, key=itemgetter(0))
             rows = (next(same) for _, same in groupby(merged, itemgetter(0)))
         return (row for row in rows if row[1])
+
+    def numbers_page(
+        self,
+        version: StateVersion,
+        type: str | None,
+        after: StateKey | None,
+        allows: Callable[[str | None], bool],
+    ) -> tuple[list[int], StateKey | None]:
+        """Some of a state's events whose membership is allowed, and the key to go on after.
+
+        For the trunk alone. Unlike `items`, it decodes no key but the last.
+        """
+        stem = self._prefix + (b"" if type is None else key_of(type))
+        start = stem if after is None else self._prefix + key_of(*after) + b"\0"
+        rows = CURRENT.scan(self._shard, start, prefix_end(stem), PAGE_ROWS)
+        numbers, is_allowed = [], [allows(membership) for membership in _MEMBERSHIPS]
+        for row_key, value in rows:
+            number, since = _VALUE.unpack_from(value)
+            if since > version:
+                number = self._superseded(row_key[len(self._prefix) :], version)
+                if number and (all(is_allowed) or allows(self._graph.node(number).membership)):
+                    numbers.append(number)
+            elif number and is_allowed[value[_VALUE.size]]:
+                numbers.append(number)
+        if len(rows) < PAGE_ROWS:
+            return numbers, None
+        return numbers, parts_of(rows[-1][0][len(self._prefix) :], str, str)
 
     def difference(
         self, old: StateVersion, new: StateVersion, tick: Callable[[], None] | None = None

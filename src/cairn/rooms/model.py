@@ -167,3 +167,5 @@ class ChainLink(Struct, gc=False):
     number: int
     in_state: bool
     in_chain: bool
+    event_id: str
+    """Empty unless it was at hand."""

@@ -1,6 +1,6 @@
 """Blocks: the unit in which sealed rows are encoded, read and cached."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Protocol
@@ -13,6 +13,8 @@ FORMAT_VERSION = 1
 _ROW_OVERHEAD_BYTES = 100
 """What Python spends on a row's two objects, for the cache's accounts."""
 
+Decode = Callable[[bytes, int], list[bytes]]
+"""From a block's encoded values and their count."""
 Entry = tuple[bytes, bytes | None]
 """A key and its value, or None if the row was deleted."""
 
@@ -73,9 +75,9 @@ def encode_block(entries: Sequence[Entry], codec: Codec) -> bytes:
 class Block:
     """Keys are decoded at once, and values when they are first wanted. Raises `CorruptBlock`."""
 
-    def __init__(self, data: bytes, codec: Codec) -> None:
+    def __init__(self, data: bytes, codec: Codec, abridge: Decode | None = None) -> None:
         self.data = data
-        self._codec = codec
+        self._decode = abridge or codec.decode
         with decoding():
             self._stored = stored = msgspec.msgpack.decode(data, type=_Stored)
             if stored.version != FORMAT_VERSION:
@@ -88,7 +90,7 @@ class Block:
         stored = self._stored
         with decoding():
             values: list[bytes | None] = list(
-                self._codec.decode(stored.values, stored.count - len(stored.deleted))
+                self._decode(stored.values, stored.count - len(stored.deleted))
             )
             for number in stored.deleted:
                 values.insert(number, None)
@@ -101,8 +103,8 @@ class Block:
         return contents + _ROW_OVERHEAD_BYTES * len(self.keys) + 2 * len(self.data)
 
 
-def decode_block(data: bytes, codec: Codec) -> Block:
+def decode_block(data: bytes, codec: Codec, abridge: Decode | None = None) -> Block:
     """Values and all."""
-    block = Block(data, codec)
+    block = Block(data, codec, abridge)
     _ = block.values
     return block

@@ -54,5 +54,7 @@ class Blob:
 NEW_BLOBS = Cache[Blob](16 << 20)
 """What this process has lately written. Ingest reads recent rows, and should not wait for them."""
 BLOCKS = Cache[Block](32 << 20)
+ABRIDGED_BLOCKS = Cache[Block](4 << 20)
+"""Enough for a few long reads under way. Decoding one again is cheap."""
 INDEXES = Cache[Index](384 << 20)
 """Apart from blocks, so that a long scan cannot push out the filters that ingest relies on."""

@@ -9,7 +9,7 @@ from bisect import bisect_left
 from collections.abc import Callable, Iterator
 from typing import TypeVar, TypeVarTuple
 
-from cairn.cluster.sealed.blocks import Block
+from cairn.cluster.sealed.blocks import Block, Decode
 from cairn.cluster.sealed.bloom import hash_key, may_contain
 from cairn.cluster.sealed.index import Index
 from cairn.cluster.sealed.manifest import Part, Run, part_at, parts_in
@@ -29,7 +29,8 @@ source yields next, which puts off each fetch until the merge has really got tha
 class Reading:
     """One read."""
 
-    def __init__(self, tree: Tree) -> None:
+    def __init__(self, tree: Tree, abridge: Decode | None = None) -> None:
+        self._abridge = abridge
         self._tree = tree
         self._indexes: dict[str, Index] = {}
         self._blocks: dict[tuple[str, int], Block] = {}
@@ -51,6 +52,9 @@ class Reading:
         for block in finished:
             self._tree.forget_block(*block)
         return rows
+
+    def leading(self, start: bytes, end: bytes, most_hot: int) -> tuple[Window, bytes]:
+        return self._settled(self._leading, start, end, most_hot)
 
     def _settled(self, read: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         store = self._tree.shard.store
@@ -126,6 +130,36 @@ class Reading:
             rows.update(page)
         return rows, finished
 
+    def _leading(self, start: bytes, end: bytes, most_hot: int) -> tuple[Window, bytes]:
+        sources = []
+        for run in self._tree.manifest.runs:
+            if first := next(self._extents(run, start, end), None):
+                low, high, source = first
+                end = high if low == start else low
+                sources += [source] if low == start else []
+        blocks = [self._block(*source) for source in reversed(sources)]
+        hot = self._tree.hot_page(start, end, most_hot, False)
+        if len(hot) == most_hot:
+            end = hot[-1][0] + b"\0"
+        rows: Window = {}
+        for block in blocks:
+            span = slice(bisect_left(block.keys, start), bisect_left(block.keys, end))
+            rows.update(zip(block.keys[span], block.values[span], strict=True))
+        rows.update(hot)
+        return rows, end
+
+    def _extents(
+        self, run: Run, start: bytes, end: bytes
+    ) -> Iterator[tuple[bytes, bytes, tuple[Part, Index, int]]]:
+        """Each range in which the run may have rows, and its block."""
+        for part in parts_in(run, start, end):
+            index = self._index(part)
+            for low, high in self._undropped(part, start, end):
+                for extent in index.extents_in(low, high):
+                    first, last = index.firsts[extent], index.lasts[extent]
+                    source = part, index, index.blocks[extent]
+                    yield max(low, first), min(high, last + b"\0"), source
+
     def _run_items(
         self, run: Run, precedence: int, start: bytes, end: bytes | None
     ) -> Iterator[_Item]:
@@ -160,5 +194,5 @@ class Reading:
         if (block := self._tree.cached_block(part, index, number)) is not None:
             return block
         if (part.blob, number) not in self._blocks:
-            self._blocks[part.blob, number] = self._tree.block(part, index, number)
+            self._blocks[part.blob, number] = self._tree.block(part, index, number, self._abridge)
         return self._blocks[part.blob, number]

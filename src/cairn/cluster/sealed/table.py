@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
-from cairn.cluster.sealed.blocks import COLUMNS, Codec
+from cairn.cluster.sealed.blocks import COLUMNS, Codec, Decode
 from cairn.cluster.sealed.packing import RowTest
 from cairn.cluster.sealed.reading import Reading, Window
 from cairn.cluster.sealed.rewriting import merge, seal
@@ -70,6 +70,15 @@ class SealedTable(Table):
         Deleted rows may be there, as None.
         """
         return Reading(self.tree(shard)).window(start, end)
+
+    def leading(
+        self, shard: Shard, start: bytes, end: bytes, most_hot: int, abridge: Decode | None = None
+    ) -> tuple[Window, bytes]:
+        """As much of a range as one block of each run holds, and the key before which that ends.
+
+        Deleted rows may be there, as None. `abridge` may stand in for the codec's `decode`.
+        """
+        return Reading(self.tree(shard), abridge).leading(start, end, most_hot)
 
     def overwrite(self, shard: Shard, key: bytes, value: bytes) -> None:
         """Like `put`, and the bytes of earlier values leave the vault in about a day."""

@@ -8,8 +8,8 @@ from itertools import count
 from typing import Any
 
 from cairn.cluster.back_lane import back_lane
-from cairn.cluster.sealed.blocks import Block, Codec, ColumnCodec, Entry, decode_block
-from cairn.cluster.sealed.cache import BLOCKS, INDEXES, NEW_BLOBS, Blob, Cache, T
+from cairn.cluster.sealed.blocks import Block, Codec, ColumnCodec, Decode, Entry, decode_block
+from cairn.cluster.sealed.cache import ABRIDGED_BLOCKS, BLOCKS, INDEXES, NEW_BLOBS, Blob, Cache, T
 from cairn.cluster.sealed.index import Index, decode_index
 from cairn.cluster.sealed.manifest import Manifest, Part
 from cairn.cluster.sealed.packer import UNPACKER
@@ -68,7 +68,7 @@ class Tree:
         self._cold_filters = self.manifest.parts() if shape.is_filtered else []
         """Parts from before this owner, whose filters nobody has asked for yet."""
         self._number = next(_tree_numbers)
-        self._loading: dict[tuple[str, int], asyncio.Task[Any]] = {}
+        self._loading: dict[tuple[object, str, int], asyncio.Task[Any]] = {}
 
     def write(self, key: bytes, value: bytes | None) -> None:
         if value is not None:
@@ -128,21 +128,21 @@ class Tree:
                 self._fetching(INDEXES, cold, cold.index_offset, cold.size, decode)
         return self._load(INDEXES, part, part.index_offset, part.size, decode)
 
-    def block(self, part: Part, index: Index, number: int) -> Block:
+    def block(self, part: Part, index: Index, number: int, abridge: Decode | None = None) -> Block:
         codec = self.shape.codec
         is_background = self.shard.call.is_background
 
         async def decode(data: bytes) -> Block:
-            work = partial(decode_block, bytes(data), codec)
+            work = partial(decode_block, bytes(data), codec, abridge)
             if not is_background:
                 return work()
-            if isinstance(codec, ColumnCodec):
+            if abridge or isinstance(codec, ColumnCodec):
                 return await back_lane(asyncio.get_running_loop()).run(work)
             # Unpacking events takes milliseconds, too long for the loop.
             return await UNPACKER.run(work)
 
         start, end = index.offsets[number : number + 2]
-        return self._load(BLOCKS, part, start, end, decode)
+        return self._load(ABRIDGED_BLOCKS if abridge else BLOCKS, part, start, end, decode)
 
     def read_ahead(self, part: Part, index: Index, number: int) -> None:
         async def decode(data: bytes) -> Block:
@@ -202,10 +202,10 @@ class Tree:
                     raise
                 return None
             finally:
-                del self._loading[part.blob, start]
+                del self._loading[place]
             cache.add((self._number, part.blob, start), item)
             return item
 
-        if (part.blob, start) not in self._loading:
-            self._loading[part.blob, start] = self.shard.tasks.spawn(fetch())
-        return self._loading[part.blob, start]
+        if (place := (cache, part.blob, start)) not in self._loading:
+            self._loading[place] = self.shard.tasks.spawn(fetch())
+        return self._loading[place]

@@ -5,26 +5,30 @@ once rather than once for each member in it.
 """
 
 from collections.abc import Iterator
-from itertools import islice
+from itertools import chain, islice
 
 import msgspec
 
 from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
+from cairn.cluster.tables import PAGE_ROWS
 from cairn.protocol import names
 from cairn.protocol.client_format import client_json
 from cairn.protocol.errors import forbidden
-from cairn.protocol.events import Event
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.cursors import cursor_from
+from cairn.rooms.client.listing import listed_events, listed_profiles
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.rendering import raw_content
 from cairn.rooms.client.sight import Sight, look_into, not_in_room
+from cairn.rooms.history import LAST_TRUNK_VERSION
 from cairn.rooms.model import Checkpoint, StateVersion
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 
-PAGE_EVENTS = 2000
+PAGE_EVENTS = 1280
+"""Usually under 512 kB, above which every copy is mapped afresh and faulted in page by page."""
+MAX_CHILDREN = 2000
 PAGE_BYTES = 2 << 20
 LISTED_EVENTS = 20_000
 
@@ -72,24 +76,24 @@ def read_state(
     if state is None:
         return StatePage(cut=room.checkpoint)
     page = StatePage()
-    for key, number in _listing(room, state, selection, after):
-        page.numbers.append(number)
-        if len(page.numbers) == LISTED_EVENTS:
-            page.resume = (state, key)
+    for numbers, last in _listing(room, state, selection, after):
+        page.numbers += numbers
+        if len(page.numbers) >= LISTED_EVENTS and last is not None:
+            page.resume = (state, last)
             break
         shard.pause()
     page.numbers.sort()
     if resume is None and len(page.numbers) <= PAGE_EVENTS:
-        page.events, count = _render(room, selection, page.numbers)
-        del page.numbers[:count]
+        page.events = _render(room, selection, page.numbers)
+        del page.numbers[: len(page.events)]
     return page
 
 
 @operation
 def read_listed(
     shard: Shard, room_id: str, selection: Selection, numbers: list[int]
-) -> tuple[list[bytes], int]:
-    """For numbers from `read_state`, which checked the reader. Also gives how many it took."""
+) -> list[bytes]:
+    """The first so many, for numbers from `read_state`, which checked the reader."""
     with shard.in_background():
         return _render(require_room(shard, room_id), selection, numbers)
 
@@ -108,39 +112,45 @@ def read_state_event(
 def space_children(shard: Shard, room_id: str) -> list[str]:
     """The caller must know that its user is in the space."""
     room = require_room(shard, room_id)
-    links = islice(room.state_items(type="m.space.child"), PAGE_EVENTS)
+    links = islice(room.state_items(type="m.space.child"), MAX_CHILDREN)
     return [child for (_, child), number in links if room.event(number).content.get("via")]
 
 
 def _listing(
     room: Room, state: StateVersion, selection: Selection, after: StateKey | None
-) -> Iterator[tuple[StateKey, int]]:
+) -> Iterator[tuple[list[int], StateKey | None]]:
+    """Batches of the selected events, each with the key to go on after."""
+    kind = names.MEMBER if selection.only_members else None
     if selection.as_profiles:
         members = room.members("join", after=None if after is None else after[1])
-        return (((names.MEMBER, user_id), number) for user_id, number in members)
-    kind = names.MEMBER if selection.only_members else None
-    return room.state_items(state, type=kind, after=after)
+        while joined := list(islice(members, PAGE_ROWS)):
+            yield [number for _, number in joined], (names.MEMBER, joined[-1][0])
+    elif state > LAST_TRUNK_VERSION:
+        items, membership = room.state_items(state, type=kind, after=after), room.history.membership
+        takes_all = selection.membership is selection.not_membership is None
+        while some := list(islice(items, PAGE_ROWS)):
+            numbers = [n for key, n in some if takes_all or selection.allows(membership(key, n))]
+            yield numbers, some[-1][0]
+    else:
+        while True:
+            numbers, after = room.history.numbers_page(state, kind, after, selection.allows)
+            yield numbers, after
+            if after is None:
+                return
 
 
-def _render(room: Room, selection: Selection, numbers: list[int]) -> tuple[list[bytes], int]:
+def _render(room: Room, selection: Selection, numbers: list[int]) -> list[bytes]:
+    """As many as fit in one answer, and at least one."""
+    if selection.as_profiles:
+        batches = listed_profiles(room, numbers)
+    else:
+        batches = listed_events(room, numbers, room.room_id)
     parts, size = [], 0
-    for count, number in enumerate(numbers, 1):
-        if not selection.only_members or selection.allows(room.graph.node(number).membership):
-            parts.append((_profile if selection.as_profiles else client_json)(room.event(number)))
-            if (size := size + len(parts[-1])) > PAGE_BYTES:
-                return parts, count
-        room.shard.pause()
-    return parts, len(numbers)
-
-
-def _profile(member: Event) -> bytes:
-    """The schema allows no null, and only an `mxc:` avatar."""
-    content, profile = member.content, {}
-    if isinstance(name := content.get("displayname"), str):
-        profile["display_name"] = name
-    if isinstance(avatar := content.get("avatar_url"), str) and avatar.startswith("mxc://"):
-        profile["avatar_url"] = avatar
-    return msgspec.json.encode({member.state_key: profile})[1:-1]
+    for part in chain.from_iterable(batches):
+        parts.append(part)
+        if (size := size + len(part)) > PAGE_BYTES:
+            break
+    return parts
 
 
 def _state_at(sight: Sight, readable: StateVersion, token: str | None) -> StateVersion | None:

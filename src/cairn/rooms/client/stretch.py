@@ -14,12 +14,14 @@ from cairn.protocol import names
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.cursors import cursor_token
 from cairn.rooms.client.handed import Handed, note_handed, take_back
+from cairn.rooms.client.listing import listed_events
 from cairn.rooms.client.news import ANY, News, View
 from cairn.rooms.client.rendering import render_member, render_state
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.summary import SUMMARY_TYPES, heroes_for
 from cairn.rooms.client.trails import Trail
 from cairn.rooms.client.updates import Summary
+from cairn.rooms.event_store import FEW_EVENTS
 from cairn.rooms.model import EMPTY_STATE, START, Cursor, Entry, StateVersion
 
 MAX_SCANNED = 5000
@@ -90,9 +92,13 @@ class Stretch:
         changes_summary = old is None or any(kind in SUMMARY_TYPES for kind, _ in changes)
         if not self._view.state_after:
             self._rewind(changes, old, in_timeline)
+        crowd = self._crowd(changes) if old is None else set()
         for key, number in sorted(changes.items(), key=itemgetter(1)):  # As they are stored.
-            self._add(key, number)
-            self._room.shard.pause()
+            if number not in crowd:
+                self._add(key, number)
+                self._room.shard.pause()
+        for batch in listed_events(self._room, sorted(crowd), None, self._view.state):
+            self._news.state += batch
         self._sent.update(changes, in_timeline)
         if self._shows_state:
             self._add_members(entry.event.sender for entry in self._entries)
@@ -202,6 +208,15 @@ class Stretch:
                 is_known = old is not None and before == self._room.state_number(key, old)
                 if before and not is_known:
                     changes[key] = before
+
+    def _crowd(self, state: dict[StateKey, int]) -> set[int]:
+        """The wanted members of a whole state, if they are enough to be read together."""
+        view = self._view
+        if len(state) <= FEW_EVENTS or view.state.lazy_load_members:
+            return set()
+        if not (view.wants_key(names.MEMBER, ANY) and view.state.allows_type(names.MEMBER)):
+            return set()
+        return {number for (kind, _), number in state.items() if kind == names.MEMBER}
 
     def _add(self, key: StateKey, number: int) -> None:
         view = self._view

@@ -20,8 +20,8 @@ class Unpacker:
         versions = unsqueeze(pack.room_versions)
         self._events = zip(
             versions,
-            _running_sums(pack.depths, len(versions)),
-            _running_sums(pack.timestamps, len(versions)),
+            running_sums(pack.depths, len(versions)),
+            running_sums(pack.timestamps, len(versions)),
             orjson.loads(unsqueeze(pack.remains)),
             strict=True,
         )
@@ -88,5 +88,5 @@ class Unpacker:
         return self._met[-1]
 
 
-def _running_sums(planes: list[bytes], count: int) -> Iterator[int]:
+def running_sums(planes: list[bytes], count: int) -> Iterator[int]:
     return accumulate((n >> 1) ^ -(n & 1) for n in decode_numbers(planes, count))

@@ -6,7 +6,7 @@ for each parent and the state there, and drops the event and all its descendants
 
 import heapq
 from collections.abc import Collection, Iterable, Iterator
-from itertools import islice
+from itertools import chain, islice
 
 import msgspec
 
@@ -26,7 +26,8 @@ from cairn.rooms.room import Room
 
 MAX_LIST_BYTES = 4 << 20
 MAX_MEMBERS_SEARCHED = 2000
-PAGE_EVENTS = 1000
+PAGE_EVENTS = 512
+"""Few enough for the allocator to reuse the buffers of a page."""
 NEIGHBOURS = 3
 
 Body = tuple[str, bytes]
@@ -47,6 +48,8 @@ class StatePage(msgspec.Struct, array_like=True):
     bodies: list[Body]
     last: int
     """Where to go on from, or 0 at the end."""
+    chain: list[int]
+    """The events of the state's auth chain that are numbered within this page."""
 
 
 class Viewer:
@@ -227,32 +230,35 @@ def read_date(shard: Shard, room_id: str, origin: str, ts: int, backwards: bool)
 
 @operation
 def read_state_page(
-    shard: Shard, room_id: str, state: StateVersion, after: int, of_chain: bool, with_json: bool
+    shard: Shard, room_id: str, state: StateVersion, after: int, with_json: bool
 ) -> StatePage:
-    """Part of a state or of its auth chain. The caller has checked who is asking."""
+    """Part of a state. The caller has checked who is asking."""
     room = require_room(shard, room_id)
     with shard.in_background():
         links = room.state_and_chain(state, after, PAGE_EVENTS)
-    numbers = [link.number for link in links if (link.in_chain if of_chain else link.in_state)]
-    bodies = _bodies(room, numbers, with_json)
-    is_short = len(bodies) < len(numbers)
-    return StatePage(
-        bodies, numbers[len(bodies) - 1] if is_short else links[-1].number if links else 0
-    )
+    own, last = [link for link in links if link.in_state], links[-1].number if links else 0
+    if with_json:
+        bodies = _bodies(room, [link.number for link in own], with_json)
+        last = own[len(bodies) - 1].number if len(bodies) < len(own) else last
+    else:
+        read = iter(_bodies(room, [link.number for link in own if not link.event_id], with_json))
+        bodies = [(link.event_id, b"") if link.event_id else next(read) for link in own]
+    cited = [link.number for link in links if link.in_chain and link.number <= last]
+    is_over = len(links) < PAGE_EVENTS and len(bodies) == len(own)
+    return StatePage(bodies, 0 if is_over else last, cited)
 
 
 @operation
-def read_bodies(shard: Shard, room_id: str, numbers: list[int]) -> list[Body]:
-    """As many of these as fit in one answer, and at least one."""
-    return _bodies(require_room(shard, room_id), numbers, with_json=True)
+def read_bodies(shard: Shard, room_id: str, numbers: list[int], with_json: bool) -> list[Body]:
+    """As many of these state events as fit in one answer, and at least one. Numbers must rise."""
+    return _bodies(require_room(shard, room_id), numbers, with_json)
 
 
 def _bodies(room: Room, numbers: list[int], with_json: bool) -> list[Body]:
     bodies, size = [], 0
     with room.shard.in_background():
-        for number in numbers:
-            bodies.append((room.event_id(number), room.event_json(number) if with_json else b""))
-            room.shard.pause()
-            if (size := size + len(bodies[-1][1])) > MAX_LIST_BYTES:
+        for _, event_id, json in chain.from_iterable(room.events.read_many(numbers)):
+            bodies.append((event_id, json if with_json else b""))
+            if with_json and (size := size + len(json)) > MAX_LIST_BYTES:
                 break
     return bodies

@@ -9,7 +9,7 @@ from contextlib import AbstractContextManager
 from itertools import islice
 
 from cairn.cluster.shard import Shard
-from cairn.rooms.auth_graph import AuthGraph
+from cairn.rooms.auth_graph import USUAL_COUNT, AuthGraph, Node
 from cairn.rooms.history import Difference, StateHistory
 from cairn.rooms.model import ChainLink, StateVersion
 from cairn.rooms.resolution.fork import Fork
@@ -38,10 +38,7 @@ class Chains:
             with self._shard.lock(self):
                 view = self._view(state, locked)
                 with locked():
-                    for number, node in batch:
-                        if count := view.count(number):
-                            in_state = view.get(node.key) == number
-                            links.append(ChainLink(number, in_state, count > in_state))
+                    links += self._links(view, batch)
             self._shard.pause()
         return links[:limit]
 
@@ -54,6 +51,17 @@ class Chains:
             with self._shard.lock(self):
                 self._views = []
         self._was_used = False
+
+    def _links(self, view: Fork, nodes: list[tuple[int, Node]]) -> list[ChainLink]:
+        """It goes past the caches, which a whole room would only empty."""
+        links, counts = [], self._graph.unusual_counts(nodes[0][0], nodes[-1][0])
+        for number, node in nodes:
+            if count := view.counts.get(number, counts.get(number, USUAL_COUNT)):
+                current, event_id = self._history.newest_name(node.key)
+                in_state = view.values.get(node.key, current) == number
+                known_id = event_id if current == number else ""
+                links.append(ChainLink(number, in_state, count > in_state, known_id))
+        return links
 
     def _view(self, state: StateVersion, locked: _Locking) -> Fork:
         history, self._was_used = self._history, True

@@ -69,8 +69,8 @@ async def accept_join(
         fields["servers_in_room"] = welcome.servers
         state = history.events(origin, room_id, version, welcome.partial_state)
     else:
-        state = history.state_part(origin, room_id, version, welcome.state, of_chain=False)
-        chain.append(history.state_part(origin, room_id, version, welcome.state, of_chain=True))
+        state, cited = history.state_and_chain(origin, room_id, version, welcome.state)
+        chain.append(cited)
     return stream_object(fields, {"state": [state], "auth_chain": chain})
 
 

@@ -1,10 +1,13 @@
 """Serving history to other servers: in turns, in pages, and with our events signed."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
-from typing import TypeVar
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterable
+from functools import partial
+from itertools import accumulate, pairwise
+from typing import NamedTuple, TypeVar
 from weakref import WeakValueDictionary
 
+import msgspec
 import orjson
 from lru import LRU
 
@@ -26,12 +29,23 @@ T = TypeVar("T")
 
 READS_PER_ORIGIN = 3
 HEAD_START_S = 1.0
-CACHED_PAGES = 16
+CACHED_PAGES = 32
 SLICE_EVENTS = 100
 MAX_STARTS = 100
 
-_Page = tuple[bytes, int]
-"""Array elements joined by commas, and where to go on from."""
+Runs = AsyncIterator[bytes]
+"""Each is some elements of a JSON array, joined by commas."""
+
+
+_Key = tuple[str, RoomVersion | None, Hashable]
+
+
+class _Page(NamedTuple):
+    run: bytes
+    onward: int
+    """The number to go on after, or else how many of a list's events the run holds."""
+    chain: bytes = b""
+    """The steps between the auth chain's numbers, at about a byte each."""
 
 
 class History:
@@ -51,7 +65,7 @@ class History:
         """Live events reach a shard without queueing here, so they outrank history."""
         self._last_shard: LRU[str, int] = LRU(10_000)
         self._page_reads = SharedWork[_Page]()
-        self._pages: LRU[tuple[object, ...], _Page] = LRU(CACHED_PAGES)
+        self._pages: LRU[_Key, _Page] = LRU(CACHED_PAGES)
 
     async def event(self, origin: str, event_id: str) -> JsonObject:
         """The request names no room, so "not found" takes the word of every shard."""
@@ -145,56 +159,57 @@ class History:
             raise self._absent(found)
         version = None if ids_only else ROOM_VERSIONS[found.version]
         names = ("pdu_ids", "auth_chain_ids") if ids_only else ("pdus", "auth_chain")
-        lists = {
-            name: [self.state_part(origin, room_id, version, found.state, of_chain=bool(place))]
-            for place, name in enumerate(names)
-        }
+        parts = self.state_and_chain(origin, room_id, version, found.state)
+        lists = {name: [part] for name, part in zip(names, parts, strict=True)}
         return stream_object(self._notice(found), lists)
 
-    async def state_part(
-        self,
-        origin: str,
-        room_id: str,
-        version: RoomVersion | None,
-        state: StateVersion,
-        *,
-        of_chain: bool,
-    ) -> AsyncIterator[bytes]:
-        """Runs of events, or with no `version` of their IDs. Askers share each page's work."""
+    def state_and_chain(
+        self, origin: str, room_id: str, version: RoomVersion | None, state: StateVersion
+    ) -> tuple[Runs, Runs]:
+        """Events, or with no `version` their IDs. Reading the state finds the chain, so it must
+        be read to its end first.
+        """
+        chains: list[bytes] = []
 
         async def read(after: int) -> _Page:
-            async with self._shards[self._front.cluster.shard_of(room_id)]:
-                page = await self._call(
-                    reading.read_state_page, room_id, state, after, of_chain, version is not None
-                )
-            if version is None:
-                return orjson.dumps([event_id for event_id, _ in page.bodies])[1:-1], page.last
-            return await self._join_bodies(page.bodies, version), page.last
+            page = await self._call(
+                reading.read_state_page, room_id, state, after, version is not None
+            )
+            steps = msgspec.msgpack.encode([b - a for a, b in pairwise([0, *page.chain])])
+            return _Page(await self._join_bodies(page.bodies, version), page.last, steps)
 
-        after = 0
-        while True:
-            key = (room_id, state, after, of_chain, version)
-            # Only IDs are kept, as a redaction can change a body.
-            if (page := self._pages.get(key)) is None:
-                async with self._places_of(origin):
-                    page = await self._page_reads.run(key, lambda: read(after))  # noqa: B023
-                if version is None:
-                    self._pages[key] = page
-            run, after = page
-            yield run
-            if not after:
-                return
+        async def own() -> Runs:
+            after = 0
+            while True:
+                key = (room_id, version, (state, after, "of a state"))
+                run, after, chain = await self._shared(origin, key, partial(read, after))
+                chains.append(chain)
+                yield run
+                if not after:
+                    return
+
+        async def cited() -> Runs:
+            for chain in chains:
+                numbers = list(accumulate(msgspec.msgpack.decode(chain)))
+                async for run in self.events(origin, room_id, version, numbers):
+                    yield run
+
+        return own(), cited()
 
     async def events(
-        self, origin: str, room_id: str, version: RoomVersion, numbers: list[int]
-    ) -> AsyncIterator[bytes]:
+        self, origin: str, room_id: str, version: RoomVersion | None, numbers: list[int]
+    ) -> Runs:
+        """State events by rising number, or with no `version` their IDs."""
+
+        async def read(part: list[int]) -> _Page:
+            bodies = await self._call(reading.read_bodies, room_id, part, version is not None)
+            return _Page(await self._join_bodies(bodies, version), len(bodies))
+
         done = 0
         while part := numbers[done : done + PAGE_EVENTS]:
-            bodies = await self._in_turn(
-                origin, room_id, lambda: self._call(reading.read_bodies, room_id, part)
-            )
-            done += len(bodies)
-            yield await self._join_bodies(bodies, version)
+            page = await self._shared(origin, (room_id, version, tuple(part)), partial(read, part))
+            done += page.onward
+            yield page.run
 
     async def signed(self, events: Iterable[Event], version: RoomVersion) -> list[orjson.Fragment]:
         fragments = []
@@ -219,7 +234,24 @@ class History:
             Reading(notice=compacted_answer(None, event_id, Unknown(may_have_expired)))
         )
 
-    async def _join_bodies(self, bodies: list[Body], version: RoomVersion) -> bytes:
+    async def _shared(self, origin: str, key: _Key, read: Callable[[], Awaitable[_Page]]) -> _Page:
+        """Askers share each page's work. Only IDs are kept, as a redaction can change a body."""
+
+        async def in_line() -> _Page:
+            async with self._shards[index]:
+                return await read()
+
+        index = self._last_shard[origin] = self._front.cluster.shard_of(key[0])
+        if (page := self._pages.get(key)) is None:
+            async with self._places_of(origin):
+                page = await self._page_reads.run(key, in_line)
+            if key[1] is None:
+                self._pages[key] = page
+        return page
+
+    async def _join_bodies(self, bodies: list[Body], version: RoomVersion | None) -> bytes:
+        if version is None:
+            return orjson.dumps([event_id for event_id, _ in bodies])[1:-1]
         parts, signed = [], 0
         for event_id, json in bodies:
             if self._own_mark in json:

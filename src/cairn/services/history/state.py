@@ -29,8 +29,8 @@ async def state_events(
             listed.append(array("Q", page.numbers))
         in_order, numbers = heapq.merge(*listed), list[int]()
         while numbers := [*numbers, *islice(in_order, PAGE_EVENTS - len(numbers))]:
-            events, count = await call(read_listed, room_id, selection, numbers)
-            del numbers[:count]
+            events = await call(read_listed, room_id, selection, numbers)
+            del numbers[: len(events)]
             yield events
 
     if not first.numbers:

@@ -1,0 +1,156 @@
+"""Long lists of state, which are read in bulk, equal what is read one event at a time."""
+
+import random
+
+import orjson
+import pytest
+
+from cairn.cluster.sealed.cache import BLOCKS
+from cairn.cluster.sealed.rewriting import seal
+from cairn.protocol.client_format import client_json
+from cairn.rooms import event_store
+from cairn.rooms.client import state_pages
+from cairn.rooms.client.catch_up import Question, Want, catch_up
+from cairn.rooms.client.filters import EventFilter
+from cairn.rooms.client.news import View, Viewer
+from cairn.rooms.client.standing import standing_of
+from cairn.rooms.client.state_pages import Selection, read_listed, read_state
+from cairn.rooms.packs.unpacking import Unpacker
+from cairn.rooms.remote import reading
+from cairn.rooms.schema import AUTH_EVENTS
+from tests.rooms.room_rig import ADA, Branch, new_room, receive
+
+MEMBER = "m.room.member"
+USERS = [f"@u{number}:s{number % 3}.test" for number in range(600)]
+ODD_CONTENT = [{}, {"displayname": "Zoë", "avatar_url": "mxc://a/b"}, {"displayname": [1]}]
+
+
+def seal_members(shard):
+    shard.pause()
+    seal(AUTH_EVENTS.tree(shard))
+
+
+def forget_events():
+    event_store._events.clear()
+    for key in list(BLOCKS._items):
+        BLOCKS.discard(key)
+
+
+def crowded_room(shard, version):
+    """Members in three sealed runs and in the engine. Gives a current, a past and a side state."""
+    room, chance = new_room(shard, version), random.Random(1)
+    branch = Branch(room)
+    joins = [branch.member(user, **chance.choice(ODD_CONTENT)) for user in USERS]
+    receive(room, *joins)
+    past, side = room.current, Branch(room)
+    for turn, user in enumerate(chance.sample(USERS, 400)):
+        if turn % 150 == 0:
+            seal_members(shard)
+        content = {"ciphertext": "abcd"} if turn == 200 else chance.choice(ODD_CONTENT)
+        receive(room, branch.member(user, chance.choice(["join", "leave"]), **content))
+        if turn % 40 == 0:
+            receive(room, branch.event(ADA, "org.example.widget", {"n": turn}, str(turn)))
+            target = chance.choice(joins).event_id
+            with room.writing():
+                room.send(ADA, "m.room.redaction", {"redacts": target})
+            branch = Branch(room)
+    receive(room, *(aside := [side.member(user, "leave") for user in USERS[:5]]))
+    return room, [room.current, past, room.lookup(aside[-1].event_id).entry.state_after]
+
+
+def one_by_one(room, state):
+    numbers = sorted(number for _, number in room.state_items(state))
+    return [room.shard.pause() or room.event(number) for number in numbers]
+
+
+def listed(room, selection, state):
+    numbers, resume = [], (state, ("m.room.a", "") if not selection.only_members else (MEMBER, ""))
+    resume = None if selection.as_profiles else resume
+    parts = []
+    while True:
+        page = read_state(room.shard, room.room_id, ADA, selection, resume)
+        parts, numbers = parts + page.events, sorted(numbers + page.numbers)
+        if (resume := page.resume) is None:
+            break
+    while numbers:
+        events = read_listed(room.shard, room.room_id, selection, numbers[:500])
+        parts, numbers = parts + events, numbers[len(events) :]
+    return parts
+
+
+@pytest.mark.parametrize("version", ["2", "12"])
+def test_clients_get_the_same_lists_wherever_the_events_lie(on_shard, monkeypatch, version):
+    monkeypatch.setattr(state_pages, "LISTED_EVENTS", 300)
+    monkeypatch.setattr(state_pages, "PAGE_BYTES", 50_000)
+
+    def work(shard):
+        room, states = crowded_room(shard, version)
+        for state in states:
+            events = one_by_one(room, state)
+            members = [event for event in events if event.type == MEMBER]
+            for selection, expected in [
+                (Selection(), events),
+                (Selection(True), members),
+                (Selection(True, "leave"), [e for e in members if e.membership == "leave"]),
+                (Selection(True, None, "leave"), [e for e in members if e.membership == "join"]),
+            ]:
+                forget_events()
+                assert listed(room, selection, state) == [client_json(e) for e in expected]
+        joined = [event for event in one_by_one(room, room.current) if event.membership == "join"]
+        forget_events()
+        parts = listed(room, Selection(as_profiles=True), room.current)
+        named = {"display_name": "Zoë", "avatar_url": "mxc://a/b"}
+        assert orjson.loads(b"{%b}" % b",".join(parts)) == {
+            event.state_key: named if "avatar_url" in event.content else {} for event in joined
+        }
+
+    on_shard(work)
+
+
+def test_a_list_of_members_unpacks_nothing_and_leaves_the_cache_alone(on_shard, monkeypatch):
+    def work(shard):
+        room = new_room(shard)
+        branch = Branch(room)
+        receive(room, *(branch.member(user) for user in USERS))
+        seal_members(shard)
+        expected = one_by_one(room, room.current)
+        forget_events()
+        monkeypatch.delattr(Unpacker, "values")
+        page = read_state(shard, room.room_id, ADA, Selection(), None)
+        assert page.events == [client_json(event) for event in expected]
+        assert not any(room.events.cached(number) for number in range(1, room.last_number))
+
+    on_shard(work)
+
+
+def test_a_first_sync_has_every_member_that_its_filter_allows(on_shard):
+    def work(shard):
+        room, _ = crowded_room(shard, "12")
+        events = one_by_one(room, room.current)
+        want = Want(room.room_id, standing_of(room, ADA).position)
+        for wanted in (EventFilter(), EventFilter(not_senders=frozenset(USERS[::2]))):
+            forget_events()
+            question = Question(Viewer(ADA), [View(0, state=wanted)], [want], None)
+            (news,) = catch_up(shard, 0, question).joined
+            shown = [event for event in events if event.sender not in wanted.not_senders]
+            assert sorted(news.state) == sorted(client_json(e, with_room_id=False) for e in shown)
+
+    on_shard(work)
+
+
+@pytest.mark.parametrize("with_json", [False, True])
+def test_servers_get_the_same_state_and_chain_in_short_pages(on_shard, monkeypatch, with_json):
+    monkeypatch.setattr(reading, "MAX_LIST_BYTES", 50_000)
+
+    def work(shard):
+        room, states = crowded_room(shard, "12")
+        for state in states:
+            events, bodies, chain, after = one_by_one(room, state), [], [], 0
+            while after or not bodies:
+                forget_events()
+                page = reading.read_state_page(shard, room.room_id, state, after, with_json)
+                bodies, chain, after = bodies + page.bodies, chain + page.chain, page.last
+            assert bodies == [(e.event_id, e.json if with_json else b"") for e in events]
+            assert chain == room.auth_chain(events)
+
+    on_shard(work)
