@@ -26,7 +26,7 @@ from cairn.node.assignment import (
     announce_serving,
     run_worker,
 )
-from cairn.node.garbage import collect_rare_garbage
+from cairn.node.garbage import collect_garbage
 from cairn.node.ports import bind_address
 from cairn.services.budget.scratch import Scratch
 from cairn.services.federation.sender import Sender
@@ -62,7 +62,7 @@ async def serve(assignment: Assignment) -> None:
             await follower.refresh()
         await asyncio.sleep(FIRST_VIEW_RETRY_S)
     stopping, tasks = Stopping(), Tasks()
-    tasks.spawn(collect_rare_garbage())
+    tasks.spawn(collect_garbage())
     tasks.repeat(follower.keep_up, POLL_INTERVAL_S)
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
     tasks.repeat(partial(_post_activity, front, access, usher), POST_INTERVAL_S)

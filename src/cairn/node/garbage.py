@@ -13,28 +13,23 @@ INTERVAL_S = 0.2
 FULL_EVERY = 9000
 SAMPLE_EVERY, FEW_OBJECTS = 10, 50
 WEIGH_EVERY, SPARE_BLOCKS = 50, 2_000_000
+SHARD_SPARE_BLOCKS = 8_000_000
+"""More than full caches take, as a full collection stops every room for a third of a second."""
 
 
-async def collect_garbage() -> None:
-    for turn in count(1):
-        await asyncio.sleep(INTERVAL_S)
-        # Both younger generations at once, so that what survives is walked only one time.
-        gc.collect(1 if turn % FULL_EVERY else 2)
-
-
-async def collect_rare_garbage() -> None:
-    """For a front. It makes almost no cycles, and walking its parked requests would take a fifth
+async def collect_garbage(spare_blocks: int = SPARE_BLOCKS) -> None:
+    """A worker makes almost no cycles, and walking its parked requests would take up to a fifth
     of its time. So new objects are set aside unseen, for as long as samples find few cycles among
     them. What that misses is collected when memory has doubled, or else every half hour.
     """
-    found, most_blocks = 0, SPARE_BLOCKS
+    found, most_blocks = 0, spare_blocks
     for turn in count(1):
         await asyncio.sleep(INTERVAL_S)
         is_heavy = turn % WEIGH_EVERY == 0 and sys.getallocatedblocks() > most_blocks
         if is_heavy or turn % FULL_EVERY == 0:
             gc.unfreeze()
             gc.collect()
-            most_blocks = max(2 * sys.getallocatedblocks(), SPARE_BLOCKS)
+            most_blocks = max(2 * sys.getallocatedblocks(), spare_blocks)
         elif found > FEW_OBJECTS or turn % SAMPLE_EVERY == 0:
             found = gc.collect(1)
         gc.freeze()

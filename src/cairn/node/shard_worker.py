@@ -22,7 +22,7 @@ from cairn.node.assignment import (
     run_worker,
 )
 from cairn.node.directories import NodeDirectory
-from cairn.node.garbage import collect_garbage
+from cairn.node.garbage import SHARD_SPARE_BLOCKS, collect_garbage
 from cairn.node.ports import bind_address
 from cairn.node.settings import ProcessSettings
 from cairn.storage.engines import open_engine
@@ -59,7 +59,7 @@ async def serve(assignment: Assignment) -> None:
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
     tasks.repeat(lambda: post_activity(access, identity.name, []), POST_INTERVAL_S)
     tasks.spawn(_stop_if_condemned(path, stopping))
-    tasks.spawn(collect_garbage())
+    tasks.spawn(collect_garbage(SHARD_SPARE_BLOCKS))
     announce_serving()
 
     await stopping.is_requested.wait()

@@ -1,0 +1,34 @@
+import asyncio
+import gc
+import weakref
+
+import pytest
+
+from cairn.node import garbage
+
+
+class Knot:
+    def __init__(self):
+        self.end = self
+
+
+@pytest.mark.parametrize("spare_blocks", [0, garbage.SHARD_SPARE_BLOCKS << 10])
+async def test_a_cycle_that_was_set_aside_is_freed_when_memory_or_time_runs_out(
+    monkeypatch, spare_blocks
+):
+    monkeypatch.setattr(garbage, "INTERVAL_S", 0)
+    monkeypatch.setattr(garbage, "FULL_EVERY", 200)
+    knot, turns = Knot(), 0
+    watched, collecting = (
+        weakref.ref(knot),
+        asyncio.create_task(garbage.collect_garbage(spare_blocks)),
+    )
+    try:
+        while watched() is not None and turns < 300:
+            await asyncio.sleep(0)
+            if (turns := turns + 1) == 5:
+                del knot
+    finally:
+        collecting.cancel()
+        gc.unfreeze()
+    assert turns == pytest.approx(200 if spare_blocks else garbage.WEIGH_EVERY, abs=2)
