@@ -30,6 +30,8 @@ from cairn.node.ports import is_loopback
 from cairn.storage.errors import Unavailable
 
 PATIENCE_S = 2.5
+FRESH_S = 10.0
+"""A busy cluster answers with its last survey of the rooms, however old."""
 UNKNOWN = "not known just now"
 
 
@@ -106,6 +108,7 @@ def _history(survey: dict[str, Any] | None) -> dict[str, Any] | None:
         return None
     budget = survey["budget"]
     return {
+        "as_of_ms": survey["time_ms"],
         "complete_since_ms": budget["history_since_ms"],
         "floor_bytes": budget["floor_bytes"],
         "days_until_full": budget["days_until_full"],
@@ -165,10 +168,15 @@ def _show(status: dict[str, Any]) -> None:
 def _describe_history(history: dict[str, Any] | None) -> str:
     if history is None:
         return UNKNOWN
+    text = "complete, as nothing has been compacted"
     if since_ms := history["complete_since_ms"]:
-        age = format_timespan(max(0, int(time.time() - since_ms / 1000)), max_units=1)
-        return f"complete for the last {age}, since {format_time(since_ms)}"
-    return "complete, as nothing has been compacted"
+        text = f"complete for the last {_time_since(since_ms)}, since {format_time(since_ms)}"
+    is_old = time.time() - history["as_of_ms"] / 1000 > FRESH_S
+    return f"{text} (as of {_time_since(history['as_of_ms'])} ago)" if is_old else text
+
+
+def _time_since(time_ms: int) -> str:
+    return str(format_timespan(max(0, int(time.time() - time_ms / 1000)), max_units=1))
 
 
 def _describe_federation(federation: dict[str, Any] | None) -> str:
