@@ -8,8 +8,9 @@ import pytest
 from cairn.cluster.sealed.cache import BLOCKS
 from cairn.cluster.sealed.rewriting import seal
 from cairn.protocol.client_format import client_json
+from cairn.protocol.events import redact_event
 from cairn.rooms import event_store
-from cairn.rooms.client import state_pages
+from cairn.rooms.client import listing, state_pages
 from cairn.rooms.client.catch_up import Question, Want, catch_up
 from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import View, Viewer
@@ -30,10 +31,15 @@ def seal_members(shard):
     seal(AUTH_EVENTS.tree(shard))
 
 
-def forget_events():
+def forget_events(caches=(BLOCKS, listing._sheets)):
     event_store._events.clear()
-    for key in list(BLOCKS._items):
-        BLOCKS.discard(key)
+    for cache in caches:
+        for key in list(cache._items):
+            cache.discard(key)
+
+
+def parsed(events):
+    return [orjson.loads(json) for json in events]
 
 
 def crowded_room(shard, version):
@@ -78,8 +84,13 @@ def listed(room, selection, state):
     return parts
 
 
-@pytest.mark.parametrize("version", ["2", "12"])
-def test_clients_get_the_same_lists_wherever_the_events_lie(on_shard, monkeypatch, version):
+@pytest.mark.parametrize(
+    ("version", "sheet_bytes"), [("2", 1 << 20), ("12", 1 << 20), ("12", 9000)]
+)
+def test_clients_get_the_same_lists_wherever_the_events_lie(
+    on_shard, monkeypatch, version, sheet_bytes
+):
+    monkeypatch.setattr(listing, "MAX_SHEET_BYTES", sheet_bytes)
     monkeypatch.setattr(state_pages, "LISTED_EVENTS", 300)
     monkeypatch.setattr(state_pages, "PAGE_BYTES", 50_000)
 
@@ -94,8 +105,11 @@ def test_clients_get_the_same_lists_wherever_the_events_lie(on_shard, monkeypatc
                 (Selection(True, "leave"), [e for e in members if e.membership == "leave"]),
                 (Selection(True, None, "leave"), [e for e in members if e.membership == "join"]),
             ]:
-                forget_events()
-                assert listed(room, selection, state) == [client_json(e) for e in expected]
+                # First with the sheets that other lists left.
+                for caches in ([BLOCKS], [BLOCKS, listing._sheets]):
+                    forget_events(caches)
+                    found = listed(room, selection, state)
+                    assert parsed(found) == parsed(map(client_json, expected))
         joined = [event for event in one_by_one(room, room.current) if event.membership == "join"]
         forget_events()
         parts = listed(room, Selection(as_profiles=True), room.current)
@@ -117,8 +131,53 @@ def test_a_list_of_members_unpacks_nothing_and_leaves_the_cache_alone(on_shard, 
         forget_events()
         monkeypatch.delattr(Unpacker, "values")
         page = read_state(shard, room.room_id, ADA, Selection(), None)
-        assert page.events == [client_json(event) for event in expected]
+        assert parsed(page.events) == parsed(map(client_json, expected))
         assert not any(room.events.cached(number) for number in range(1, room.last_number))
+        monkeypatch.delattr(event_store.EventStore, "read_many")
+        assert read_state(shard, room.room_id, ADA, Selection(), None) == page
+
+    on_shard(work)
+
+
+@pytest.mark.parametrize("is_during_a_read", [False, True])
+@pytest.mark.parametrize("selection", [Selection(True), Selection(as_profiles=True)])
+def test_a_redacted_name_leaves_the_lists(on_shard, selection, is_during_a_read):
+    def work(shard):
+        room = new_room(shard)
+        receive(room, join := Branch(room).member(USERS[0], displayname="Rude"))
+        read_many = room.events.read_many
+
+        def members():
+            return b"".join(read_state(shard, room.room_id, ADA, selection, None).events)
+
+        def redact():
+            with room.writing():
+                room.send(ADA, "m.room.redaction", {"redacts": join.event_id})
+
+        def read_and_be_overtaken(*arguments, **options):
+            yield from read_many(*arguments, **options)
+            room.events.read_many = read_many
+            redact()
+
+        if is_during_a_read:
+            room.events.read_many = read_and_be_overtaken
+        assert b"Rude" in members()
+        if not is_during_a_read:
+            redact()
+        assert b"Rude" not in members()
+        assert USERS[0].encode() in members()
+
+    on_shard(work)
+
+
+def test_a_lapsed_event_is_listed_redacted(on_shard):
+    def work(shard):
+        room = new_room(shard)
+        with room.writing():
+            topic = room.send(ADA, "m.room.topic", {"topic": "Old"}, "")
+        assert b"Old" in b"".join(listed(room, Selection(), room.current))
+        room.events.keep_lapsed(topic.number, redact_event(topic.event, room.version))
+        assert b"Old" not in b"".join(listed(room, Selection(), room.current))
 
     on_shard(work)
 

@@ -68,12 +68,10 @@ def gist_json(gist: Gist, key: StateKey) -> bytes:
     return _encode(_ClientEvent(content, gist.event_id, ts, gist.sender, key[0], None, key[1]))
 
 
-def state_json(fields: StateFields, event_id: str, room_id: str | None) -> bytes:
-    """The same as `client_json`, for a caller that has no `Event`."""
+def state_json(fields: StateFields, event_id: str) -> bytes:
+    """The client form, with no room ID, for a caller that has no `Event`."""
     content, ts, sender = fields.content, fields.origin_server_ts, fields.sender
-    return _encode(
-        _ClientEvent(content, event_id, ts, sender, fields.type, room_id, fields.state_key)
-    )
+    return _encode(_ClientEvent(content, event_id, ts, sender, fields.type, None, fields.state_key))
 
 
 def client_event(

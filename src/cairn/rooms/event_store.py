@@ -96,6 +96,8 @@ class EventStore:
         self.fingerprint = shard.local(Anchors).fingerprint
         self.held: dict[int, Event] = {}
         """Those of the room's `Ground`, which outlast their place in the cache."""
+        self.lapses = 0
+        """How many events have lapsed since the room was opened, for those who keep copies."""
         self._shard = shard
         self._prefix = prefix
         self._head = head
@@ -314,6 +316,7 @@ class EventStore:
 
     def keep_lapsed(self, number: int, redacted: Event) -> None:
         schema.LAPSED.put(self._shard, self.key(number), self._body(redacted))
+        self.lapses += 1
         _events.put(self._owner + number, redacted)
 
     def discard_message(self, record: Record) -> None:

@@ -1,16 +1,50 @@
-"""Many state events at once, as clients see them. No `Event` is made, and nothing is cached."""
+"""Many state events at once, as clients see them.
 
-from collections.abc import Iterator
+Every client that opens a room asks for nearly the same list, and a member takes many times as long
+to fetch from the vault as to send. So what was rendered is kept, compressed to about 50 bytes a
+member, in sheets of neighbouring event numbers. An event's form is the same in every state.
+"""
+
+from array import array
+from bisect import bisect_left
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from typing import Any
 
 import msgspec
+import zstandard
 
+from cairn.cluster.sealed.cache import Cache
+from cairn.cluster.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.client_format import client_json, state_fields, state_json
-from cairn.rooms.client.filters import EVERYTHING, EventFilter
+from cairn.rooms.model import Entry
+from cairn.rooms.observers import on_redaction
 from cairn.rooms.room import Room
 
+SHEET_NUMBERS = 512
+MAX_SHEET_BYTES = 1 << 20
+"""Before compression. A sheet of larger events is rendered for each reader."""
+_SHEET_OVERHEAD_BYTES = 500
+
 Batches = Iterator[list[bytes]]
+_Form = Callable[[Room, int, str, bytes], bytes]
+"""Renders an event from its number, its ID and its JSON, perhaps abridged."""
+
+
+@dataclass(frozen=True, slots=True)
+class _Sheet:
+    numbers: "array[int]"
+    lines: bytes
+    """Compressed. Compact JSON has no line break of its own."""
+
+    def memory_bytes(self) -> int:
+        return _SHEET_OVERHEAD_BYTES + 8 * len(self.numbers) + len(self.lines)
+
+
+class _Redactions:
+    def __init__(self, shard: Shard) -> None:
+        self.count = 0
 
 
 class _Profile(msgspec.Struct, gc=False):
@@ -25,41 +59,80 @@ class _Member(msgspec.Struct, gc=False):
 
 _decode_member = msgspec.json.Decoder(_Member).decode
 _encode = msgspec.json.Encoder().encode
+_compress = zstandard.ZstdCompressor(level=1).compress
+_decompress = zstandard.ZstdDecompressor().decompress
+_sheets = Cache[_Sheet](24 << 20)
 
 
-def listed_events(
-    room: Room, numbers: list[int], room_id: str | None, wanted: EventFilter = EVERYTHING
-) -> Batches:
-    """Those that the filter allows. The numbers must rise. Each event shows `room_id`. Pauses."""
-    is_filtered = wanted != EVERYTHING
-    for batch in room.events.read_many(numbers, may_abridge=True):
-        rendered = []
-        for number, event_id, json in batch:
-            fields = state_fields(json)
-            if is_filtered and not wanted.allows(fields.type, fields.sender):
-                continue
-            if fields.type == names.REDACTION:
-                rendered.append(client_json(room.event(number), with_room_id=room_id is not None))
-            else:
-                name = event_id or _id_of(room, (fields.type, fields.state_key), number)
-                rendered.append(state_json(fields, name, room_id))
-        yield rendered
+def listed_events(room: Room, numbers: list[int], *, with_room_id: bool) -> Batches:
+    """One for each of the numbers, which must rise. Pauses."""
+    opening = b'{"room_id":%b,' % _encode(room.room_id)
+    for batch in _listed(room, numbers, _event):
+        yield [opening + json[1:] for json in batch] if with_room_id else batch
 
 
 def listed_profiles(room: Room, numbers: list[int]) -> Batches:
     """Like `listed_events`, but members of a JSON object from user ID to profile."""
-    for batch in room.events.read_many(numbers, may_abridge=True):
-        yield [_profile(_decode_member(json)) for _, _, json in batch]
+    return _listed(room, numbers, _profile)
 
 
-def _id_of(room: Room, key: names.StateKey, number: int) -> str:
-    current, event_id = room.history.newest_name(key)
-    return event_id if current == number else room.event_id(number)
+def _listed(room: Room, numbers: list[int], form: _Form) -> Batches:
+    done = 0
+    while done < len(numbers):
+        end = (numbers[done] // SHEET_NUMBERS + 1) * SHEET_NUMBERS
+        wanted = numbers[done : bisect_left(numbers, end, done)]
+        yield from _from_sheet(room, wanted, form)
+        done += len(wanted)
+        room.shard.pause()
 
 
-def _profile(member: _Member) -> bytes:
+def _from_sheet(room: Room, wanted: list[int], form: _Form) -> Batches:
+    key, redactions = _key(room, wanted[0], form), room.shard.local(_Redactions)
+    redacted_before, known = redactions.count, {}
+    if sheet := _sheets.get(key):
+        known = dict(zip(sheet.numbers, _decompress(sheet.lines).split(b"\n"), strict=True))
+    if missing := [number for number in wanted if number not in known]:
+        size = sum(map(len, known.values()))
+        for batch in room.events.read_many(missing, may_abridge=True):
+            for number, event_id, json in batch:
+                known[number] = line = form(room, number, event_id, json)
+                size += len(line)
+            if size > MAX_SHEET_BYTES:
+                ready = bisect_left(wanted, batch[-1][0]) + 1
+                yield [known.pop(number) for number in wanted[:ready]]
+                wanted = wanted[ready:]
+        if size <= MAX_SHEET_BYTES and redactions.count == redacted_before:
+            # Copied, since the compressor's result holds on to a buffer as long as its input.
+            lines = bytes(memoryview(_compress(b"\n".join(known.values()))))
+            _sheets.add(key, _Sheet(array("Q", known), lines))
+    yield [known[number] for number in wanted]
+
+
+def _key(room: Room, number: int, form: _Form) -> tuple[int, int, _Form]:
+    return room.history.owner + number // SHEET_NUMBERS, room.events.lapses, form
+
+
+@on_redaction
+def _forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
+    if target.event.state_key is not None:
+        room.shard.local(_Redactions).count += 1
+        for form in (_event, _profile):
+            _sheets.discard(_key(room, target.number, form))
+
+
+def _event(room: Room, number: int, event_id: str, json: bytes) -> bytes:
+    fields = state_fields(json)
+    if fields.type == names.REDACTION:
+        return client_json(room.event(number), with_room_id=False)
+    if not event_id:
+        current, current_id = room.history.newest_name((fields.type, fields.state_key))
+        event_id = current_id if current == number else room.event_id(number)
+    return state_json(fields, event_id)
+
+
+def _profile(room: Room, number: int, event_id: str, json: bytes) -> bytes:
     """The schema allows no null, and only an `mxc:` avatar."""
-    profile = {}
+    member, profile = _decode_member(json), {}
     if isinstance(name := member.content.displayname, str):
         profile["display_name"] = name
     if isinstance(avatar := member.content.avatar_url, str) and avatar.startswith("mxc://"):

@@ -144,7 +144,7 @@ def _render(room: Room, selection: Selection, numbers: list[int]) -> list[bytes]
     if selection.as_profiles:
         batches = listed_profiles(room, numbers)
     else:
-        batches = listed_events(room, numbers, room.room_id)
+        batches = listed_events(room, numbers, with_room_id=True)
     parts, size = [], 0
     for part in chain.from_iterable(batches):
         parts.append(part)

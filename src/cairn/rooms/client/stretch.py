@@ -11,6 +11,7 @@ from operator import itemgetter
 from msgspec.structs import replace
 
 from cairn.protocol import names
+from cairn.protocol.client_format import state_fields
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.cursors import cursor_token
 from cairn.rooms.client.handed import Handed, note_handed, take_back
@@ -97,8 +98,7 @@ class Stretch:
             if number not in crowd:
                 self._add(key, number)
                 self._room.shard.pause()
-        for batch in listed_events(self._room, sorted(crowd), None, self._view.state):
-            self._news.state += batch
+        self._add_crowd(sorted(crowd))
         self._sent.update(changes, in_timeline)
         if self._shows_state:
             self._add_members(entry.event.sender for entry in self._entries)
@@ -217,6 +217,16 @@ class Stretch:
         if not (view.wants_key(names.MEMBER, ANY) and view.state.allows_type(names.MEMBER)):
             return set()
         return {number for (kind, _), number in state.items() if kind == names.MEMBER}
+
+    def _add_crowd(self, numbers: list[int]) -> None:
+        wanted = self._view.state
+        is_choosy = wanted.senders is not None or wanted.not_senders or wanted.contains_url
+        for batch in listed_events(self._room, numbers, with_room_id=False):
+            self._news.state += (
+                [json for json in batch if wanted.allows(names.MEMBER, state_fields(json).sender)]
+                if is_choosy
+                else batch
+            )
 
     def _add(self, key: StateKey, number: int) -> None:
         view = self._view
