@@ -15,7 +15,7 @@ The workload's report could not say when, or why. No shorter run had shown it.
 
 A front keeps 30 s of each room, and forgets it at a failover. Anything older came from the room's shard, which judged and
 rendered each event for each reader, at about 30 µs when it was cached and 75 when it was not. The busiest room has 150 events/s
-and some 75 readers, so serving them takes a third to four fifths of a core here, beside the room's own work. The machines of the long
+and nearly 60 readers, so serving them takes a quarter to two thirds of a core here, beside the room's own work. The machines of the long
 run were up to twice as slow. So once an outage had put members behind, they stayed there. The load on those workers
 would also explain why compaction stopped finishing, and why the later faults took so long.
 
@@ -26,7 +26,7 @@ This is inference from a local copy of the symptom. The failed run kept no profi
 | Option | Cost for each event and reader | Trouble |
 |---|---|---|
 | Longer tails on the fronts (reasoned) | About 1 µs | A failover empties them, and that is when they are needed |
-| Let fronts refill their tails (reasoned) | One rendering for each front | With 24 fronts and 75 readers, it saves only two thirds |
+| Let fronts refill their tails (reasoned) | One rendering for each front | With 24 fronts and 60 readers, it saves little more than half |
 | Cache each rendered event (estimated from the profile) | About 9 µs | Scanning the timeline's rows and looking up the reader's membership remain |
 | **Cache leaves of 64 slots** | **1.2 µs** | Must know for whom a whole leaf looks the same |
 
