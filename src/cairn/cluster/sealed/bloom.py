@@ -1,13 +1,17 @@
 """A Bloom filter, so that looking for an absent key almost never reads a block."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from typing import TypeVar
 
 import numpy as np
 from xxhash import xxh3_64_intdigest as hash_key
 
-__all__ = ["build_filter", "hash_key", "may_contain"]
+__all__ = ["PASSES_ALL", "build_filter", "hash_key", "may_contain", "sift"]
+
+T = TypeVar("T")
 
 _PROBES = range(8)
+PASSES_ALL = b"\xff"
 
 
 def build_filter(keys: Sequence[bytes], bits_per_key: int) -> bytes:
@@ -21,9 +25,18 @@ def build_filter(keys: Sequence[bytes], bits_per_key: int) -> bytes:
 
 
 def may_contain(bits: bytes, key_hash: int) -> bool:
-    size, first, stride = 8 * len(bits), key_hash & 0xFFFFFFFF, key_hash >> 32
-    for probe in _PROBES:
-        bit = (first + probe * stride) % size
-        if not bits[bit >> 3] >> (bit & 7) & 1:
-            return False
-    return True
+    return bool(sift([(bits, None)], key_hash))
+
+
+def sift(filtered: Iterable[tuple[bytes, T]], key_hash: int) -> list[T]:
+    """The items whose filters may contain a key."""
+    passed, first, stride = [], key_hash & 0xFFFFFFFF, key_hash >> 32
+    for bits, item in filtered:
+        size = 8 * len(bits)
+        for probe in _PROBES:
+            bit = (first + probe * stride) % size
+            if not bits[bit >> 3] >> (bit & 7) & 1:
+                break
+        else:
+            passed.append(item)
+    return passed

@@ -73,7 +73,7 @@ class Reading:
         if self._has_waited and (hot := tree.hot_page(key, key + b"\0", 1, False)):
             return hot[0][1]
         key_hash = hash_key(key)
-        for run in tree.manifest.runs:
+        for run in tree.runs_to_search(key_hash):
             if (part := part_at(run, key)) is None:
                 continue
             index = tree.cached_index(part) or self._index(part)

@@ -9,9 +9,10 @@ from typing import Any
 
 from cairn.cluster.back_lane import back_lane
 from cairn.cluster.sealed.blocks import Block, Codec, ColumnCodec, Decode, Entry, decode_block
+from cairn.cluster.sealed.bloom import PASSES_ALL, sift
 from cairn.cluster.sealed.cache import ABRIDGED_BLOCKS, BLOCKS, INDEXES, NEW_BLOBS, Blob, Cache, T
 from cairn.cluster.sealed.index import Index, decode_index
-from cairn.cluster.sealed.manifest import Manifest, Part
+from cairn.cluster.sealed.manifest import Manifest, Part, Run
 from cairn.cluster.sealed.packer import UNPACKER
 from cairn.cluster.sealed.packing import RowTest
 from cairn.cluster.shard import Shard
@@ -67,6 +68,8 @@ class Tree:
         """Sealed since the merge policy last had nothing to do."""
         self._cold_filters = self.manifest.parts() if shape.is_filtered else []
         """Parts from before this owner, whose filters nobody has asked for yet."""
+        self._filters: list[tuple[bytes, Run]] = []
+        self._filtered_runs: list[Run] | None = None
         self._number = next(_tree_numbers)
         self._loading: dict[tuple[object, str, int], asyncio.Task[Any]] = {}
 
@@ -107,6 +110,20 @@ class Tree:
                 return
             start, end = (start, page[-1][0]) if reverse else (page[-1][0] + b"\0", end)
             rows = min(2 * rows, PAGE_ROWS)
+
+    def runs_to_search(self, key_hash: int) -> list[Run]:
+        """Every new event asks each run for its ID, so the small runs' filters are kept at hand."""
+        runs = self.manifest.runs
+        if not self.shape.is_filtered:
+            return runs
+        if self._filtered_runs is not runs:
+            self._filters, self._filtered_runs = [], runs
+            for run in runs:
+                index = None if run[1:] else self.cached_index(run[0])
+                self._filters.append(((index and index.bloom) or PASSES_ALL, run))
+                if index is None and not run[1:]:
+                    self._filtered_runs = None
+        return sift(self._filters, key_hash)
 
     def cached_index(self, part: Part) -> Index | None:
         return INDEXES.get((self._number, part.blob, part.index_offset))
