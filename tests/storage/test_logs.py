@@ -18,6 +18,7 @@ from cairn.storage.logs.embedded import EmbeddedLog
 from cairn.storage.logs.etcd import REQUIRED_FLAGS, EtcdLog, EtcdTls
 from cairn.storage.logs.grouping import GroupCommit
 from sim.servers.ports import free_port
+from tests.rigs.waiting import eventually
 
 ALLOWANCE = 8 << 20
 ALL = (b"", b"\xff")
@@ -198,3 +199,16 @@ async def test_etcd_carries_on_whichever_member_freezes_or_dies(tmp_path):
         with pytest.raises(Unavailable):
             await read_key(log, b"n")
         await log.close()
+
+
+async def test_a_node_knows_that_it_leads_even_while_it_avoids_its_member(tmp_path):
+    with etcd_members(tmp_path, 3) as (members, tls):
+        orders = [sorted(members, key=own.__ne__) for own in members]
+        logs = [EtcdLog(order.copy, tls, ALLOWANCE) for order in orders]
+        for log, order in zip(logs, orders, strict=True):
+            log._avoid_until[order[0]] = float("inf")
+            await until_answered(lambda log=log: read_key(log, b"ready"))
+        await eventually(lambda: all(log._current != log._endpoints()[0] for log in logs))
+        await eventually(lambda: sum(log.is_led_here() for log in logs) == 1)
+        for log in logs:
+            await log.close()

@@ -144,9 +144,11 @@ class View(msgspec.Struct, frozen=True):
 
     def is_settled(self) -> bool:
         """Whether every shard is being served by the worker that is going to keep it."""
+        return self.is_served() and not any(seat.is_moving for seat in self.plan)
+
+    def is_served(self) -> bool:
         return bool(self.plan) and all(
-            not seat.is_moving
-            and seat.owner in self.workers
+            seat.owner in self.workers
             and (index in self.workers[seat.owner].serving or self.seal is not None)
             for index, seat in enumerate(self.plan)
         )

@@ -7,8 +7,10 @@ No heartbeat is sent twice, or a late copy could hide the one after it.
 """
 
 import logging
+import math
 import secrets
 from collections.abc import Callable
+from itertools import compress
 
 from msgspec.structs import replace
 
@@ -25,6 +27,8 @@ BEAT_INTERVAL_S = 0.3
 LEASE_SHARE = 0.9
 BLIND_S = 1.0
 """After a gap this long in our own view, others' silence may be the log's fault and not theirs."""
+AFTERMATH_S = 10.0
+"""For this long after a worker has gone, its heirs have a backlog, and other work gives way."""
 
 
 class Heartbeat:
@@ -48,11 +52,15 @@ class Heartbeat:
         self._has_applied = False
         self._seen: dict[str, tuple[WorkerInfo, float]] = {}
         self._last_look = 0.0
+        self._lost_at = -math.inf
         self._settled_inputs: object = None
 
     def guard(self) -> tuple[bytes, bytes]:
         """Holds for as long as this incarnation is a member."""
         return directory.incarnation_key(self._name), self.incarnation.encode()
+
+    def has_lately_lost_workers(self) -> bool:
+        return elapsed_s() < self._lost_at + AFTERMATH_S
 
     async def beat(self, describe: Callable[[str, int], WorkerInfo]) -> View:
         """Say that we are alive, do our part in running the cluster, and return its state."""
@@ -99,24 +107,33 @@ class Heartbeat:
         now = elapsed_s()
         earlier = self._seen if now - self._last_look < BLIND_S + BEAT_INTERVAL_S else {}
         self._last_look = now
+        if self._seen.keys() - view.workers.keys():
+            self._lost_at = now
         self._seen = {
             name: earlier[name] if name in earlier and earlier[name][0] == info else (info, now)
             for name, info in view.workers.items()
         }
-        for name, (info, since) in self._seen.items():
-            if now - since > info.timeout_s:
-                key = directory.worker_key(name)
-                removal = Change([(key, stored[key])], delete=_keys_of(name))
-                if (await self._log.commit([removal]))[0]:
-                    logger.warning("Worker %s has stopped answering", name)
-                    del view.workers[name]
+        removals = {
+            name: Change([(key := directory.worker_key(name), stored[key])], delete=_keys_of(name))
+            for name, (info, since) in self._seen.items()
+            if now - since > info.timeout_s
+        }
+        if not removals:
+            return
+        self._lost_at = now
+        # In one commit, so that no plan is made which gives shards to the rest of the dead.
+        outcomes = await self._log.commit(list(removals.values()))
+        for name in compress(removals, outcomes):
+            logger.warning("Worker %s has stopped answering", name)
+            del view.workers[name]
 
     async def _replan(self, view: View, stored_plan: bytes | None) -> View:
         wishes = [(w.name, w.is_draining, w.warm, w.strain.quota) for w in view.workers.values()]
-        inputs = (stored_plan, wishes)
+        may_balance = not self.has_lately_lost_workers()
+        inputs = (stored_plan, wishes, may_balance)
         if inputs == self._settled_inputs:
             return view
-        plan = replan(view.plan, view.workers, self._shard_count)
+        plan = replan(view.plan, view.workers, self._shard_count, may_balance)
         if plan == view.plan:
             self._settled_inputs = inputs
             return view

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from functools import partial
+from math import inf
 
 from cairn.cluster import directory
 from cairn.cluster.archiver import Archiver
@@ -27,6 +28,9 @@ SPARE_COPY_S = 10.0
 """An unassigned copy is kept this long, as a restarted worker often gets its shards back."""
 STANDBY_REST_S = 0.7
 """Between a standby's reads, each of which every member of the log pays for."""
+WARM_LAG_S = 2.0
+"""A standby that has been trying to catch up for longer is not given a shard that has an owner."""
+SLOW_OPENING_S = 1.0
 
 
 class Keeper:
@@ -44,7 +48,6 @@ class Keeper:
         self.replica = Replica(index, engine, log, host.vault)
         self.holding: Holding | None = None
         self.archiver: Archiver | None = None
-        self.is_warm = False
         self._name = name
         self._host = host
         self._cluster = cluster
@@ -55,9 +58,21 @@ class Keeper:
         """Our entry in the log, which outlasts the open shard until it is released."""
         self._dismissal: asyncio.Future[list[None]] | None = None
         self._needed_at = time.monotonic()
+        self._behind_since = -inf
+        """Infinite while the copy is as new as the last look at the log."""
+
+    @property
+    def is_warm(self) -> bool:
+        return time.monotonic() < self._behind_since + WARM_LAG_S
+
+    def note_absence(self) -> None:
+        """The worker was out of the cluster, which went on without it."""
+        self.close()
+        self._behind_since = -inf
 
     def has_work(self) -> bool:
         seat = self._seat()
+        self.replica.is_awaited = seat.owner == self._name
         if self._dismissal is not None:
             return True
         if self._should_serve():
@@ -68,7 +83,7 @@ class Keeper:
             self._needed_at = time.monotonic()
             return False
         if seat.standby == self._name:
-            return not self.is_warm or self._lags(seat)
+            return self._lags(seat) if self.is_warm else not self._must_wait_to_copy(seat)
         return self.replica.sequence is not None
 
     async def tend(self) -> None:
@@ -80,10 +95,9 @@ class Keeper:
         if self._seat().owner == self._name:
             return
         if self._seat().standby == self._name:
-            await self.replica.catch_up()
-            self.is_warm, self._needed_at = True, time.monotonic()
+            await self._follow()
             return
-        self.is_warm = False
+        self._behind_since = -inf
         if time.monotonic() > self._needed_at + SPARE_COPY_S:
             self.replica.erase()
 
@@ -109,6 +123,16 @@ class Keeper:
         """Under a seal the planned owner keeps its copy, and runs no operation or job."""
         return self._seat().owner == self._name and self._cluster.view.seal is None
 
+    def _must_wait_to_copy(self, seat: Seat) -> bool:
+        """After a loss, the vault and the workers' time go first to shards that have no owner."""
+        is_failing_over = self._heartbeat.has_lately_lost_workers() and not seat.is_moving
+        return is_failing_over and not self._cluster.view.is_served()
+
+    async def _follow(self) -> None:
+        self._behind_since = min(self._behind_since, time.monotonic())
+        await self.replica.catch_up()
+        self._behind_since, self._needed_at = inf, time.monotonic()
+
     def _lags(self, seat: Seat) -> bool:
         if not seat.is_moving and time.monotonic() < self._needed_at + STANDBY_REST_S:
             return False
@@ -127,12 +151,17 @@ class Keeper:
             self._claim = None
 
     async def _take(self) -> None:
-        await self.replica.catch_up()
+        began, was_warm = time.monotonic(), self.is_warm
+        if not was_warm:
+            await self.replica.catch_up()
         while self._should_serve() and self._heartbeat.is_member:
             if claim := await self._stake_claim():
                 await self._open(claim)
-                return
+                break
             await asyncio.sleep(directory.RETRY_S)
+        if self.holding and (took_s := time.monotonic() - began) > SLOW_OPENING_S:
+            source = "a warm copy" if was_warm else "the vault"
+            logger.info("Shard %d took %.1f s to open from %s", self.index, took_s, source)
 
     async def _stake_claim(self) -> Tenure | None:
         key = directory.tenure_key(self.index)
@@ -150,9 +179,12 @@ class Keeper:
         return claim
 
     async def _open(self, claim: Tenure) -> None:
-        await self.replica.catch_up()
         keys = (directory.head_key(self.index), directory.manifest_key(self.index))
-        head, manifest = await read_keys(self._log, *keys)
+        # The claim has fenced every other writer, so the two can share one call to the log.
+        reading = asyncio.ensure_future(read_keys(self._log, *keys))
+        reading.add_done_callback(lambda task: task.cancelled() or task.exception())
+        await self.replica.catch_up()
+        head, manifest = await reading
         if not self._heartbeat.is_member or self._heartbeat.incarnation != claim.incarnation:
             return
         last = directory.decode(head, type=Head) if head else Head()
@@ -163,7 +195,7 @@ class Keeper:
         store = Overlay(self._engine, self.replica.prefix)
         shard = Shard(self._host, self.index, claim.epoch, store)
         self.holding = Holding(shard, self.replica, directory.encode(claim), head, last.sequence)
-        self.is_warm = True
+        self._behind_since = inf
         shard.local(Courier).resume(self._cluster)
         self.archiver = Archiver(self.holding, self._log, manifest)
         self.archiver.start()

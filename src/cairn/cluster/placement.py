@@ -8,7 +8,9 @@ from cairn.cluster.directory import Seat, WorkerInfo
 from cairn.cluster.strain import is_slow
 
 
-def replan(plan: list[Seat], workers: Mapping[str, WorkerInfo], shard_count: int) -> list[Seat]:
+def replan(
+    plan: list[Seat], workers: Mapping[str, WorkerInfo], shard_count: int, may_balance: bool = True
+) -> list[Seat]:
     """The next plan. A shard leaves a live owner only for a standby that is warm."""
     staying = sorted(name for name, worker in workers.items() if not worker.is_draining)
     if not staying:
@@ -20,11 +22,14 @@ def replan(plan: list[Seat], workers: Mapping[str, WorkerInfo], shard_count: int
     load.update(_heir(seat) for seat in seats if _heir(seat) in load)
     for index, seat in enumerate(seats):
         if _heir(seat) not in load:
-            name = min(staying, key=lambda name: (load[name], index not in workers[name].warm))
+            # A worker that is at its quota would restore the shard only to pass it on.
+            willing = _with_room(load, workers) or staying
+            name = min(willing, key=lambda name: (load[name], index not in workers[name].warm))
             seats[index] = Seat(seat.owner, name, True) if seat.owner else Seat(name)
             load[name] += 1
     _relieve(seats, load, workers)
-    _balance(seats, load, workers)
+    if may_balance:
+        _balance(seats, load, workers)
     _choose_standbys(seats, staying, workers)
     return seats
 

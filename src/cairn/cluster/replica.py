@@ -6,9 +6,12 @@ the exact state, and no snapshot has to freeze the engine.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections import deque
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
+from contextlib import aclosing, nullcontext
 from functools import partial
-from itertools import chain
+from itertools import chain, islice
+from weakref import WeakKeyDictionary
 
 from xxhash import xxh3_64_intdigest
 
@@ -24,7 +27,12 @@ from cairn.storage.vault import BlobMissing, Vault
 
 RECORDS_PER_READ = 128
 ROWS_PER_SLICE = 1000
+ROWS_PER_IDLE_STEP = 100
+"""For a copy that nobody waits for, beside shards that are being served."""
+BLOBS_AHEAD = 16
 FIRST_KEY, END_KEY = b"\1", b"\xff"
+
+_long_steps: WeakKeyDictionary[Engine, asyncio.Lock] = WeakKeyDictionary()
 
 
 def extend_digest(digest: int, record: bytes) -> int:
@@ -46,7 +54,10 @@ class Replica:
         self.digest = 0 if mark is None else int.from_bytes(mark[8:])
         self.erasures = 0
         self.on_replay: Callable[[Writes], None] | None = None
+        self.is_awaited = False
+        """Whether the shard cannot be served until this copy is up to date."""
         self._catching_up = asyncio.Lock()
+        self._long_step = _long_steps.setdefault(engine, asyncio.Lock())
 
     def apply(self, sequence: int, digest: int, writes: Writes) -> None:
         rows = zip(map(self.prefix.__add__, writes), writes.values(), strict=True)
@@ -91,8 +102,11 @@ class Replica:
                 except BlobMissing as error:
                     raise Unavailable(f"Shard {self.index} cannot read {error}") from error
                 continue
-            for key, record in records:
-                await self._replay(directory.sequence_of(key), record, through)
+            if records:
+                first = directory.sequence_of(records[0][0])
+                if directory.sequence_of(records[-1][0]) != first + len(records) - 1:
+                    raise RuntimeError(f"Shard {self.index} lacks a record after {first}")
+                await self._replay(first, [record for _, record in records], through)
             if len(records) < RECORDS_PER_READ:
                 return
 
@@ -100,33 +114,64 @@ class Replica:
         oldest = manifest.segments[0].first if manifest.segments else manifest.trimmed + 1
         if self.sequence is None or self.sequence + 1 < oldest:
             await self._load_snapshot(manifest)
-        for segment in manifest.segments:
-            if min(segment.last, through) > (self.sequence or 0):
-                records = decode_segment(await self._vault.read(segment.blob))
-                for sequence, record in enumerate(records, segment.first):
-                    await self._replay(sequence, record, through)
+        wanted = [s for s in manifest.segments if min(s.last, through) > (self.sequence or 0)]
+        firsts = (segment.first for segment in wanted)
+        async with aclosing(self._read_ahead(segment.blob for segment in wanted)) as blobs:
+            async for blob in blobs:
+                await self._replay(next(firsts), decode_segment(blob), through)
         if (self.sequence or 0) < min(manifest.trimmed, through):
             raise RuntimeError(f"The segments of shard {self.index} end at {self.sequence}")
 
     async def _load_snapshot(self, manifest: Manifest) -> None:
         self.erase()
-        for name in manifest.snapshot:
-            rows = list(decode_record(await self._vault.read(name)).items())
-            for start in range(0, len(rows), ROWS_PER_SLICE):
-                page = rows[start : start + ROWS_PER_SLICE]
-                self._engine.write([(self.prefix + key, value) for key, value in page])
-                await asyncio.sleep(0)
+        async with aclosing(self._read_ahead(manifest.snapshot)) as blobs:
+            async for blob in blobs:
+                rows = iter(decode_record(blob).items())
+                while page := list(islice(rows, self._rows_per_step())):
+                    self._engine.write([(self.prefix + key, value) for key, value in page])
+                    await self._give_way()
         self.apply(manifest.snapshot_sequence, manifest.snapshot_digest, {})
 
-    async def _replay(self, sequence: int, record: bytes, through: int) -> None:
-        if sequence > through:
-            return
-        expected = (self.sequence or 0) + 1
-        if sequence > expected:
-            raise RuntimeError(f"Shard {self.index} lacks record {expected}")
-        if sequence == expected:
-            writes = decode_record(record)
-            self.apply(sequence, extend_digest(self.digest, record), writes)
-            if self.on_replay is not None:
-                self.on_replay(writes)
+    async def _read_ahead(self, names: Iterable[str]) -> AsyncGenerator[bytes, None]:
+        """In order. A shard has up to hundreds of blobs, and each takes two round trips."""
+        reads = (asyncio.create_task(self._vault.read(name)) for name in names)
+        started = deque(islice(reads, BLOBS_AHEAD))
+        try:
+            while started:
+                yield await started[0]
+                started.popleft()
+                started.extend(islice(reads, 1))
+        finally:
+            for read in started:
+                read.cancel()
+            await asyncio.gather(*started, return_exceptions=True)
+
+    async def _replay(self, first: int, records: list[bytes], through: int) -> None:
+        """Several records make one write, in which only the last value of each key is left."""
+        applied = self.sequence or 0
+        if first > applied + 1 and first <= through:
+            raise RuntimeError(f"Shard {self.index} lacks record {applied + 1}")
+        last = min(first + len(records) - 1, through)
+        erasures, digest, rows = self.erasures, self.digest, 0
+        writes: Writes = {}
+        for sequence in range(max(first, applied + 1), last + 1):
+            record = records[sequence - first]
+            decoded = decode_record(record)
+            writes |= decoded
+            digest, rows = extend_digest(digest, record), rows + len(decoded)
+            if rows >= self._rows_per_step() or sequence == last:
+                self.apply(sequence, digest, writes)
+                if self.on_replay is not None:
+                    self.on_replay(writes)
+                writes, rows = {}, 0
+                await self._give_way()
+                if self.erasures != erasures:
+                    raise Unavailable(f"The copy of shard {self.index} was erased")
+
+    def _rows_per_step(self) -> int:
+        return ROWS_PER_SLICE if self.is_awaited else ROWS_PER_IDLE_STEP
+
+    async def _give_way(self) -> None:
+        """Long steps take turns, so that many restores together leave the heartbeat its time."""
+        async with self._long_step if self.is_awaited else nullcontext():
             await asyncio.sleep(0)

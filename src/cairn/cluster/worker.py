@@ -92,7 +92,7 @@ class Worker:
         self._scribe = ScribeRoute(log, dialer, supervisor_of)
         self._committer = Committer(log, self._scribe)
         self._heartbeat = Heartbeat(
-            identity.name, log, self._scribe, identity.shard_count, self._close_shards
+            identity.name, log, self._scribe, identity.shard_count, self._note_absence
         )
         self._viewpoint = Viewpoint(self.cluster, self.has_lease)
         self.keepers = [
@@ -172,6 +172,10 @@ class Worker:
         for keeper in self.keepers:
             keeper.close()
 
+    def _note_absence(self) -> None:
+        for keeper in self.keepers:
+            keeper.note_absence()
+
     async def beat(self) -> None:
         """Renew the lease and follow the plan. Call it to act on a change without delay."""
         async with self._beating:
@@ -195,7 +199,7 @@ class Worker:
         self._committer.worker_count = len(view.workers)
         for keeper in self.keepers:
             running = self._tending.get(keeper.index)
-            if (running is None or running.done()) and keeper.has_work():
+            if keeper.has_work() and (running is None or running.done()):
                 self._tending[keeper.index] = self._tasks.spawn(keeper.tend())
 
     def _describe(self, incarnation: str, beat: int) -> WorkerInfo:

@@ -189,7 +189,8 @@ class EtcdLog:
         self._current, status = chosen
         self._term = max(self._term, status.raftTerm)
         self._used_bytes = status.dbSizeInUse
-        self._is_led_here = is_leader(status) and self._current == endpoints[0]
+        # Even while that member is avoided, or a slow spell would cost the cluster its scribe.
+        self._is_led_here = any(e == endpoints[0] and is_leader(own) for e, own in well)
         serving = {self._current, *(endpoint for endpoint, _ in well)}
         for call in self._calls:
             is_lost = call.endpoint not in serving or 0 < call.term < self._term
