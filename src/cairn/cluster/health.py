@@ -38,7 +38,7 @@ class Health:
         return sum(len(worker.serving) for worker in workers if worker.node == node)
 
     def problems(self) -> list[str]:
-        """The obstacles, and what to do about each node that is down or short of disk."""
+        """The obstacles, and what to do about each node that is down, slow or short of disk."""
         found, down = self.obstacles(), self.down()
         if len(down) == len(self.reports):
             return found
@@ -48,6 +48,11 @@ class Health:
             f"{name} is down. Start it there with: cairn node run --name {name}. "
             f"If it is gone for good: cairn node {remedy} {name}"
             for name in down
+        ]
+        found += [
+            f"The link of {name} is slow. Other nodes hold its shards until it is quick again."
+            for name, report in self.reports.items()
+            if report and report.is_link_slow
         ]
         return found + [
             f"The disk of {name} is nearly full. Make room there, or lower the budget."

@@ -31,6 +31,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     fronts: list[str]
     is_serving: bool
     """Every one of its workers has started."""
+    is_link_slow: bool = False
 
 
 class Reporter(Protocol):

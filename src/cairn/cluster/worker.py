@@ -42,6 +42,8 @@ logger = logging.getLogger(__name__)
 
 CUT_OFF_S = 10.0
 """After this long without the log, callers are sent away rather than held."""
+LATE_BEAT_S = 2.0
+"""How much longer than the timeout a silence must last, as the last heartbeat may land late."""
 RECLAIM_INTERVAL_S = 5.0
 DRAIN_POLL_S = 0.05
 TIMER_SLACK_S = 0.002
@@ -107,7 +109,8 @@ class Worker:
         self._lobbies = {kind: Lobby(kind) for kind in (INGEST, READS)}
         self._gauge = Gauge()
         self._tick_due = inf
-        self._is_draining = False
+        self._is_draining = self._is_link_slow = False
+        self._silent_until = -inf
 
     def start(self, server: Server) -> None:
         """Answer on `server`, which must listen on both of the identity's addresses."""
@@ -125,11 +128,19 @@ class Worker:
     async def drain(self) -> None:
         """Hand every shard to another worker, if any is staying. The caller bounds the wait."""
         self._is_draining = True
-        while any(keeper.holding for keeper in self.keepers) and any(
-            not worker.is_draining and worker.name != self.identity.name
-            for worker in self.cluster.view.workers.values()
-        ):
+        while self._has_shards_to_hand_over():
             await asyncio.sleep(DRAIN_POLL_S)
+
+    def heed_link(self, is_slow: bool) -> None:
+        """Hold no shard while the node's link is slow.
+
+        A handover would take several calls over that link. So the worker falls silent until it
+        has been declared dead, which takes none, and comes back as one that is draining.
+        """
+        if is_slow and not self._is_link_slow and self._has_shards_to_hand_over():
+            timeout_s = self.settings.of(FailoverSettings).timeout
+            self._silent_until = elapsed_s() + timeout_s + LATE_BEAT_S
+        self._is_link_slow = is_slow
 
     async def stop(self) -> None:
         """Leave the cluster, so that neither a successor nor a restart waits for a timeout."""
@@ -159,6 +170,12 @@ class Worker:
             trace = None if isinstance(error, Unavailable) else error
             logger.warning("Closing shard %d: %s", shard.index, error, exc_info=trace)
             self.keepers[shard.index].close()
+
+    def _has_shards_to_hand_over(self) -> bool:
+        return any(keeper.holding for keeper in self.keepers) and any(
+            not worker.is_draining and worker.name != self.identity.name
+            for worker in self.cluster.view.workers.values()
+        )
 
     async def _tick(self) -> None:
         now = time.monotonic()
@@ -190,6 +207,8 @@ class Worker:
     async def _beat(self) -> None:
         if elapsed_s() > self._heartbeat.lease_end + CUT_OFF_S:
             self._close_shards()
+        if elapsed_s() < self._silent_until:
+            return
         view = await self._heartbeat.beat(self._describe)
         self.cluster.adopt(view)
         for callback in self.on_view:
@@ -212,7 +231,7 @@ class Worker:
             incarnation=incarnation,
             beat=beat,
             timeout_s=float(self.settings.of(FailoverSettings).timeout),
-            is_draining=self._is_draining,
+            is_draining=self._is_draining or self._is_link_slow,
             warm=[keeper.index for keeper in self.keepers if keeper.is_warm],
             serving={holding.shard.index: holding.sequence for holding in held},
             fronts=self._viewpoint.recent_fronts(),

@@ -6,6 +6,7 @@ from typing import Protocol
 from cairn.cluster.access import Access
 from cairn.cluster.allowances import allowances
 from cairn.cluster.home import SetupError
+from cairn.cluster.links import LinkWatch
 from cairn.cluster.log_service import serve_log
 from cairn.cluster.rpc import Server
 from cairn.node.directories import NodeDirectory
@@ -52,7 +53,10 @@ class WholeLog:
 
 
 def log_part(
-    access: Access, directory: NodeDirectory, on_line: Callable[[str, bytes], None]
+    access: Access,
+    directory: NodeDirectory,
+    links: LinkWatch,
+    on_line: Callable[[str, bytes], None],
 ) -> LogPart:
     if not access.entry().is_storage:
         return NoPart()
@@ -61,4 +65,4 @@ def log_part(
     # gRPC is slow to import, and a server of one node never needs it.
     from cairn.node.etcd.member import Member
 
-    return Member(access, directory, on_line)
+    return Member(access, directory, links, on_line)

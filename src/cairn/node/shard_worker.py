@@ -5,7 +5,9 @@ import contextlib
 import logging
 from pathlib import Path
 
+from cairn.cluster.access import Access
 from cairn.cluster.allowances import allowances, least_log_reserve
+from cairn.cluster.links import ROUND_S, is_link_slow
 from cairn.cluster.repair import Inspector, whole_shards
 from cairn.cluster.rpc import Server
 from cairn.cluster.settings import Settings
@@ -58,6 +60,8 @@ async def serve(assignment: Assignment) -> None:
     await server.listen(bind_address(charter, identity.address), tls)
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
     tasks.repeat(lambda: post_activity(access, identity.name, []), POST_INTERVAL_S)
+    if charter.has_etcd:
+        tasks.repeat(lambda: _heed_link(worker, access), ROUND_S)
     tasks.spawn(_stop_if_condemned(path, stopping))
     tasks.spawn(collect_garbage(SHARD_SPARE_BLOCKS))
     announce_serving()
@@ -70,6 +74,10 @@ async def serve(assignment: Assignment) -> None:
     await worker.stop()
     server.close()
     engine.close()
+
+
+async def _heed_link(worker: Worker, access: Access) -> None:
+    worker.heed_link(await access.dialer.call(access.supervisor_of(access.node), is_link_slow))
 
 
 async def _stop_if_condemned(engine: Path, stopping: Stopping) -> None:

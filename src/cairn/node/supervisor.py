@@ -13,6 +13,7 @@ from cairn.cluster.allowances import allowances
 from cairn.cluster.directory import BUDGET_KEY, FORMAT_KEY, check_format, decode, encode
 from cairn.cluster.fragments import serve_fragments
 from cairn.cluster.home import Home, SetupError
+from cairn.cluster.links import ROUND_S, LinkWatch, echo, is_link_slow
 from cairn.cluster.reports import NodeReport, node_report
 from cairn.cluster.roster import ROSTER_KEY, Roster
 from cairn.cluster.rpc import Server
@@ -53,10 +54,12 @@ class Supervisor:
         own_lanes = self._open_lanes(settings.of(HttpSettings), counts.fronts)
         ports = [own_lanes, loan.lanes] if loan else [own_lanes]
         self._workers = Workers(self._access, directory, settings, counts, ports, log.take_line)
-        self._log_part = log_part(self._access, directory, log.take_line)
+        self._tasks = Tasks()
+        own_address = self._access.address_of(self._entry)
+        self._links = LinkWatch(self._access.dialer, self._tasks, own_address, self._other_stores)
+        self._log_part = log_part(self._access, directory, self._links, log.take_line)
         self._meter = DiskMeter(directory.path)
         self._server = Server()
-        self._tasks = Tasks()
         self._stop: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         """Its result says whether to drain first."""
         self._refusal: UnknownFormat | None = None
@@ -69,6 +72,9 @@ class Supervisor:
         if files:
             serve_fragments(self._server, files)
             self._tasks.repeat(files.scrub, SCRUB_INTERVAL_S)
+            self._server.provide(self._links, echo, is_link_slow)
+            if self._access.charter.has_etcd:
+                self._tasks.repeat(self._links.probe, ROUND_S)
         self._log_part.start(self._server)
         await self._open_ports()
         self._tasks.repeat(self._follow_log, FOLLOW_INTERVAL_S)
@@ -103,7 +109,12 @@ class Supervisor:
             shard_workers=[prefix + child.program.name for child in workers.shard_workers],
             fronts=[prefix + child.program.name for child in workers.fronts],
             is_serving=workers.is_serving and not self._stop.done(),
+            is_link_slow=self._links.verdict.is_slow,
         )
+
+    def _other_stores(self) -> dict[str, str]:
+        nodes = self._access.charter.roster.storage()
+        return {node.name: node.address() for node in nodes if node.name != self._entry.name}
 
     def _open_lanes(self, http: HttpSettings, count: int) -> list[Lane]:
         node, plain_host, tls_host = self._entry, http.plain_host, http.tls_host

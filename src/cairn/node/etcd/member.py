@@ -12,6 +12,7 @@ from collections.abc import Callable
 
 from cairn.cluster.access import Access
 from cairn.cluster.allowances import allowances
+from cairn.cluster.links import ROUND_S, LinkWatch
 from cairn.cluster.roster import ROSTER_KEY, NodeEntry
 from cairn.cluster.rpc import Server
 from cairn.cluster.scribe import serve_as_scribe
@@ -44,12 +45,17 @@ LOSS_DECLARED_S = 10.0
 
 class Member:
     def __init__(
-        self, access: Access, directory: NodeDirectory, on_line: Callable[[str, bytes], None]
+        self,
+        access: Access,
+        directory: NodeDirectory,
+        links: LinkWatch,
+        on_line: Callable[[str, bytes], None],
     ) -> None:
         self.state = "looking for the others"
         self._access = access
         self._directory = directory
         self._dialer = access.dialer
+        self._links = links
         self._entry = access.entry()
         self._process = EtcdProcess(access, directory, on_line)
         self._control = Control(self._entry.log_address, access.credentials)
@@ -72,6 +78,7 @@ class Member:
         self._tasks.repeat(self._live_once, RETRY_S)
         self._tasks.repeat(self._keep_small, UPKEEP_INTERVAL_S)
         self._tasks.repeat(self._warden.tend, UPKEEP_INTERVAL_S)
+        self._tasks.repeat(self._yield_lead_if_slow, ROUND_S)
 
     async def stop(self, *, is_gentle: bool) -> None:
         while is_gentle and self.is_voting and not self._is_wanted() and await self._has_leader():
@@ -228,6 +235,21 @@ class Member:
         if self.is_voting:
             await asyncio.to_thread(purge_released_files, self._process.data)
             await shrink_database(self._control, allowances(self._access.charter).log)
+
+    async def _yield_lead_if_slow(self) -> None:
+        """Every commit crosses the leader's link, and its heartbeats prevent an election.
+
+        etcd's own handover must first bring an heir up to date, through that link, and gives up
+        after a second. A pause needs no link, and leaves the member's vote as safe as it was.
+        """
+        nodes = self._access.charter.roster.storage()
+        can_be_spared = len(self._links.answering_peers()) > len(nodes) // 2
+        if self._links.verdict.is_slow and can_be_spared and (await self.standing()).is_leader:
+            logger.warning("Pausing the log's leader, so that another is elected")
+            with self._process.paused(), contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(ELECTION_PATIENCE_S):
+                    while not any(each.is_leader for each in (await self._survey()).values()):
+                        await asyncio.sleep(RETRY_S)
 
     def _is_wanted(self) -> bool:
         return self._access.charter.roster.find(self._entry.name) is not None

@@ -6,7 +6,7 @@ import logging
 import shutil
 import signal
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 
 from cairn.cluster.access import Access
 from cairn.cluster.roster import ROSTER_KEY
@@ -110,6 +110,17 @@ class EtcdProcess:
         """On SIGTERM, a leader hands over before it ends."""
         if self._child is not None:
             await self._child.stop(RESIGN_PATIENCE_S)
+
+    @contextlib.contextmanager
+    def paused(self) -> Iterator[None]:
+        child = self._child
+        if child is not None:
+            child.send(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            if child is not None:
+                child.send(signal.SIGCONT)
 
     async def kill(self) -> None:
         if self._child is not None:

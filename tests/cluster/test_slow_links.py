@@ -1,0 +1,119 @@
+"""A link that carries heartbeats, and little else."""
+
+import asyncio
+
+import pytest
+
+from cairn.cluster import heartbeat, links
+from cairn.cluster.links import LinkWatch
+from cairn.cluster.tasks import Tasks
+from cairn.storage.errors import Unavailable
+from tests.cluster import ledger
+from tests.rigs.local import LocalCluster
+from tests.rigs.waiting import eventually
+
+SLOW_S = 0.4
+
+
+class Network:
+    """Five watches. A call takes `delay(caller, callee, padding)`, or fails if that is None."""
+
+    def __init__(self, delay):
+        self.delay, self.tasks, self.now = delay, Tasks(), 0.0
+        self.watches = {name: self._watch(name) for name in "abcde"}
+
+    def _watch(self, own):
+        network = self
+
+        class Dialer:
+            async def call(self, address, function, padding):
+                if (seconds := network.delay(own, address, padding)) is None:
+                    raise Unavailable("No answer")
+                if padding and seconds > links.TRIAL_S:
+                    raise TimeoutError
+                network.now += seconds
+                return await function.function(network.watches[address], padding)
+
+        return LinkWatch(Dialer(), self.tasks, own, lambda: {n: n for n in "abcde" if n != own})
+
+    async def blamed_after(self, rounds):
+        for _ in range(rounds):
+            for watch in self.watches.values():
+                began = self.now
+                await watch.probe()
+                await asyncio.sleep(0)
+                self.now = began
+            self.now += links.ROUND_S
+            await asyncio.sleep(0)
+        return "".join(name for name, watch in self.watches.items() if watch.verdict.is_slow)
+
+
+@pytest.fixture
+def network(monkeypatch):
+    network = Network(lambda *_: 0.001)
+    monkeypatch.setattr(links, "elapsed_s", lambda: network.now)
+    return network
+
+
+@pytest.mark.parametrize(
+    ("delay", "blamed"),
+    [
+        (lambda one, other, _: SLOW_S * (one != other and "a" in (one, other)), "a"),
+        (lambda one, other, _: SLOW_S * (one != other and bool({one, other} & {"a", "b"})), "ab"),
+        (lambda one, other, _: SLOW_S * (one != other), ""),
+        (lambda one, other, _: SLOW_S * ({one, other} == {"a", "b"}), ""),
+        (lambda one, other, _: SLOW_S * ("a" in (one, other)), ""),
+        (lambda one, other, _: 0.001 if (one in "ab") == (other in "ab") else None, ""),
+    ],
+    ids=["one", "minority", "all", "one-pair", "busy-process", "partition"],
+)
+async def test_only_a_node_whose_own_link_is_slow_is_blamed(network, delay, blamed):
+    assert await network.blamed_after(3) == ""
+    network.delay = delay
+    assert await network.blamed_after(links.ROUNDS_TO_BLAME - 1) == ""
+    assert await network.blamed_after(2) == blamed
+    assert await network.blamed_after(40) == blamed
+
+
+async def test_a_narrow_link_is_not_trusted_for_being_quick_while_idle(network):
+    network.delay = lambda one, other, _: SLOW_S * (one != other and "a" in (one, other))
+    assert await network.blamed_after(10) == "a"
+    network.delay = lambda one, other, padding: len(padding) / 125_000
+    assert await network.blamed_after(2 * links.LAST_ROUNDS_TO_TRIAL) == "a"
+    network.delay = lambda *_: 0.001
+    assert await network.blamed_after(links.LAST_ROUNDS_TO_TRIAL) == ""
+
+
+async def test_shards_leave_a_worker_that_can_commit_only_heartbeats(tmp_path, monkeypatch):
+    monkeypatch.setattr(heartbeat, "AFTERMATH_S", 0)
+    async with LocalCluster(tmp_path, workers=2, shards=4) as local, asyncio.timeout(60):
+        await local.call(ledger.add, "a", 1)
+        name = local.owner_of("a")
+        slow = local.running[name]
+        commit = slow.link.commit
+
+        async def commit_only_heartbeats(changes):
+            if not all(change.put and change.put[0][0].startswith(b"c/w/") for change in changes):
+                raise Unavailable("The log did not answer")
+            return await commit(changes)
+
+        slow.link.commit = commit_only_heartbeats
+        slow.worker.heed_link(is_slow=True)
+        assert await local.call(ledger.add, "a", 1) == 2
+        await local.settled()
+        assert all(name not in (seat.owner, seat.standby) for seat in local.cluster.view.plan)
+
+        slow.link.commit = commit
+        slow.worker.heed_link(is_slow=False)
+        await eventually(lambda: len(local.cluster.view.workers[name].serving) == 2)
+        assert await local.call(ledger.balance, "a") == 2
+
+
+async def test_the_only_worker_keeps_its_shards_however_slow_its_link(tmp_path):
+    async with LocalCluster(tmp_path) as local:
+        worker = local.running["w0"].worker
+        worker.heed_link(is_slow=True)
+        beat = local.cluster.view.workers["w0"].beat
+        while local.cluster.view.workers["w0"].beat < beat + 5:
+            assert worker.has_lease()
+            await asyncio.sleep(0.05)
