@@ -1,6 +1,7 @@
 """A shard's uncommitted writes, laid over its committed rows."""
 
 from bisect import bisect_left, insort
+from itertools import islice
 
 from cairn.storage.engine import Engine, Row
 
@@ -16,6 +17,8 @@ class Overlay:
         self._prefix = prefix
         self._in_flight: Writes = {}
         self._sorted_keys: list[bytes] | None = None  # built by the first scan after a commit
+        self._sorted_pending = 0
+        """How many of the pending keys, in the order they came, are among those."""
 
     def get(self, key: bytes) -> bytes | None:
         if key in self.pending:
@@ -24,12 +27,13 @@ class Overlay:
             return self._in_flight[key]
         return self._engine.get(self._prefix + key)
 
-    def set(self, key: bytes, value: bytes | None) -> None:
-        if self._sorted_keys is not None and key not in self.pending and key not in self._in_flight:
-            insort(self._sorted_keys, key)
+    def set(self, key: bytes, value: bytes | None) -> int:
+        """Gives the row's size."""
         self.pending[key] = value
-        self.pending_bytes += len(key) + len(value or b"")
+        size = len(key) + len(value) if value else len(key)
+        self.pending_bytes += size
         self.write_count += 1
+        return size
 
     def scan(self, start: bytes, end: bytes, limit: int, reverse: bool) -> list[Row]:
         rows: list[Row] = []
@@ -51,16 +55,25 @@ class Overlay:
 
     def cut(self) -> Writes:
         """Hand the pending writes to a commit. They stay visible here until `landed`."""
+        self._sorted_keys = None
         self._in_flight, self.pending, self.pending_bytes = self.pending, {}, 0
         return self._in_flight
 
     def landed(self) -> None:
         self._in_flight, self._sorted_keys = {}, None
 
-    def _merge(self, page: list[Row], start: bytes, end: bytes, reverse: bool) -> list[Row]:
+    def _uncommitted_keys(self) -> list[bytes]:
+        """In order. One may be there twice."""
         if self._sorted_keys is None:
-            self._sorted_keys = sorted(self.pending.keys() | self._in_flight.keys())
-        keys = self._sorted_keys
+            self._sorted_keys = sorted([*self._in_flight, *self.pending])
+        else:
+            for key in islice(reversed(self.pending), len(self.pending) - self._sorted_pending):
+                insort(self._sorted_keys, key)
+        self._sorted_pending = len(self.pending)
+        return self._sorted_keys
+
+    def _merge(self, page: list[Row], start: bytes, end: bytes, reverse: bool) -> list[Row]:
+        keys = self._uncommitted_keys()
         changed = keys[bisect_left(keys, start) : bisect_left(keys, end)]
         if not changed:
             return page

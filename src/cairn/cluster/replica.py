@@ -60,7 +60,8 @@ class Replica:
         self._long_step = _long_steps.setdefault(engine, asyncio.Lock())
 
     def apply(self, sequence: int, digest: int, writes: Writes) -> None:
-        rows = zip(map(self.prefix.__add__, writes), writes.values(), strict=True)
+        keys = sorted(writes)  # An engine finds each row's place sooner from that of the last.
+        rows = zip(map(self.prefix.__add__, keys), map(writes.__getitem__, keys), strict=True)
         mark = self._mark_key, sequence.to_bytes(8) + digest.to_bytes(8)
         self._engine.write(chain(rows, [mark]))
         self.sequence, self.digest = sequence, digest

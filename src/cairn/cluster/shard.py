@@ -356,6 +356,8 @@ class Shard:
 
     def _suspend(self) -> None:
         call = self.call
+        if self.store.pending and self._alone is None:
+            self.host.wants_commit(self)
         cast(greenlet, getcurrent().parent).switch()
         self.call = call
         if not self.is_open:
@@ -366,7 +368,6 @@ class Shard:
             if self.store.pending_bytes > CROWDED_BYTES + MAX_STEP_BYTES:
                 raise RuntimeError("An operation wrote too much without a pause")
             self._step_writes = self.store.write_count
-            self.host.wants_commit(self)
         if self._alone is not None:
             self._alone = None
             self._wake_queued()

@@ -16,6 +16,8 @@ from cairn.protocol.power import MalformedLevelsError, PowerLevels, check_new_le
 from cairn.protocol.versions import ROOM_VERSIONS, EventIds, RoomVersion
 
 _NO_CONTENT: JsonObject = {}
+_READ_FURTHER = frozenset({names.CREATE, names.REDACTION})
+_CHOSEN = EventIds.CHOSEN
 _NO_STATE: StateLookup = dict[StateKey, Event]().get
 
 
@@ -46,6 +48,15 @@ def auth_keys(event: Event, version: RoomVersion) -> list[StateKey]:
     """Every state entry that a check of this event can read."""
     content = event.content if event.type == MEMBER else _NO_CONTENT
     return select_auth_keys(version, event.type, event.state_key, event.sender, content)
+
+
+def is_judged_by_sender(event: Event, version: RoomVersion) -> bool:
+    """Whether a state that allows this event allows any other such of its sender and type."""
+    return (
+        event.state_key is None
+        and event.type not in _READ_FURTHER
+        and version.event_ids is not _CHOSEN
+    )
 
 
 def check_against_auth_events(

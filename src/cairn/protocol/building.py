@@ -1,6 +1,7 @@
 """Making our own events. They are hashed and named here, and signed only after their commit."""
 
 from collections.abc import Callable, Sequence
+from hashlib import sha256
 from typing import Any
 
 from cairn.protocol import names
@@ -61,7 +62,7 @@ def build_event(
     if type == names.REDACTION and not version.revised_redaction and "redacts" in content:
         pdu["content"] = content.copy()
         pdu["redacts"] = pdu["content"].pop("redacts")
-    return finish_event(pdu, version)
+    return _finish(pdu, version)
 
 
 def finish_event(template: JsonObject, version: RoomVersion) -> Event:
@@ -70,24 +71,27 @@ def finish_event(template: JsonObject, version: RoomVersion) -> Event:
     For a remote server's template, the caller first checks that it says what was asked for.
     """
     pdu = without_uncovered(template)
-    pdu.pop("event_id", None)
-    pdu["hashes"] = pdu["signatures"] = {}
+    for field in ("event_id", "hashes", "signatures"):
+        pdu.pop(field, None)
+    return _finish(pdu, version)
+
+
+def _finish(pdu: JsonObject, version: RoomVersion) -> Event:
+    """Takes over an event that has just the fields which its content hash covers."""
     sender = pdu.get("sender")
     if not is_user_id(sender):
         raise bad_json("The sender is not a user ID")
-    encode_checked(pdu, strict=version.strict_json)
+    digest = sha256(encode_checked(pdu, strict=version.strict_json)).digest()
     if version.event_ids is EventIds.CHOSEN:
-        unique = encode_base64(content_hash(pdu, version)[:18], url_safe=True)
-        pdu["event_id"] = f"${unique}:{server_of(sender)}"
-    pdu["hashes"] = {"sha256": encode_base64(content_hash(pdu, version))}
+        pdu["event_id"] = f"${encode_base64(digest[:18], url_safe=True)}:{server_of(sender)}"
+        digest = content_hash(pdu, version)
+    pdu["hashes"], pdu["signatures"] = {"sha256": encode_base64(digest)}, {}
     event, _ = check_pdu(pdu, version)
     # A member event may be signed by a second server too.
     signers = 2 if event.membership else 1
     allowance = signers * _SIGNATURE_ALLOWANCE_BYTES + len(sender) + (signers - 1) * 255
     if len(event.json) + allowance > MAX_EVENT_BYTES:
         raise too_large(f"An event may be at most {MAX_EVENT_BYTES} bytes once it is signed")
-    # It will be cached, and orjson's result holds on to a buffer many times its length.
-    event.json = bytes(memoryview(event.json))
     return event
 
 

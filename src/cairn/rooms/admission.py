@@ -4,6 +4,7 @@ Whatever may pause comes first, and leaves nothing behind but an outlier and unu
 Then one step gives the event its place.
 """
 
+from operator import attrgetter
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
@@ -14,7 +15,16 @@ from cairn.rooms import current, redactions
 from cairn.rooms.arrival import Arrival
 from cairn.rooms.event_store import LIVE, kind_of
 from cairn.rooms.head import Tip, save_head
-from cairn.rooms.model import Cursor, Entry, StateChange, StateVersion, Verdict
+from cairn.rooms.model import (
+    ACCEPTED,
+    REJECTED,
+    SOFT_FAILED,
+    Cursor,
+    Entry,
+    StateChange,
+    StateVersion,
+    Verdict,
+)
 from cairn.rooms.observers import on_event, on_gap_filled, on_gap_hidden
 from cairn.rooms.outline import is_plain
 from cairn.rooms.record import DISPLACED, KEPT, MARK, PLACED, REDACTED, UNSETTLED, Record
@@ -32,6 +42,7 @@ if TYPE_CHECKING:
 
 NEAR = 64
 """A cut finds children this close to their parents by reading on. Farther ones are noted."""
+_NUMBER = attrgetter("number")
 
 
 class Outcome(Struct, gc=False):
@@ -61,7 +72,7 @@ def store(room: "Room", arrival: Arrival) -> Record:
         # A message needs a number as new as its place, or a cut could take its body too soon.
         redacted_by = events.redacted_by(old.number)
         events.discard_message(old)
-    verdict = Verdict.REJECTED if arrival.verdict is Verdict.REJECTED else Verdict.ACCEPTED
+    verdict = REJECTED if arrival.verdict is REJECTED else ACCEPTED
     record = events.add(event, arrival.fingerprint, kind_of(event, verdict) | verdict)
     arrival.record = record
     if record.flags & KEPT:
@@ -85,9 +96,9 @@ def store_outlier(room: "Room", arrival: Arrival) -> Record:
 
 def admit(room: "Room", arrival: Arrival, moves_tips: bool = True, is_own: bool = False) -> Record:
     event, head = arrival.event, room.head
-    is_state = event.state_key is not None and arrival.verdict is not Verdict.REJECTED
+    is_state = event.state_key is not None and arrival.verdict is not REJECTED
     outcome = Outcome(arrival.before, _covered(room, arrival))
-    if moves_tips and arrival.verdict is Verdict.ACCEPTED:
+    if moves_tips and arrival.verdict is ACCEPTED:
         outcome.tips = [tip for tip in head.tips if tip.number not in outcome.covered]
         outcome.is_tip = not (outcome.tips and arrival.children and _has_heir(room, arrival))
     if outcome.is_tip and not outcome.tips and arrival.before == head.current:
@@ -110,9 +121,13 @@ def admit(room: "Room", arrival: Arrival, moves_tips: bool = True, is_own: bool 
 def _only_lags(room: "Room", arrival: Arrival, outcome: Outcome) -> bool:
     """Fill in the outcome, if the event's state and the other extremities' only lag."""
     event, lag = arrival.event, arrival.lag
-    states = [tip.state for tip in outcome.tips or ()]
-    if lag is None or room.lags.union(states, lag) != (room.head.current, 0):
+    if lag is None:
         return False
+    # If it replaces only its own parents, it has every step that the extremities lose with them.
+    if not (room.tips_only_lag and len(outcome.covered) == len(arrival.parents)):
+        states = [tip.state for tip in outcome.tips or ()]
+        if room.lags.union(states, lag) != (room.head.current, 0):
+            return False
     if event.state_key is not None:
         number = store(room, arrival).number
         if (after := room.lags.after_step(arrival.before, lag, event.key, number)) is None:
@@ -134,7 +149,7 @@ def _covered(room: "Room", arrival: Arrival) -> set[int]:
 
 def _has_heir(room: "Room", arrival: Arrival) -> bool:
     records = map(room.events.record, arrival.children)
-    return any(child is None or child.verdict is Verdict.ACCEPTED for child in records)
+    return any(child is None or child.verdict is ACCEPTED for child in records)
 
 
 def _resolve_tips(room: "Room", outcome: Outcome, staying: list[Tip]) -> None:
@@ -155,7 +170,7 @@ def commit(
 ) -> Record:
     """The one step that gives a stored event its place. It never pauses."""
     head, events = room.head, room.events
-    is_shown = arrival.verdict is Verdict.ACCEPTED
+    is_shown = arrival.verdict is ACCEPTED
     is_news = arrival.cursor is None and (is_shown or bool(arrival.absent_parents))
     if is_news or outcome.changes or outcome.target is not None:
         head.position = room.shard.next_position()
@@ -164,8 +179,11 @@ def commit(
     if record.number != head.last or record.number <= head.cut:
         slot = events.new_record(MARK)
     slot.current, slot.position = head.current, head.position
-    slot.flags |= 0 if outcome.target is None else UNSETTLED
-    record.flags = record.flags & ~3 | PLACED | _stored_verdict(arrival, record)
+    if outcome.target is not None:
+        slot.flags |= UNSETTLED
+    record.flags = record.flags & ~3 | PLACED
+    if not is_shown:
+        record.flags |= _stored_verdict(arrival, record)
     record.before, record.after = arrival.before, outcome.after
     cursor = _place(room, arrival, record, slot.number, outcome)
     events.save(record)
@@ -184,8 +202,8 @@ def commit(
 
 def _stored_verdict(arrival: Arrival, record: Record) -> Verdict:
     """States and auth chains may already rest on an outlier, so it is too late to reject it."""
-    if arrival.verdict is Verdict.REJECTED and record.flags & KEPT:
-        return Verdict.SOFT_FAILED
+    if arrival.verdict is REJECTED and record.flags & KEPT:
+        return SOFT_FAILED
     return arrival.verdict
 
 
@@ -195,7 +213,7 @@ def _move_tips(
     head, event = room.head, arrival.event
     if outcome.tips is None:
         watched = {tip.number for tip in (*head.tips, head.own_tip) if tip is not None}
-        if arrival.verdict is not Verdict.ACCEPTED and (behind := watched & outcome.covered):
+        if arrival.verdict is not ACCEPTED and (behind := watched & outcome.covered):
             COVERED.put(room.shard, room.events.key(number), pack_numbers(sorted(behind)))
         return []
     changes = current.apply(room, outcome.changes, room.event_id) if outcome.changes else []
@@ -207,7 +225,9 @@ def _move_tips(
     tip = Tip(number, event.event_id, event.depth, outcome.after)
     if outcome.is_tip:
         head.tips.append(tip)
-    if outcome.needs_resolver and 1 < len(head.tips) <= MAX_CITED_PARENTS and head.target is None:
+    if not outcome.needs_resolver:
+        room.lagging = head.tips, head.current
+    elif 1 < len(head.tips) <= MAX_CITED_PARENTS and head.target is None:
         room.resolvers.remember_tips(each.number for each in head.tips)
     if is_own or (head.own_tip is not None and head.own_tip.number in outcome.covered):
         head.own_tip = tip
@@ -215,8 +235,7 @@ def _move_tips(
 
 
 def _place(room: "Room", arrival: Arrival, record: Record, slot: int, outcome: Outcome) -> Cursor:
-    head, shard, key = room.head, room.shard, room.events.key
-    cursor = arrival.cursor
+    head, cursor = room.head, arrival.cursor
     if cursor is None:
         cursor, head.last_slot = slot.to_bytes(NUMBER_BYTES) + LIVE, slot
     room.order.place(record, cursor)
@@ -227,10 +246,10 @@ def _place(room: "Room", arrival: Arrival, record: Record, slot: int, outcome: O
     # A slot with no row here stands for its own event being the only extremity.
     is_usual = arrival.cursor is None and len(head.tips) == 1 and head.tips[0].number == slot
     if not is_usual and (arrival.cursor is None or outcome.tips is not None):
-        PAST_TIPS.put(shard, key(slot), pack_numbers([tip.number for tip in head.tips]))
+        PAST_TIPS.put(room.shard, room.events.key(slot), pack_numbers(map(_NUMBER, head.tips)))
     for parent in arrival.parents:
         if slot - parent.number > NEAR and not parent.flags & KEPT:
-            FAR_CHILDREN.put(shard, key(parent.number), slot.to_bytes(NUMBER_BYTES))
+            FAR_CHILDREN.put(room.shard, room.events.key(parent.number), pack_numbers([slot]))
     return cursor
 
 
@@ -240,8 +259,8 @@ def _announce(room: "Room", arrival: Arrival, record: Record, cursor: Cursor) ->
     if record.flags & (DISPLACED | REDACTED):
         entry = room.events.entry(record.number)
     else:
-        states = record.before, record.after
-        entry = Entry(event, record.number, Verdict.ACCEPTED, cursor, record.position, *states)
+        number, position = record.number, record.position
+        entry = Entry(event, number, ACCEPTED, cursor, position, record.before, record.after)
     if entry is None:
         return
     if event.redacts is not None:

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from typing import TYPE_CHECKING
 
+from lru import LRU
 from msgspec import Struct
 
 from cairn.protocol.auth import (
@@ -10,11 +11,12 @@ from cairn.protocol.auth import (
     check_against_auth_events,
     check_against_selection,
     check_against_state,
+    is_judged_by_sender,
 )
 from cairn.protocol.events import Event, StateLookup
 from cairn.protocol.names import CREATE, MEMBER, StateKey
 from cairn.rooms.ground import GROUND_KEYS
-from cairn.rooms.model import Cursor, StateVersion, Verdict
+from cairn.rooms.model import ACCEPTED, REJECTED, Cursor, StateVersion, Verdict
 from cairn.rooms.outline import outline
 from cairn.rooms.record import AUTH, KIND, PLACED, Record
 from cairn.rooms.resolution.lag import Lag, has_step
@@ -23,17 +25,21 @@ from cairn.rooms.schema import ANCHORS, PREFIX_BYTES
 if TYPE_CHECKING:
     from cairn.rooms.room import Room
 
+MAX_PRECEDENTS = 8192
+
 
 class Arrival(Struct, gc=False):
     event: Event
     fingerprint: bytes
     record: Record | None
     """Set once the event is stored, if only as an outlier."""
-    verdict: Verdict = Verdict.ACCEPTED
+    verdict: Verdict = ACCEPTED
     reason: str | None = None
     auth: dict[StateKey, int] = {}
     cites_current: bool = False
     """Its auth events are just those that the current state would give it."""
+    cited_since: StateVersion = 0
+    """If so, the trunk has had the member events among them since this version."""
     parents: list[Record] = []
     absent_parents: list[str] = []
     """Those that have no place here."""
@@ -50,6 +56,19 @@ class Arrival(Struct, gc=False):
             self.verdict, self.reason = verdict, reason
 
 
+class _Precedent(Struct, gc=False):
+    """A sender's last message, which cited the current state and was allowed by it."""
+
+    type: str
+    auth_events: tuple[str, ...]
+    auth: dict[StateKey, int]
+    since: StateVersion
+    """When the sender's member event became current."""
+
+
+_precedents: "LRU[tuple[int, str], _Precedent]" = LRU(MAX_PRECEDENTS)
+
+
 def identify(room: "Room", event: Event) -> Arrival | None:
     """None if the event, or in old room versions its ID, belongs to another room."""
     fingerprint = room.events.fingerprint(event.event_id)
@@ -63,8 +82,8 @@ def find_parents(
     room: "Room", arrival: Arrival, supplied: Mapping[str, StateVersion]
 ) -> set[StateVersion] | None:
     """The parents' states, or None if one of them is neither known nor supplied."""
-    states, is_complete = set(), True
-    for event_id in dict.fromkeys(arrival.event.prev_events):
+    states, is_complete, event_ids = set(), True, arrival.event.prev_events
+    for event_id in event_ids if len(event_ids) == 1 else dict.fromkeys(event_ids):
         record = room.events.find(event_id)
         if record is not None and record.flags & PLACED:
             arrival.parents.append(record)
@@ -79,7 +98,7 @@ def find_parents(
 
 
 def _state_after(room: "Room", record: Record) -> StateVersion:
-    for tip in room.head.tips:
+    for tip in reversed(room.head.tips):
         if tip.number == record.number:
             return tip.state
     return record.after
@@ -87,21 +106,42 @@ def _state_after(room: "Room", record: Record) -> StateVersion:
 
 def check_auth_events(room: "Room", arrival: Arrival) -> list[str]:
     """Judge the event by what it cites. Gives the auth events that are missing, if any are."""
-    event, cited = arrival.event, _cited_from_current(room, arrival)
+    event = arrival.event
+    is_usual = arrival.record is None and is_judged_by_sender(event, room.version)
+    speaker = room.ground.era, event.sender
+    if is_usual and _follows(room, arrival, _precedents.get(speaker)):
+        return []
+    cited = _cited_from_current(room, arrival)
     if arrival.cites_current:
         reason = check_against_selection(event, room.version, cited.get)
+        if is_usual and reason is None:
+            precedent = _Precedent(event.type, event.auth_events, arrival.auth, arrival.cited_since)
+            _precedents[speaker] = precedent
     elif isinstance(outcome := _check_other_citations(room, arrival, cited), list):
         return outcome
     else:
         reason = outcome
     if arrival.record is not None:
-        is_rejected = arrival.record.verdict is Verdict.REJECTED
+        is_rejected = arrival.record.verdict is REJECTED
         reason = "Its auth events do not allow it" if is_rejected else None
     elif event.type == CREATE and (room.head.create_id or event.state_key != ""):
         reason = "A room has only one create event"
     if reason is not None:
-        arrival.refuse(Verdict.REJECTED, reason)
+        arrival.refuse(REJECTED, reason)
     return []
+
+
+def _follows(room: "Room", arrival: Arrival, precedent: _Precedent | None) -> bool:
+    event = arrival.event
+    if (
+        precedent is None
+        or precedent.auth_events != event.auth_events
+        or precedent.type != event.type
+        or precedent.since != room.history.newest((MEMBER, event.sender)).since
+    ):
+        return False
+    arrival.auth, arrival.cites_current, arrival.cited_since = precedent.auth, True, precedent.since
+    return True
 
 
 def _check_other_citations(
@@ -137,6 +177,8 @@ def _cited_from_current(room: "Room", arrival: Arrival) -> dict[StateKey, Event]
             continue
         elif key[0] == MEMBER:
             found = outline(room.room_id, key[1], newest.membership, newest.event_id)
+            if newest.since > arrival.cited_since:
+                arrival.cited_since = newest.since
         else:
             found = room.events.event(number)
         if found is not None and found.event_id in event.auth_events:
@@ -152,7 +194,7 @@ def check_state(room: "Room", arrival: Arrival, state: StateVersion, otherwise: 
     is_same = arrival.cites_current and (
         state == room.head.current or (state == arrival.before and _has_caught_up(room, arrival))
     )
-    if not is_same and arrival.verdict is Verdict.ACCEPTED:
+    if not is_same and arrival.verdict is ACCEPTED:
         reason = check_against_state(arrival.event, room.version, authorities(room, state))
         arrival.refuse(otherwise, reason)
 
@@ -161,6 +203,8 @@ def _has_caught_up(room: "Room", arrival: Arrival) -> bool:
     """Whether the state before it lags only under keys that do not bear on it."""
     if (lag := arrival.lag) is None:
         return False
+    if arrival.cited_since <= lag[0]:
+        return True
     for key in arrival.auth:
         if key[0] == MEMBER and not has_step(lag, room.history.newest(key).since):
             return False

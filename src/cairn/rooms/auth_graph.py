@@ -11,6 +11,7 @@ from copy import copy
 from functools import cache
 
 import msgspec
+from lru import LRU
 from msgspec import Struct
 
 from cairn.cluster.shard import Shard
@@ -41,8 +42,8 @@ class Node(Struct, array_like=True, gc=False):
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Node).decode
 _nodes: Cache[int, Node] = Cache(12 << 20, lambda node: 400 + len(node.key[0]) + len(node.key[1]))
-_counts: Cache[int, int] = Cache(40_000)
-_cited_keys: Cache[tuple[int, StateKey], bool] = Cache(20_000)
+_counts: "LRU[int, int]" = LRU(30_000)
+_cited_keys: "LRU[tuple[int, StateKey], bool]" = LRU(15_000)
 
 
 class AuthGraph:
@@ -83,7 +84,7 @@ class AuthGraph:
         if count is None:
             data = CITATIONS.get(self._shard, self._prefix + number.to_bytes(8))
             count = USUAL_COUNT if data is None else int.from_bytes(data)
-            _counts.put(self._owner + number, count)
+            _counts[self._owner + number] = count
         return count
 
     def unusual_counts(self, first: int, last: int) -> dict[int, int]:
@@ -97,7 +98,7 @@ class AuthGraph:
         is_cited = _cited_keys.get((self._owner, key))
         if is_cited is None:
             is_cited = CITED_ACROSS.get(self._shard, self._prefix + key_of(*key)) is not None
-            _cited_keys.put((self._owner, key), is_cited)
+            _cited_keys[self._owner, key] = is_cited
         return is_cited
 
     def closure(self, numbers: Iterable[int], floor: int = 0) -> list[int]:
@@ -119,7 +120,7 @@ class AuthGraph:
         for cited_key in auth:
             if cited_key != key and not self.is_cited_across(cited_key):
                 CITED_ACROSS.put(self._shard, self._prefix + key_of(*cited_key), b"\1")
-                _cited_keys.put((self._owner, cited_key), True)
+                _cited_keys[self._owner, cited_key] = True
                 newly_cited.append(cited_key)
         node = Node(
             key,
@@ -172,4 +173,4 @@ class AuthGraph:
             CITATIONS.delete(self._shard, key)
         else:
             CITATIONS.put(self._shard, key, count.to_bytes(4))
-        _counts.put(self._owner + number, count)
+        _counts[self._owner + number] = count

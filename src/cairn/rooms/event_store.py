@@ -6,6 +6,8 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator
 from hashlib import blake2b
 
+from lru import LRU
+
 from cairn.cluster.shard import Shard
 from cairn.cluster.tables import PAGE_ROWS
 from cairn.protocol.events import Event, compute_event_id, load_event
@@ -15,7 +17,7 @@ from cairn.rooms import schema
 from cairn.rooms.cache import Cache, new_owner
 from cairn.rooms.head import Head
 from cairn.rooms.horizon import HORIZONS
-from cairn.rooms.model import Cursor, Entry, StateVersion, Verdict
+from cairn.rooms.model import REJECTED, Cursor, Entry, StateVersion, Verdict
 from cairn.rooms.packs.abridging import abridge
 from cairn.rooms.record import (
     AUTH,
@@ -43,8 +45,8 @@ _AUTH_TYPES = AUTH_TYPES | {HISTORY_VISIBILITY}
 
 
 _events: Cache[int, Event] = Cache(24 << 20, lambda event: len(event.json) + 900)
-_records: Cache[int, Record] = Cache(40_000)
-_numbers: Cache[tuple[int, str], int] = Cache(30_000)
+_records: "LRU[int, Record]" = LRU(30_000)
+_numbers: "LRU[tuple[int, str], int]" = LRU(22_000)
 
 
 class MissingEventError(RuntimeError):
@@ -79,7 +81,7 @@ class Anchors:
 
 
 def kind_of(event: Event, verdict: Verdict) -> int:
-    if event.state_key is None or verdict is Verdict.REJECTED:
+    if event.state_key is None or verdict is REJECTED:
         return MESSAGE
     return AUTH if event.type in _AUTH_TYPES else OTHER
 
@@ -115,7 +117,7 @@ class EventStore:
         record = self.anchored(schema.ANCHORS.get(self._shard, self.fingerprint(event_id)))
         # Only a state event is sure to keep its number while this read was suspended.
         if record is not None and record.flags & KEPT:
-            _numbers.put((self._owner, event_id), record.number)
+            _numbers[self._owner, event_id] = record.number
         return record
 
     def anchored(self, anchor: bytes | None) -> Record | None:
@@ -149,7 +151,7 @@ class EventStore:
             if data is None:
                 return None
             record = decode_record(number, data)
-            _records.put(self._owner + number, record)
+            _records[self._owner + number] = record
         return record if number > self._head.horizon or record.flags & KEPT else None
 
     def kept_record(self, number: int) -> Record:
@@ -287,7 +289,7 @@ class EventStore:
         schema.ANCHORS.put(shard, fingerprint, place + (b"\1" if is_kept else b"\0"))
         _BODIES[flags & KIND].put(shard, self._prefix + number.to_bytes(8), self._body(event))
         _events.put(self._owner + number, event)
-        _numbers.put((self._owner, event.event_id), number)
+        _numbers[self._owner, event.event_id] = number
         if is_kept:
             head.state_bytes += len(event.json)
         else:
@@ -302,7 +304,7 @@ class EventStore:
 
     def save(self, record: Record) -> None:
         schema.RECORDS.put(self._shard, self._prefix + record.number.to_bytes(8), record.encode())
-        _records.put(self._owner + record.number, record)
+        _records[self._owner + record.number] = record
 
     def replace_body(self, record: Record, event: Event) -> None:
         """Overwrite a body that we hold, so that the old bytes leave the disk."""

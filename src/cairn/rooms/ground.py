@@ -7,6 +7,7 @@ from msgspec import Struct
 from cairn.protocol import names
 from cairn.protocol.events import Event
 from cairn.protocol.names import StateKey
+from cairn.rooms.cache import new_owner
 from cairn.rooms.event_store import EventStore
 from cairn.rooms.history import StateHistory
 
@@ -38,10 +39,11 @@ class Ground(dict[StateKey, Held]):
     def __init__(self, events: EventStore, history: StateHistory) -> None:
         self._events = events
         self._history = history
-        self._changes = 0
+        self.era = new_owner()
+        """Stands for these events, as they are now, in the process's caches."""
 
     def forget(self) -> None:
-        self._changes += 1
+        self.era = new_owner()
         self._events.held.clear()
         self.clear()
 
@@ -50,9 +52,9 @@ class Ground(dict[StateKey, Held]):
 
     def __missing__(self, key: StateKey) -> Held:
         while True:
-            changes, number = self._changes, self._history.newest(key).number
+            era, number = self.era, self._history.newest(key).number
             held = Held(number, self._events.event_of_type(key[0], number) if number else None)
-            if changes == self._changes:
+            if era == self.era:
                 self[key] = held
                 if held.event is not None:
                     self._events.held[number] = held.event

@@ -13,6 +13,7 @@ from collections.abc import Callable, Collection, Iterator, Mapping
 from itertools import chain, groupby, islice
 from operator import itemgetter
 
+from lru import LRU
 from msgspec import Struct
 
 from cairn.cluster.shard import Shard
@@ -71,8 +72,8 @@ class _Line:
 
 
 _lines: Cache[int, _Line] = Cache(8 << 20, _Line.weight)
-_recent_changes: Cache[int, list[int]] = Cache(20_000)
-_newest: Cache[tuple[int, StateKey], Newest] = Cache(60_000)
+_recent_changes: "LRU[int, list[int]]" = LRU(15_000)
+_newest: "LRU[tuple[int, StateKey], Newest]" = LRU(45_000)
 
 
 class StateHistory:
@@ -112,7 +113,7 @@ class StateHistory:
                 number, since = _VALUE.unpack_from(data)
                 membership, event_id = _MEMBERSHIPS[data[_VALUE.size]], data[_VALUE.size + 1 :]
                 newest = Newest(number, since, membership, event_id.decode())
-            _newest.put((self.owner, key), newest)
+            _newest[self.owner, key] = newest
         return newest
 
     def newest_name(self, key: StateKey) -> tuple[int, str]:
@@ -280,7 +281,7 @@ class StateHistory:
                 SUPERSEDED.put(shard, row_key + version.to_bytes(4), value)
             summary = b"%c%b" % (_MEMBERSHIPS.index(membership), new.event_id.encode())
             CURRENT.put(shard, row_key, _VALUE.pack(number, version) + summary)
-            _newest.put((self.owner, key), new)
+            _newest[self.owner, key] = new
             applied.append(StateChange(key, old.number, number, old.membership, membership))
         numbers = [number for change in applied for number in (change.old, change.new)]
         self._save_changes(version, numbers)
@@ -336,7 +337,7 @@ class StateHistory:
             self._line(version).end = version
         CHANGES.put(self._shard, self._key(version), pack_numbers(numbers))
         if len(numbers) <= _FEW_NUMBERS:
-            _recent_changes.put(self.owner + version, numbers)
+            _recent_changes[self.owner + version] = numbers
 
     def _branch(self, parent: StateVersion) -> StateVersion:
         self._head.lines += 1

@@ -7,7 +7,16 @@ from typing import TYPE_CHECKING
 from cairn.protocol.events import Event
 from cairn.rooms.admission import admit, store_outlier
 from cairn.rooms.arrival import Arrival, check_auth_events, check_state, find_parents, identify
-from cairn.rooms.model import START, Cursor, Missing, Received, StateVersion, Verdict
+from cairn.rooms.model import (
+    ACCEPTED,
+    REJECTED,
+    SOFT_FAILED,
+    START,
+    Cursor,
+    Missing,
+    Received,
+    StateVersion,
+)
 from cairn.rooms.record import PLACED
 from cairn.rooms.restored import reconsider
 from cairn.rooms.settling import settle
@@ -31,10 +40,11 @@ def receive(
     if not isinstance(arrival, Arrival):
         return arrival
     if arrival.before != room.head.current:
-        check_state(room, arrival, _state_for_soft_failure(room, arrival), Verdict.SOFT_FAILED)
+        if arrival.absent_parents or not arrival.cites_current:
+            check_state(room, arrival, _state_for_soft_failure(room, arrival), SOFT_FAILED)
         if arrival.lag is None:
             room.resolvers.note_state_before(arrival.before)
-    if is_own and arrival.verdict is not Verdict.ACCEPTED:
+    if is_own and arrival.verdict is not ACCEPTED:
         return Received(arrival.verdict, 0, arrival.reason)
     if arrival.children:
         _take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
@@ -92,7 +102,7 @@ def missing_for(room: "Room", events: Sequence[Event]) -> Missing:
 def _add_outlier(room: "Room", event: Event) -> Received | Missing:
     arrival = identify(room, event)
     if arrival is None:
-        return Received(Verdict.REJECTED, 0, _FOREIGN)
+        return Received(REJECTED, 0, _FOREIGN)
     if arrival.record is not None:
         return Received(arrival.record.verdict, arrival.record.number, None, True)
     if missing := check_auth_events(room, arrival):
@@ -104,7 +114,7 @@ def _judge(room: "Room", event: Event, supplied: States) -> Arrival | Received |
     """Check an event against its auth events and the state before it. Stores no event."""
     arrival = identify(room, event)
     if arrival is None:
-        return Received(Verdict.REJECTED, 0, _FOREIGN)
+        return Received(REJECTED, 0, _FOREIGN)
     if (record := arrival.record) is not None and record.flags & PLACED:
         return Received(record.verdict, record.number, None, True)
     states = find_parents(room, arrival, supplied)
@@ -114,8 +124,8 @@ def _judge(room: "Room", event: Event, supplied: States) -> Arrival | Received |
             [each for each in arrival.absent_parents if each not in supplied], missing_auth
         )
     _find_state_before(room, arrival, states)
-    if arrival.verdict is Verdict.ACCEPTED:
-        check_state(room, arrival, arrival.before, Verdict.REJECTED)
+    if arrival.verdict is ACCEPTED:
+        check_state(room, arrival, arrival.before, REJECTED)
         if arrival.reason is not None:
             reconsider(room, arrival)
     if room.head.gaps:
@@ -147,7 +157,7 @@ def state_before(room: "Room", states: set[StateVersion]) -> StateVersion:
 
 def _state_for_soft_failure(room: "Room", arrival: Arrival) -> StateVersion:
     """Across a gap our own state may be the stale one, so the sender's counts too."""
-    if not arrival.absent_parents or arrival.verdict is not Verdict.ACCEPTED:
+    if not arrival.absent_parents or arrival.verdict is not ACCEPTED:
         return room.head.current
     return state_before(room, {arrival.before, *(tip.state for tip in room.head.tips)})
 

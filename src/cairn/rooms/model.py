@@ -30,6 +30,10 @@ class Verdict(enum.IntEnum):
     REJECTED = 2
 
 
+ACCEPTED, SOFT_FAILED, REJECTED = Verdict
+"""For the path of every event, as reading a member from an enum is slow."""
+
+
 class Entry(Struct, gc=False):
     """An event whose body we hold, and what the room knows about it."""
 

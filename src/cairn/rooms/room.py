@@ -23,7 +23,7 @@ from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.compaction import pins
 from cairn.rooms.event_store import EventStore
 from cairn.rooms.ground import GROUND_KEYS, Ground
-from cairn.rooms.head import Head
+from cairn.rooms.head import Head, Tip
 from cairn.rooms.history import StateHistory
 from cairn.rooms.model import (
     START,
@@ -62,6 +62,8 @@ class Room:
         self.head = head
         self.forked_s = 0
         """How long the extremities have been seen to disagree about the state."""
+        self.lagging: tuple[list[Tip], StateVersion] | None = None
+        """As of when `tips_only_lag` last became true. Whatever edits a tip's state clears it."""
         self.events = EventStore(shard, prefix, head)
         self.graph = AuthGraph(shard, prefix)
         self.history = StateHistory(shard, prefix, head, self.graph)
@@ -95,6 +97,12 @@ class Room:
     def is_settled(self) -> bool:
         """False only for observers and lock holders, in the middle of a large change of state."""
         return self.head.target is None
+
+    @property
+    def tips_only_lag(self) -> bool:
+        """Known of the extremities: each state only lags, and together they have every step."""
+        known = self.lagging
+        return known is not None and known[0] is self.head.tips and known[1] == self.head.current
 
     @property
     def checkpoint(self) -> Checkpoint | None:

@@ -5,6 +5,9 @@ that were written together stay together, and a cut is a range of keys. What gro
 sealed into the vault. What follows the current state stays in the engine.
 """
 
+from collections.abc import Iterable
+from itertools import repeat
+
 from cairn.cluster.sealed import SealedTable
 from cairn.cluster.tables import Keep, Retention, Table
 from cairn.rooms.horizon import dead_anchors, dead_records
@@ -13,6 +16,7 @@ from cairn.rooms.packs import EVENTS
 PREFIX_BYTES = 4
 NUMBER_BYTES = 5
 """In values and cursors."""
+_WIDTHS = repeat(NUMBER_BYTES)
 
 _ROOM = Retention(Keep.FLOOR, "A row for each room.")
 _MEMBER = Retention(Keep.FLOOR, "At most a row for each entry of a room's current state.")
@@ -68,8 +72,8 @@ MOVES = Table(53, "moves in the timeline", _HORIZON)
 """By event number: for each move, how many the room had had before it, and the cursor it left."""
 
 
-def pack_numbers(numbers: list[int]) -> bytes:
-    return b"".join([number.to_bytes(NUMBER_BYTES) for number in numbers])
+def pack_numbers(numbers: Iterable[int]) -> bytes:
+    return b"".join(map(int.to_bytes, numbers, _WIDTHS))
 
 
 def unpack_numbers(data: bytes | None) -> list[int]:

@@ -73,13 +73,8 @@ class Tree:
         self._number = next(_tree_numbers)
         self._loading: dict[tuple[object, str, int], asyncio.Task[Any]] = {}
 
-    def write(self, key: bytes, value: bytes | None) -> None:
-        if value is not None:
-            stored: bytes | None = PRESENT + value
-        else:
-            stored = DELETED if self.has_sealed_rows() else None
-        self.shard.store.set(self.shape.prefix + key, stored)
-        self.hot_bytes += len(key) + len(stored or b"")
+    def write(self, key: bytes, stored: bytes | None) -> None:
+        self.hot_bytes += self.shard.store.set(self.shape.prefix + key, stored)
         self.write_count += 1
         if self.sealing is not None:
             self.sealing.rewritten.add(key)

@@ -6,7 +6,7 @@ from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.rooms.actions import transactions
-from cairn.rooms.client.own_events import sent_from
+from cairn.rooms.client.own_events import send_from
 from cairn.rooms.model import Found
 from cairn.rooms.registry import open_room
 from cairn.rooms.relations.reading import check_relation
@@ -34,8 +34,7 @@ def send_message(
         if type == names.REDACTION:
             _check_redaction(room, sender, fields)
         check_relation(room, sender, type, fields)
-        with sent_from(room, device_id, txn_id):
-            event_id = room.send(sender, type, fields).event.event_id
+        event_id = send_from(room, (device_id, txn_id), sender, type, fields).event.event_id
         transactions.remember(shard, transaction, event_id)
         return event_id
 

@@ -18,6 +18,7 @@ from cairn.rooms.model import Entry, Found
 from cairn.rooms.room import Room
 
 MAX_MENTIONS = 200
+MENTIONS = b'"m.mentions":{"'
 _PLAIN_LEVELS = {"m.room.message": NOTIFY, "m.room.encrypted": NOTIFY, names.MEMBER: SILENT}
 _NOBODY = "@"
 
@@ -27,8 +28,8 @@ def alert_of(room: Room, entry: Entry) -> Alert:
     alert = Alert(entry.position, entry.number, event.sender, SILENT, room.member_count("join"))
     json, level = event.json, _PLAIN_LEVELS.get(event.type)
     # Most events need no parsing: canonical JSON can spell these names in only one way.
-    if level is not None and not (
-        b'"m.mentions":{"' in json or b'"rel_type"' in json or b'"m.notice"' in json
+    if level is not None and (
+        json.find(MENTIONS) == json.find(b'"rel_type"') == json.find(b'"m.notice"') == -1
     ):
         alert.level = level
         return alert

@@ -8,7 +8,7 @@ from cairn.cluster.shard import now_ms
 from cairn.protocol import names
 from cairn.protocol.client_format import gist_of
 from cairn.protocol.names import StateKey
-from cairn.rooms.client.alerts import alert_of, may_highlight
+from cairn.rooms.client.alerts import MENTIONS, alert_of, may_highlight
 from cairn.rooms.client.cards import card_of
 from cairn.rooms.client.gists import keep_gist
 from cairn.rooms.client.own_events import Transaction, claim_transaction
@@ -29,6 +29,7 @@ from cairn.rooms.room import Room
 from cairn.rooms.schema import GAPS
 
 MAX_CORRECTIONS = 64
+_OPEN = ("shared", "world_readable")
 
 
 @on_state_change
@@ -69,7 +70,7 @@ def _correct(room: Room, key: StateKey, number: int) -> None:
 def _publish_event(room: Room, entry: Entry) -> None:
     shard, event = room.shard, entry.event
     transaction = claim_transaction(room, entry)
-    if not ROOM.is_followed(shard, room.room_id) and b'"m.mentions":{"' not in event.json:
+    if not ROOM.is_followed(shard, room.room_id) and event.json.find(MENTIONS) < 0:
         return
     if may_highlight(alert := alert_of(room, entry)):
         remember_mentions(room, alert)
@@ -93,7 +94,7 @@ def _is_plain(room: Room, entry: Entry) -> bool:
         return False
     return (
         entry.state_after == head.current
-        or visibility_at(room, before) in ("shared", "world_readable")
+        or visibility_at(room, None if room.tips_only_lag else before) in _OPEN
         or before == room.state_at(entry.position - 1)
     )
 

@@ -1,11 +1,9 @@
 """Which device sent an event, so that it can match the event with its local echo."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
-
 from cairn.cluster.operations import job
 from cairn.cluster.shard import Shard, now_ms
 from cairn.cluster.tables import Keep, Records, Retention
+from cairn.protocol.canonical import JsonObject
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
 
@@ -25,13 +23,14 @@ class _Sending:
         self.by_room: dict[str, Transaction] = {}
 
 
-@contextmanager
-def sent_from(room: Room, device_id: str, transaction_id: str) -> Iterator[None]:
-    """Put this around one `room.send`, inside `room.writing()`."""
+def send_from(
+    room: Room, transaction: Transaction, sender: str, type: str, content: JsonObject
+) -> Entry:
+    """Like `room.send`, for a device that will look for its local echo."""
     sending = room.shard.local(_Sending).by_room
-    sending[room.room_id] = (device_id, transaction_id)
+    sending[room.room_id] = transaction
     try:
-        yield
+        return room.send(sender, type, content)
     finally:
         sending.pop(room.room_id, None)
 

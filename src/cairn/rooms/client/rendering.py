@@ -113,4 +113,4 @@ def raw_content(event: Event) -> msgspec.Raw:
 
 
 def has_url(event: Event) -> bool:
-    return b'"url":' in event.json and isinstance(event.content.get("url"), str)
+    return event.json.find(b'"url":') >= 0 and isinstance(event.content.get("url"), str)

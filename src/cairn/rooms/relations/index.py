@@ -71,7 +71,7 @@ _decode_bundle = msgspec.msgpack.Decoder(Bundle).decode
 
 
 def relation_of(event: Event) -> Relation | None:
-    return relation_in(event.content) if b'"m.relates_to":' in event.json else None
+    return relation_in(event.content) if event.json.find(b'"m.relates_to":') >= 0 else None
 
 
 def relation_in(content: dict[str, object]) -> Relation | None:

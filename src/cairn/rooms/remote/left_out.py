@@ -142,6 +142,7 @@ def _add_to_state(room: Room, entries: dict[StateKey, int]) -> None:
     head.target = equal[0] if equal else derive(room.current, changes)
     for tip in head.tips:
         tip.state = states[tip.state]
+    room.lagging = None
     save_head(room.shard, room.prefix, head)
     settle(room)
     if 1 < len(head.tips) <= MAX_CITED_PARENTS:

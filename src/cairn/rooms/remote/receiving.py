@@ -162,7 +162,8 @@ def _receive(shard: Shard, room: Room | None, origin: str, event: Event) -> str 
     outcome = verdict_on(room, event)
     if isinstance(outcome, Missing):
         return _hold_unless_stuck(room, origin, event, outcome)
-    release_children(room, event.event_id)
+    if inbox.backlogs:
+        release_children(room, event.event_id)
     return None if outcome.number else outcome.reason
 
 

@@ -15,7 +15,7 @@ def joined_servers(shard: Shard, room_id: str) -> list[str]:
 
 
 def is_allowed(room: Room, server: str) -> bool:
-    return server_allowed(room.state_event(SERVER_ACL_KEY), server)
+    return server_allowed(room.ground[SERVER_ACL_KEY].event, server)
 
 
 def check_acl(room: Room, server: str) -> None:

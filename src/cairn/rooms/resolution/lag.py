@@ -17,11 +17,13 @@ the resolution is the union of the steps. That holds for resolution 2 and 2.1.
 
 from collections.abc import Iterable
 
+from lru import LRU
+
 from cairn.cluster.shard import Shard
 from cairn.protocol.names import CREATE_KEY, JOIN_RULES_KEY, POWER_LEVELS_KEY, StateKey
 from cairn.protocol.versions import Resolution, RoomVersion
 from cairn.rooms.auth_graph import AuthGraph
-from cairn.rooms.cache import Cache, new_owner
+from cairn.rooms.cache import new_owner
 from cairn.rooms.history import LAST_TRUNK_VERSION, StateHistory
 from cairn.rooms.model import StateVersion
 
@@ -33,8 +35,8 @@ Lag = tuple[StateVersion, int]
 """A trunk version, and a bit for each later step that the state has too. The lowest bit is 0."""
 
 _UNRECOGNISED: Lag = (-1, 0)
-_lags: Cache[int, Lag] = Cache(20_000)
-_names: Cache[tuple[int, Lag], StateVersion] = Cache(4096)
+_lags: "LRU[int, Lag]" = LRU(15_000)
+_names: "LRU[tuple[int, Lag], StateVersion]" = LRU(3000)
 
 
 def has_step(lag: Lag, version: StateVersion) -> bool:
@@ -102,8 +104,8 @@ class Lags:
         # Reversed, each pair swaps its old and new events, and the last step is undone first.
         parent, numbers = (top, numbers[::-1]) if is_undone else (floor, numbers)
         version = self._history.extend(parent, numbers)
-        _names.put((self._owner, lag), version)
-        _lags.put(self._owner + version, lag)
+        _names[self._owner, lag] = version
+        _lags[self._owner + version] = lag
         return version
 
     def after_step(
@@ -119,10 +121,10 @@ class Lags:
         if floor == current:
             return current + 1
         if not history.can_extend(before):
-            _names.put((self._owner, lag), 0)
+            _names[self._owner, lag] = 0
             before = self.name(lag)
         version = history.extend(before, [old.number, number])
-        _lags.put(self._owner + version, (floor, steps | 1 << (current - floor)))
+        _lags[self._owner + version] = (floor, steps | 1 << (current - floor))
         return version
 
     def _has_only_steps_after(self, floor: StateVersion) -> bool:
@@ -167,7 +169,7 @@ class Lags:
         history, lag = self._history, _UNRECOGNISED
         if self._applies and history.distance(history.current, state) <= MAX_RECOGNISED_DISTANCE:
             lag = self._undo(dict(history.difference(history.current, state).values()))
-        _lags.put(self._owner + state, lag)
+        _lags[self._owner + state] = lag
         return lag
 
     def _undo(self, wanted: dict[int, int]) -> Lag:

@@ -1,0 +1,78 @@
+"""A speaker's last message spares the next its authorisation, and must never change a verdict."""
+
+from copy import deepcopy
+
+import pytest
+
+from cairn.rooms import arrival
+from cairn.rooms.model import ACCEPTED, REJECTED, SOFT_FAILED
+from tests.rooms.room_rig import ADA, Branch, new_room, receive
+
+GUEST = "@guest:other.test"
+LEVELS = "m.room.power_levels"
+
+
+def verdict(room, event):
+    return receive(room, event)[0].verdict
+
+
+def with_a_speaker(shard, version="12", **levels):
+    room = new_room(shard, version)
+    branch, users = Branch(room), {} if version == "12" else {ADA: 100}
+    receive(room, branch.event(ADA, LEVELS, {"users": users, **levels}, ""), branch.member(GUEST))
+    assert verdict(room, branch.say(GUEST)) is ACCEPTED
+    return room, branch
+
+
+def copy_of(branch):
+    return deepcopy(branch, {id(branch.version): branch.version})
+
+
+def test_the_rules_are_not_asked_again(on_shard, monkeypatch):
+    def work(shard):
+        room, branch = with_a_speaker(shard)
+        monkeypatch.setattr(arrival, "check_against_selection", lambda *_: "asked")
+        assert verdict(room, branch.say(GUEST)) is ACCEPTED
+        assert verdict(room, branch.say(ADA)) is REJECTED
+
+    on_shard(work)
+
+
+@pytest.mark.parametrize("change", ["ban", "mute"])
+def test_a_speaker_who_has_lost_the_right_gains_nothing_by_citing_the_past(on_shard, change):
+    def work(shard):
+        room, branch = with_a_speaker(shard)
+        unaware, pretending = copy_of(branch), copy_of(branch)
+        if change == "ban":
+            receive(room, branch.member(GUEST, "ban", ADA))
+        else:
+            receive(room, branch.event(ADA, LEVELS, {"events_default": 1}, ""))
+        pretending.parents = branch.parents
+        assert verdict(room, unaware.say(GUEST)) is SOFT_FAILED
+        assert verdict(room, pretending.say(GUEST)) is REJECTED
+
+    on_shard(work)
+
+
+def test_other_citations_types_and_state_are_judged_afresh(on_shard):
+    def work(shard):
+        room, branch = with_a_speaker(shard, events={"m.sticker": 1})
+        assert verdict(room, copy_of(branch).event(GUEST, "m.sticker", {})) is REJECTED
+        assert verdict(room, copy_of(branch).event(GUEST, "m.sticker", {})) is REJECTED
+        assert verdict(room, copy_of(branch).event(GUEST, "m.room.message", {}, "")) is REJECTED
+        del branch.state["m.room.member", GUEST]
+        assert verdict(room, branch.say(GUEST)) is REJECTED
+
+    on_shard(work)
+
+
+def test_a_message_from_before_the_join_is_rejected(on_shard):
+    def work(shard):
+        room = new_room(shard)
+        branch = Branch(room)
+        before = branch.parents
+        receive(room, branch.member(GUEST), branch.say(GUEST))
+        branch.parents = before
+        assert verdict(room, branch.say(GUEST)) is REJECTED
+
+    on_shard(work)
