@@ -19,7 +19,7 @@ transactions would cost a worker its lease. We found this by reading, not by see
 We had raised the young generation's threshold to 50,000, to collect less often. Collections of that *youngest*
 generation then took 50 to 100 ms. Python counts allocations less frees, and a full cache frees as much as it
 takes, so the generation grew far past its threshold. Shard workers now collect five times a second by the clock.
-In the runs since, none took more than 25 ms. A full collection runs every half hour; its length was not measured.
+In the runs since, none took more than 25 ms. A full collection runs every half hour; [it takes 0.3 to 0.4 s](what-grew-with-age.md#smaller-growth).
 
 Collecting still cost 7% under `everyday`, and we had assumed that nothing on that path makes cycles. It made 28
 objects an event, because a commit's callback referred to its batch. A batch that was in flight at a collection
