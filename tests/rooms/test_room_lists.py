@@ -10,7 +10,7 @@ from cairn.cluster.sealed.rewriting import seal
 from cairn.protocol.client_format import client_json
 from cairn.protocol.events import redact_event
 from cairn.rooms import event_store
-from cairn.rooms.client import listing, state_pages
+from cairn.rooms.client import listing, state_pages, stretch
 from cairn.rooms.client.catch_up import Question, Want, catch_up
 from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import View, Viewer
@@ -193,6 +193,52 @@ def test_a_first_sync_has_every_member_that_its_filter_allows(on_shard):
             (news,) = catch_up(shard, 0, question).joined
             shown = [event for event in events if event.sender not in wanted.not_senders]
             assert sorted(news.state) == sorted(client_json(e, with_room_id=False) for e in shown)
+
+    on_shard(work)
+
+
+def gap_in(room, wanted, limit=3):
+    """Ada's sync across 300 joins, a widget and a ban, with the events that entered the state."""
+    since, before, branch = room.position, one_by_one(room, room.current), Branch(room)
+    receive(room, branch.event(ADA, "org.example.widget", {}, ""))
+    receive(room, *(branch.member(user) for user in USERS[:300]))
+    receive(room, branch.member(USERS[0], "ban", ADA), *(branch.say(USERS[1]) for _ in "abc"))
+    want = Want(room.room_id, standing_of(room, ADA).position)
+    question = Question(Viewer(ADA), [View(limit, state=wanted)], [want], since)
+    (news,) = catch_up(room.shard, 0, question).joined
+    return news, [event for event in one_by_one(room, room.current) if event not in before]
+
+
+@pytest.mark.parametrize("limit", [3, 6])
+@pytest.mark.parametrize(
+    "wanted",
+    [EventFilter(), EventFilter(lazy_load_members=True), EventFilter(not_types=("org.*",))],
+)
+def test_a_long_gap_gives_each_change_once(on_shard, wanted, limit):
+    def work(shard):
+        news, entered = gap_in(new_room(shard), wanted, limit)
+        shown = parsed([*news.state, *news.members.values(), *news.timeline])
+        state = {(e["type"], e["state_key"]): e["event_id"] for e in shown if "state_key" in e}
+        state.pop((MEMBER, ADA), None)
+        assert state == {e.key: e.event_id for e in entered if wanted.allows_type(e.type)}
+        assert len({event["event_id"] for event in shown}) == len(shown)
+        assert news.summary.joined == 300
+
+    on_shard(work)
+
+
+@pytest.mark.parametrize("most", [200, 100], ids=["counted", "known from the distance"])
+def test_too_many_changes_of_members_still_bring_the_new_count(on_shard, monkeypatch, most):
+    monkeypatch.setattr(stretch, "MAX_LAZY_MEMBER_CHANGES", most)
+
+    def work(shard):
+        room = new_room(shard)
+        with room.writing():
+            room.send(ADA, "m.room.name", {"name": "Hall"}, "")
+        news, _ = gap_in(room, EventFilter(lazy_load_members=True))
+        assert [event["type"] for event in parsed(news.state)] == ["org.example.widget"]
+        assert [event["state_key"] for event in parsed(news.members.values())] == [USERS[1]]
+        assert (news.is_limited, news.summary.joined) == (True, 300)
 
     on_shard(work)
 

@@ -51,6 +51,8 @@ class Newest(Struct, gc=False):
     previous: int = 0
     previous_since: StateVersion = LAST_TRUNK_VERSION
     """The value before, if it was replaced lately. Most reads of the past want that one."""
+    unset_from: StateVersion = LAST_TRUNK_VERSION
+    """A version from which the key has been found to have had no value until this one."""
 
 
 _NEVER_SET = Newest(0, 0, None, "")
@@ -103,7 +105,7 @@ class StateHistory:
             return newest.number
         if newest.previous_since <= version:
             return newest.previous
-        return self._superseded(key_of(*key), version)
+        return 0 if newest.unset_from <= version else self._earlier(key, version, newest)
 
     def newest(self, key: StateKey) -> Newest:
         newest = _newest.get((self.owner, key))
@@ -349,11 +351,20 @@ class StateHistory:
 
     # The trunk.
 
+    def _earlier(self, key: StateKey, version: StateVersion, newest: Newest) -> int:
+        value = self._superseded_after(key_of(*key), version)
+        if value is _ABSENT:
+            newest.unset_from = version
+        return value[0] if value[1] <= version else 0
+
     def _superseded(self, packed_key: bytes, version: StateVersion) -> int:
+        number, since = self._superseded_after(packed_key, version)
+        return number if since <= version else 0
+
+    def _superseded_after(self, packed_key: bytes, version: StateVersion) -> tuple[int, int]:
         stem = self._prefix + packed_key
         rows = SUPERSEDED.scan(self._shard, stem + (version + 1).to_bytes(4), prefix_end(stem), 1)
-        number, since = _VALUE.unpack(rows[0][1]) if rows else _ABSENT
-        return number if since <= version else 0
+        return _VALUE.unpack(rows[0][1]) if rows else _ABSENT
 
     def _trunk_items(
         self, version: StateVersion, type: str | None, skip_members: bool, after: StateKey | None

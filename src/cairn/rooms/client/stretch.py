@@ -6,6 +6,7 @@ show, and a timeline that would end a key on the loser of a conflict starts afte
 """
 
 from collections.abc import Iterable
+from itertools import chain
 from operator import itemgetter
 
 from msgspec.structs import replace
@@ -28,6 +29,7 @@ from cairn.rooms.model import EMPTY_STATE, START, Cursor, Entry, StateVersion
 MAX_SCANNED = 5000
 MAX_TIMELINE_BYTES = 4 << 20
 MAX_LAZY_MEMBER_CHANGES = 5000
+MOST_PASSED_OVER = 4
 MAX_EAGER_MEMBERS = 50_000
 """A larger room's members are loaded lazily for everyone, since a reply is built in memory."""
 
@@ -52,6 +54,9 @@ class Stretch:
         self._shows_state = True
         self._entries: list[Entry] = []
         self._sent: set[StateKey] = set()
+        self._crowd: set[int] = set()
+        """Changes that are many, and so are read together and known only by their numbers."""
+        self._skips_members = False
 
     def end_at_departure(self, was_in: bool) -> None:
         """Show no state past what the reader had as a member, and none if they were not one."""
@@ -90,15 +95,15 @@ class Stretch:
         changes = self._changes(old, in_timeline) if self._shows_state else {}
         if self._farewell:
             changes[self._own_key] = self._farewell
-        changes_summary = old is None or any(kind in SUMMARY_TYPES for kind, _ in changes)
+        changes_summary = old is None or bool(self._crowd) or self._skips_members
+        changes_summary = changes_summary or any(kind in SUMMARY_TYPES for kind, _ in changes)
         if not self._view.state_after:
             self._rewind(changes, old, in_timeline)
-        crowd = self._crowd(changes) if old is None else set()
         for key, number in sorted(changes.items(), key=itemgetter(1)):  # As they are stored.
-            if number not in crowd:
-                self._add(key, number)
-                self._room.shard.pause()
-        self._add_crowd(sorted(crowd))
+            self._add(key, number)
+            self._room.shard.pause()
+        if self._crowd:
+            self._add_crowd()
         self._sent.update(changes, in_timeline)
         if self._shows_state:
             self._add_members(entry.event.sender for entry in self._entries)
@@ -163,36 +168,72 @@ class Stretch:
     def _changes(
         self, old: StateVersion | None, in_timeline: dict[StateKey, Entry]
     ) -> dict[StateKey, int]:
-        """What the reader lacks of the state at the end."""
-        if old is None:
-            return self._whole_state(in_timeline)
+        """What the reader lacks of the state at the end, apart from the crowd."""
         if old == self._state:
             return {}
-        difference = self._room.state_difference(old, self._state)
-        changes = {key: new for key, (_, new) in difference.items() if new}
-        if self._view.state.lazy_load_members and len(changes) > MAX_LAZY_MEMBER_CHANGES:
-            # Such a timeline is limited, which tells a lazy client to fetch its members afresh.
-            needed = {self._own_key, *in_timeline}
-            return {k: n for k, n in changes.items() if k[0] != names.MEMBER or k in needed}
+        needed = {self._own_key, *in_timeline}
+        changes = self._whole_state(needed) if old is None else self._difference(old, needed)
+        for key in needed if self._crowd else ():
+            if (number := self._room.state_number(key, self._state)) in self._crowd:
+                self._crowd.remove(number)
+                changes[key] = number
         return changes
 
-    def _whole_state(self, in_timeline: dict[StateKey, Entry]) -> dict[StateKey, int]:
+    def _difference(self, old: StateVersion, needed: set[StateKey]) -> dict[StateKey, int]:
+        room, new = self._room, self._state
+        is_lazy, distance = self._view.state.lazy_load_members, room.history.distance(old, new)
+        if is_lazy and self._news.is_limited and distance > 2 * MAX_LAZY_MEMBER_CHANGES:
+            return self._difference_of_few(old, needed)
+        entered = room.history.turnover(old, new)[1]
+        if is_lazy and len(entered) > MAX_LAZY_MEMBER_CHANGES:
+            return self._difference_of_few(old, needed)
+        if len(entered) > FEW_EVENTS and self._wants_all_members():
+            self._crowd.update(entered)
+            return {}
+        changes = {}
+        for number in sorted(entered):
+            changes[room.graph.node(number).key] = number
+            room.shard.pause()
+        return changes
+
+    def _difference_of_few(self, old: StateVersion, needed: set[StateKey]) -> dict[StateKey, int]:
+        """With no members but those needed. A limited timeline tells a lazy client to refetch."""
+        room, changes, self._skips_members = self._room, {}, True
+        own = ((key, room.state_number(key, self._state)) for key in needed)
+        for key, number in chain(room.state_items(self._state, without_members=True), own):
+            if number and number != room.state_number(key, old):
+                changes[key] = number
+            room.shard.pause()
+        return changes
+
+    def _whole_state(self, needed: set[StateKey]) -> dict[StateKey, int]:
         room, view = self._room, self._view
         named = {key for key in view.keys or () if ANY not in key}
         wild_types = {ANY} if view.keys is None else {key[0] for key in view.keys - named}
+        is_lazy = view.state.lazy_load_members or not view.state.allows_type(names.MEMBER)
+        members = sum(room.head.member_counts.values())
+        is_crowded = members > FEW_EVENTS and self._wants_all_members()
+        # To pass over a few members costs less than a second scan.
+        skips = is_lazy and members > MOST_PASSED_OVER
         state: dict[StateKey, int] = {}
         for kind in [ANY] if ANY in wild_types else wild_types:
-            is_lazy = view.state.lazy_load_members or not view.state.allows_type(names.MEMBER)
             if kind == names.MEMBER and is_lazy:
                 continue
             only = None if kind == ANY else kind
-            for key, number in room.state_items(self._state, type=only, without_members=is_lazy):
-                state[key] = number
+            for key, number in room.state_items(self._state, type=only, without_members=skips):
+                if key[0] != names.MEMBER or not (is_lazy or is_crowded):
+                    state[key] = number
+                elif not is_lazy:
+                    self._crowd.add(number)
                 room.shard.pause()
-        for key in {self._own_key, *in_timeline, *named} - state.keys():
-            if number := room.state_number(key, self._state):
+        for key in (needed | named) - state.keys():
+            if (number := room.state_number(key, self._state)) and number not in self._crowd:
                 state[key] = number
         return state
+
+    def _wants_all_members(self) -> bool:
+        view = self._view
+        return view.wants_key(names.MEMBER, ANY) and view.state.allows_type(names.MEMBER)
 
     def _rewind(
         self,
@@ -209,24 +250,15 @@ class Stretch:
                 if before and not is_known:
                     changes[key] = before
 
-    def _crowd(self, state: dict[StateKey, int]) -> set[int]:
-        """The wanted members of a whole state, if they are enough to be read together."""
+    def _add_crowd(self) -> None:
         view = self._view
-        if len(state) <= FEW_EVENTS or view.state.lazy_load_members:
-            return set()
-        if not (view.wants_key(names.MEMBER, ANY) and view.state.allows_type(names.MEMBER)):
-            return set()
-        return {number for (kind, _), number in state.items() if kind == names.MEMBER}
+        takes_all = view.keys is None and view.state.allows_all
+        for batch in listed_events(self._room, sorted(self._crowd), with_room_id=False):
+            self._news.state += batch if takes_all else filter(self._is_wanted_state, batch)
 
-    def _add_crowd(self, numbers: list[int]) -> None:
-        wanted = self._view.state
-        is_choosy = wanted.senders is not None or wanted.not_senders or wanted.contains_url
-        for batch in listed_events(self._room, numbers, with_room_id=False):
-            self._news.state += (
-                [json for json in batch if wanted.allows(names.MEMBER, state_fields(json).sender)]
-                if is_choosy
-                else batch
-            )
+    def _is_wanted_state(self, json: bytes) -> bool:
+        fields = state_fields(json)
+        return self._view.wants_state(fields.type, fields.state_key, fields.sender)
 
     def _add(self, key: StateKey, number: int) -> None:
         view = self._view
@@ -245,6 +277,7 @@ class Stretch:
         for user_id in user_ids:
             if (key := (names.MEMBER, user_id)) not in self._sent:
                 self._sent.add(key)
-                if number := self._room.state_number(key, self._state):
+                number = self._room.state_number(key, self._state)
+                if number and number not in self._crowd:
                     member = render_member(self._room, user_id, number)
                     self._news.members[member.event_id] = member.json
