@@ -4,6 +4,7 @@ from functools import partial
 
 from cairn.cluster import pacer
 from cairn.cluster.pacer import TURN_S
+from cairn.cluster.shard import SLICE_S
 from tests.rigs.local import LocalCluster
 
 
@@ -58,3 +59,24 @@ async def test_a_queue_at_a_lock_does_not_take_a_turn_for_each_holder(tmp_path, 
         counting.cancel()
     assert [number for number, _ in held] == list(range(100))
     assert len({at for _, at in held}) <= 3
+
+
+async def test_a_chain_of_short_callbacks_waits_for_one_turn_and_not_one_each(tmp_path):
+    steps, chains = [], []
+
+    async def chain():
+        before = len(steps)
+        for _ in range(3):
+            await asyncio.sleep(0)
+        return len(steps) - before
+
+    def work(shard):
+        for _ in range(10):
+            time.sleep(1.1 * SLICE_S)
+            steps.append(None)
+            chains.append(asyncio.create_task(chain()))
+            shard.pause()
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, work)
+        assert await asyncio.gather(*chains) == [0] * 10

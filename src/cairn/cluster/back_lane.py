@@ -12,6 +12,8 @@ from collections.abc import Callable
 from typing import TypeVar
 from weakref import WeakKeyDictionary
 
+from cairn.cluster.pacer import pacer
+
 T = TypeVar("T")
 
 SHORTEST_SLICE_S, LONGEST_SLICE_S = 0.0007, 0.004
@@ -55,8 +57,9 @@ class BackLane:
         asyncio.get_running_loop().call_soon(self._look)
 
     def _look(self) -> None:
-        now = time.monotonic()
-        self._quiet_turns = self._quiet_turns + 1 if now - self._looked_at < QUIET_TURN_S else 0
+        now, loop = time.monotonic(), asyncio.get_running_loop()
+        is_quiet = now - self._looked_at < QUIET_TURN_S and not pacer(loop).has_backlog
+        self._quiet_turns = self._quiet_turns + 1 if is_quiet else 0
         earned_s = (now - self._free_since) * SHARE_OF_THE_REST
         if earned_s >= LONGEST_SLICE_S:
             self._run_until(now + LONGEST_SLICE_S)
@@ -64,7 +67,7 @@ class BackLane:
             self._run_until(now + SHORTEST_SLICE_S)
         else:
             self._looked_at = now
-            asyncio.get_running_loop().call_soon(self._look)
+            loop.call_soon(self._look)
 
     def _run_until(self, end: float) -> None:
         try:

@@ -3,6 +3,9 @@
 A commit or a heartbeat crosses the loop several times. If every waiting operation had its slice
 on every turn, a backlog would stretch each crossing, until a worker that was only busy lost its
 lease. So a turn is short whatever the backlog, and the rest waits in the shards' queues.
+
+Each crossing is a chain of short callbacks, one for each pass of the loop. After a turn that was
+used up the loop makes a few passes without operations, so that a whole chain waits for one turn.
 """
 
 import asyncio
@@ -11,6 +14,8 @@ from collections.abc import Callable
 from weakref import WeakKeyDictionary
 
 TURN_S = 0.004
+FREE_PASSES = 4
+"""From an operation's end, to the committer, to its round, to the socket."""
 
 
 class Pacer:
@@ -18,12 +23,16 @@ class Pacer:
         self._ends_at: float | None = None
         self._waiting: dict[Callable[[], None], None] = {}
 
+    @property
+    def has_backlog(self) -> bool:
+        return bool(self._waiting)
+
     def has_time(self) -> bool:
         """Whether another operation may start. The first of a turn always may."""
         if self._ends_at is not None:
             return time.monotonic() < self._ends_at
         self._ends_at = time.monotonic() + TURN_S
-        asyncio.get_running_loop().call_soon(self._next_turn)
+        asyncio.get_running_loop().call_soon(self._next_turn, self._ends_at, FREE_PASSES)
         return True
 
     def join(self, run_queued: Callable[[], None]) -> None:
@@ -31,7 +40,10 @@ class Pacer:
         self._waiting[run_queued] = None
         self.has_time()
 
-    def _next_turn(self) -> None:
+    def _next_turn(self, ends_at: float, passes: int) -> None:
+        if passes and time.monotonic() >= ends_at:
+            asyncio.get_running_loop().call_soon(self._next_turn, ends_at, passes - 1)
+            return
         self._ends_at = None
         while self._waiting and self.has_time():
             run_queued = next(iter(self._waiting))
