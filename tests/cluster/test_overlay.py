@@ -8,7 +8,7 @@ from cairn.storage.engines import open_engine
 def test_an_overlay_reads_like_a_dictionary(tmp_path):
     rng = random.Random(3)
     engine = open_engine("sqlite", tmp_path, 1 << 26)
-    overlay, model, in_flight = Overlay(engine, b"p"), {}, None
+    overlay, model, in_flight = Overlay(engine, b"p"), {}, []
     for step in range(20_000):
         key, roll = bytes([rng.randrange(60)]), rng.random()
         if roll < 0.3:
@@ -16,12 +16,11 @@ def test_an_overlay_reads_like_a_dictionary(tmp_path):
         elif roll < 0.6:
             overlay.set(key, None)
             model.pop(key, None)
-        elif roll < 0.62 and in_flight is None:
-            in_flight = overlay.cut()
-        elif roll < 0.62:
-            engine.write([(b"p" + key, value) for key, value in in_flight.items()])
+        elif roll < 0.62 and len(in_flight) < 3:
+            in_flight.append(overlay.cut())
+        elif roll < 0.64 and in_flight:
+            engine.write([(b"p" + key, value) for key, value in in_flight.pop(0).items()])
             overlay.landed()
-            in_flight = None
         else:
             end, limit, reverse = bytes([rng.randrange(61)]), rng.randint(1, 9), rng.random() < 0.5
             rows = sorted((row for row in model.items() if key <= row[0] < end), reverse=reverse)

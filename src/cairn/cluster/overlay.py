@@ -1,7 +1,10 @@
 """A shard's uncommitted writes, laid over its committed rows."""
 
 from bisect import bisect_left, insort
+from collections import deque
+from functools import reduce
 from itertools import islice
+from operator import or_
 
 from cairn.storage.engine import Engine, Row
 
@@ -15,7 +18,8 @@ class Overlay:
         self.write_count = 0
         self._engine = engine
         self._prefix = prefix
-        self._in_flight: Writes = {}
+        self._cuts: deque[Writes] = deque()
+        self._in_flight: Writes = {}  # all of those, the later over the earlier
         self._sorted_keys: list[bytes] | None = None  # built by the first scan after a commit
         self._sorted_pending = 0
         """How many of the pending keys, in the order they came, are among those."""
@@ -56,11 +60,16 @@ class Overlay:
     def cut(self) -> Writes:
         """Hand the pending writes to a commit. They stay visible here until `landed`."""
         self._sorted_keys = None
-        self._in_flight, self.pending, self.pending_bytes = self.pending, {}, 0
-        return self._in_flight
+        writes, self.pending, self.pending_bytes = self.pending, {}, 0
+        self._in_flight = self._in_flight | writes if self._cuts else writes
+        self._cuts.append(writes)
+        return writes
 
     def landed(self) -> None:
-        self._in_flight, self._sorted_keys = {}, None
+        """The engine now has the oldest cut."""
+        self._cuts.popleft()
+        self._in_flight = reduce(or_, self._cuts) if self._cuts else {}
+        self._sorted_keys = None
 
     def _uncommitted_keys(self) -> list[bytes]:
         """In order. One may be there twice."""

@@ -74,6 +74,8 @@ class Call:
     cleanups: list[Callable[[], None]] = field(default_factory=list)
     """Run when the operation has ended and its writes are committed."""
     is_background: bool = False
+    is_pressing: bool = False
+    """It did enough work to be worth a commit of its own, and its caller has more waiting."""
 
 
 @dataclass(slots=True)
@@ -85,6 +87,7 @@ class Batch:
     position: int = 0
     callbacks: list[Callable[[], None]] = field(default_factory=list)
     replies: list[tuple[Call, Any, BaseException | None]] = field(default_factory=list)
+    is_pressing: bool = False
 
 
 class _Local(Protocol):
@@ -126,7 +129,7 @@ class Shard:
         self.busy_s = 0.0
         """Time spent in its operations."""
         self._loop = asyncio.get_running_loop()
-        self._in_flight: Batch | None = None
+        self._in_flight: deque[Batch] = deque()
         self._alone: greenlet | None = None
         self._pacer = pacer(self._loop)
         self._queued: deque[Call] = deque()
@@ -264,15 +267,18 @@ class Shard:
         batch, self.batch = self.batch, Batch()
         batch.size, batch.position = self.store.pending_bytes, self.position
         batch.writes = self.store.cut()
-        self._in_flight = batch
+        self._in_flight.append(batch)
         self._wake_queued()
         return batch
 
     def committed(self, batch: Batch) -> None:
+        """Batches land in the order in which they were cut."""
         if not self.is_open:
             return
+        if batch is not self._in_flight[0]:
+            raise RuntimeError("A batch landed out of turn")
         self.store.landed()
-        self._in_flight = None
+        self._in_flight.popleft()
         # Emptied, as a callback may refer to its batch, and cycles are collected late.
         callbacks, batch.callbacks = batch.callbacks, []
         for callback in callbacks:
@@ -285,7 +291,7 @@ class Shard:
         self.is_open = False
         self._alone = None
         self.tasks.cancel()
-        for batch in filter(None, (self._in_flight, self.batch)):
+        for batch in (*self._in_flight, self.batch):
             for call, _, _ in batch.replies:
                 call.done(None, Unavailable("The shard closed"))
             batch.replies.clear()
@@ -388,9 +394,12 @@ class Shard:
                 self.host.give_up(self, failure)
         if not self.is_open:
             call.done(None, error or Unavailable("The shard closed"))
-        elif self._in_flight or self.store.pending or self.batch.callbacks:
+        elif self.store.pending or self.batch.callbacks:
             self.batch.replies.append((call, value, error))
+            self.batch.is_pressing |= call.is_pressing
             self.host.wants_commit(self)
+        elif self._in_flight:
+            self._in_flight[-1].replies.append((call, value, error))
         else:
             self._reply(call, value, error)
 

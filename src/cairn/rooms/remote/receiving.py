@@ -30,6 +30,8 @@ NOT_IN_ROOM = "This server is not in the room"
 SHUT_OUT = "The room's server ACL shuts this server out"
 STUCK = "Too many of this server's events await parents that nobody supplies"
 LONGEST_TURN_S = 0.025
+PRESSING_EVENTS = 16
+"""A server sends so many at once when it has a backlog, and sends no more until it is answered."""
 UNVERIFIED_PAGE = 50
 
 
@@ -50,6 +52,7 @@ def receive_events(
 
     Receipts come last, since one of the events may be their reader's join.
     """
+    shard.call.is_pressing = len(events) >= PRESSING_EVENTS
     errors: dict[str, str] = {}
     by_room: dict[str, deque[Event]] = {}
     for event in events:
