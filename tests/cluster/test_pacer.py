@@ -5,6 +5,7 @@ from functools import partial
 from cairn.cluster import pacer
 from cairn.cluster.pacer import TURN_S
 from cairn.cluster.shard import SLICE_S
+from cairn.cluster.strain import LATE_S
 from tests.rigs.local import LocalCluster
 
 
@@ -80,3 +81,18 @@ async def test_a_chain_of_short_callbacks_waits_for_one_turn_and_not_one_each(tm
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.on_shard(0, work)
         assert await asyncio.gather(*chains) == [0] * 10
+
+
+async def test_a_worker_that_is_full_of_operations_counts_as_late(tmp_path):
+    """Its timers are nearly on time, since they run between turns."""
+    delays = []
+
+    def work(shard):
+        while len(delays) < 6:
+            time.sleep(LATE_S)
+            shard.pause()
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        local.running["w0"].worker._gauge.note_delay = delays.append
+        await local.on_shard(0, work)
+    assert min(delays[1:6]) >= LATE_S

@@ -40,6 +40,12 @@ class Pacer:
         self._waiting[run_queued] = None
         self.has_time()
 
+    async def wait_a_turn(self) -> None:
+        """As long as a new operation would take to start and end. Timers see less of a backlog."""
+        ended = asyncio.Event()
+        self.join(ended.set)
+        await ended.wait()
+
     def _next_turn(self, ends_at: float, passes: int) -> None:
         if passes and time.monotonic() >= ends_at:
             asyncio.get_running_loop().call_soon(self._next_turn, ends_at, passes - 1)

@@ -22,6 +22,7 @@ from cairn.cluster.heartbeat import BEAT_INTERVAL_S, Heartbeat
 from cairn.cluster.keeper import Keeper
 from cairn.cluster.lobby import HELD, INGEST, READS, Lobby
 from cairn.cluster.operations import OPERATIONS, Operation
+from cairn.cluster.pacer import pacer
 from cairn.cluster.receipts import run_once
 from cairn.cluster.relay import Relay
 from cairn.cluster.rpc import RELAY, Dialer, Server
@@ -179,10 +180,13 @@ class Worker:
 
     async def _tick(self) -> None:
         now = time.monotonic()
-        self._gauge.note_delay(now - min(now, self._tick_due))
+        due = min(now, self._tick_due)
         for keeper in self.keepers:
             if keeper.holding is not None:
                 keeper.holding.shard.local(Timetable).tick(now)
+        ticked = time.monotonic()
+        await pacer(asyncio.get_running_loop()).wait_a_turn()
+        self._gauge.note_delay(now - due + time.monotonic() - ticked)
         self._tick_due = time.monotonic() + TICK_S
 
     def _close_shards(self) -> None:
