@@ -49,6 +49,11 @@ def key_of(*parts: Part) -> bytes:
     return key
 
 
+def key_of_texts(*texts: str) -> bytes:
+    """The same as `key_of` for one or more strings, and quicker."""
+    return (b"\xff".join(map(str.encode, texts)) + b"\xff").translate(_SHIFT)
+
+
 def parts_of(key: bytes, *kinds: type[Part]) -> tuple[Any, ...]:
     """The inverse of `key_of`, for the leading parts of a key."""
     parts: list[Part] = []

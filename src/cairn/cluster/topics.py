@@ -9,7 +9,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Callable
 from functools import cache
-from itertools import count
+from itertools import chain, count
 from typing import Any, Generic, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -28,6 +28,9 @@ FRONT_LEASE_S = 1.5
 
 Update = tuple[str, str, bool, Raw]
 """Topic, key, whether it is the first, and the value."""
+
+_ARRAY_32 = b"\xdd"
+_encode = msgspec.msgpack.Encoder().encode
 
 TOPICS: dict[str, "Topic[Any]"] = {}
 _lease_ends: WeakKeyDictionary[Connection, float] = WeakKeyDictionary()
@@ -53,7 +56,7 @@ class Topic(Generic[T]):
         """Send once committed. If `urgent`, this operation replies only when all fronts know."""
         audience = shard.local(Audience)
         if followers := audience.followers.get((self.name, key)):
-            audience.queue(followers, (self.name, key, False, pack(value)), urgent)
+            audience.queue(followers, _encode((self.name, key, False, value)), urgent)
 
 
 Fronts = frozenset[Connection]
@@ -64,8 +67,8 @@ class _Round:
 
     def __init__(self, batch: Batch) -> None:
         self.batch = batch
-        self.runs: list[tuple[Fronts, list[Update]]] = []
-        """Updates in a row for the same fronts, so that a busy room's are shared out only once."""
+        self.runs: list[tuple[Fronts, list[bytes]]] = []
+        """Encoded updates in a row for the same fronts, so that they are shared out only once."""
         self.urgent: dict[Connection, asyncio.Future[None]] = {}
 
 
@@ -86,7 +89,7 @@ class Audience:
             if rest := self.followers.pop(subject) - {front}:
                 self.followers[subject] = rest
 
-    def queue(self, fronts: Fronts, update: Update, urgent: bool) -> None:
+    def queue(self, fronts: Fronts, update: bytes, urgent: bool) -> None:
         shard, current = self._shard, self._round
         if current is None or current.batch is not shard.batch:
             current = self._round = fresh = _Round(shard.batch)
@@ -108,12 +111,19 @@ class Audience:
         return asyncio.gather(*[_make_known(front, LOST, body) for front in self.followed])
 
     def _send(self, sent: _Round) -> None:
-        shares: defaultdict[Connection, list[Update]] = defaultdict(list)
-        for fronts, updates in sent.runs:
+        """Fronts with equal shares get the same bytes."""
+        shares: defaultdict[Connection, list[int]] = defaultdict(list)
+        for number, (fronts, _) in enumerate(sent.runs):
             for front in fronts:
-                shares[front] += updates
-        for front, updates in shares.items():
-            body = pack((self._shard.index, self._shard.epoch, sent.batch.position, updates))
+                shares[front].append(number)
+        # Without the empty array at its end, in whose place the updates go.
+        opening = _encode((self._shard.index, self._shard.epoch, sent.batch.position, ()))[:-1]
+        bodies: dict[tuple[int, ...], Raw] = {}
+        for front, numbers in shares.items():
+            if (body := bodies.get(share := tuple(numbers))) is None:
+                updates = [*chain.from_iterable([sent.runs[number][1] for number in share])]
+                pieces = opening, _ARRAY_32, len(updates).to_bytes(4), *updates
+                body = bodies[share] = Raw(b"".join(pieces))
             if front in sent.urgent:
                 _make_known(front, PUSH, body, sent.urgent[front])
             else:
@@ -160,9 +170,9 @@ def follow(shard: Shard, index: int, topic: str, keys: list[str]) -> None:
     if front is None:
         raise RuntimeError("Only a front can follow a topic")
     for key in keys:
-        first = pack(TOPICS[topic].first(shard, key))
+        first = _encode((topic, key, True, TOPICS[topic].first(shard, key)))
         audience.add(front, (topic, key))
-        audience.queue(frozenset([front]), (topic, key, True, first), urgent=False)
+        audience.queue(frozenset([front]), first, urgent=False)
         shard.pause()
 
 

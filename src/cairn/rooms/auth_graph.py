@@ -15,7 +15,7 @@ from lru import LRU
 from msgspec import Struct
 
 from cairn.cluster.shard import Shard
-from cairn.cluster.tables import key_of
+from cairn.cluster.tables import key_of_texts
 from cairn.protocol.events import Event
 from cairn.protocol.names import POWER_LEVELS_KEY, StateKey
 from cairn.protocol.resolution import is_power_event
@@ -97,7 +97,7 @@ class AuthGraph:
         """Whether any event under this key is cited by a state event under another."""
         is_cited = _cited_keys.get((self._owner, key))
         if is_cited is None:
-            is_cited = CITED_ACROSS.get(self._shard, self._prefix + key_of(*key)) is not None
+            is_cited = CITED_ACROSS.get(self._shard, self._prefix + key_of_texts(*key)) is not None
             _cited_keys[self._owner, key] = is_cited
         return is_cited
 
@@ -119,7 +119,7 @@ class AuthGraph:
         key, newly_cited = event.key, []
         for cited_key in auth:
             if cited_key != key and not self.is_cited_across(cited_key):
-                CITED_ACROSS.put(self._shard, self._prefix + key_of(*cited_key), b"\1")
+                CITED_ACROSS.put(self._shard, self._prefix + key_of_texts(*cited_key), b"\1")
                 _cited_keys[self._owner, cited_key] = True
                 newly_cited.append(cited_key)
         node = Node(

@@ -17,7 +17,7 @@ from lru import LRU
 from msgspec import Struct
 
 from cairn.cluster.shard import Shard
-from cairn.cluster.tables import PAGE_ROWS, key_of, parts_of
+from cairn.cluster.tables import PAGE_ROWS, key_of, key_of_texts, parts_of
 from cairn.protocol.names import MEMBER, StateKey
 from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.cache import Cache, new_owner
@@ -111,7 +111,7 @@ class StateHistory:
         newest = _newest.get((self.owner, key))
         if newest is None:
             newest = _NEVER_SET
-            if (data := CURRENT.get(self._shard, self._prefix + key_of(*key))) is not None:
+            if (data := CURRENT.get(self._shard, self._prefix + key_of_texts(*key))) is not None:
                 number, since = _VALUE.unpack_from(data)
                 membership, event_id = _MEMBERSHIPS[data[_VALUE.size]], data[_VALUE.size + 1 :]
                 newest = Newest(number, since, membership, event_id.decode())
@@ -120,7 +120,7 @@ class StateHistory:
 
     def newest_name(self, key: StateKey) -> tuple[int, str]:
         """The number and ID of a key's current event, past the cache: for a read of many keys."""
-        if (data := CURRENT.get(self._shard, self._prefix + key_of(*key))) is None:
+        if (data := CURRENT.get(self._shard, self._prefix + key_of_texts(*key))) is None:
             return 0, ""
         return int.from_bytes(data[:8]), data[_VALUE.size + 1 :].decode()
 
@@ -277,7 +277,7 @@ class StateHistory:
             old, membership = self.newest(key), self.membership(key, number)
             name = event_id(number) if number else ""
             new = Newest(number, version, membership, name, old.number, old.since)
-            row_key = self._prefix + key_of(*key)
+            row_key = self._prefix + key_of_texts(*key)
             if old.number:
                 value = _VALUE.pack(old.number, old.since)
                 SUPERSEDED.put(shard, row_key + version.to_bytes(4), value)

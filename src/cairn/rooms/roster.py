@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from functools import cached_property
 
 from cairn.cluster.shard import Shard
-from cairn.cluster.tables import key_of, parts_of
+from cairn.cluster.tables import key_of, key_of_texts, parts_of
 from cairn.protocol.names import MEMBER
 from cairn.rooms.head import Head
 from cairn.rooms.model import StateChange
@@ -66,4 +66,4 @@ class Roster:
 
     def _key(self, membership: str, user_id: str) -> bytes:
         name, _, server = user_id.partition(":")
-        return self._prefix + _INDEXED[membership] + key_of(server, name)
+        return self._prefix + _INDEXED[membership] + key_of_texts(server, name)

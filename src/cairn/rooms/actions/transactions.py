@@ -6,7 +6,7 @@ from hashlib import blake2b
 from cairn.cluster.operations import job
 from cairn.cluster.sealed import SealedTable
 from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Retention, key_of
+from cairn.cluster.tables import Keep, Retention, key_of_texts
 
 HOUR_MS = 3_600_000
 KEPT_HOURS = 24
@@ -33,7 +33,7 @@ class _Sweeps:
 
 
 def fingerprint(*scope: str) -> bytes:
-    return blake2b(key_of(*scope), digest_size=FINGERPRINT_BYTES).digest()
+    return blake2b(key_of_texts(*scope), digest_size=FINGERPRINT_BYTES).digest()
 
 
 def event_made_by(shard: Shard, transaction: bytes) -> str | None:

@@ -2,19 +2,20 @@
 
 from collections import OrderedDict, deque
 from collections.abc import Callable
+from operator import attrgetter
 
 from cairn.cluster.operations import job, operation
 from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention, key_of, parts_of
+from cairn.cluster.tables import Keep, Records, Retention, key_of, key_of_texts, parts_of
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.latest import Latest
 from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.speakers import require_speaker, room_of_speaker
+from cairn.rooms.client.speakers import require_speaker, speakers_among
 from cairn.rooms.client.updates import PRIVATE_RECEIPT, ROOM, Receipt
 from cairn.rooms.model import Found
 from cairn.rooms.observers import Hook
-from cairn.rooms.registry import require_room
+from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.remote.outbound import broadcast_edu
 from cairn.rooms.room import Room
 
@@ -24,6 +25,8 @@ MAX_KEPT = 1000
 TRIM_AFTER = 250
 MAX_PER_USER = 200
 MAX_IN_STEP = 100
+
+_READER = attrgetter("user_id")
 
 ByRoom = dict[str, list[Receipt]]
 
@@ -149,8 +152,10 @@ def receive_receipts(shard: Shard, by_room: ByRoom) -> None:
     for room_id, receipts in by_room.items():
         for start in range(0, len(receipts), MAX_IN_STEP):
             some = receipts[start : start + MAX_IN_STEP]
-            if allowed := [r for r in some if room_of_speaker(shard, room_id, r.user_id)]:
-                _take(require_room(shard, room_id), allowed)
+            if (room := open_room(shard, room_id)) is not None:
+                readers = speakers_among(room, map(_READER, some))
+                if allowed := [receipt for receipt in some if receipt.user_id in readers]:
+                    _take(room, allowed)
             shard.pause()
 
 
@@ -214,7 +219,7 @@ def _store(room: Room, receipt: Receipt) -> None:
 
 
 def _subject(receipt: Receipt) -> bytes:
-    return key_of(receipt.user_id, receipt.kind, receipt.thread_id)
+    return key_of_texts(receipt.user_id, receipt.kind, receipt.thread_id)
 
 
 def _position(receipt: Receipt) -> int:

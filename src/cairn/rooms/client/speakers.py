@@ -1,5 +1,7 @@
 """Who may send typing notices and receipts into a room."""
 
+from collections.abc import Iterable
+
 from cairn.cluster.operations import operation
 from cairn.cluster.shard import Shard
 from cairn.protocol import names
@@ -13,13 +15,20 @@ from cairn.rooms.room import Room
 def room_of_speaker(shard: Shard, room_id: str, user_id: str) -> Room | None:
     """The room, if the user is joined and the room's ACL does not shut out their server."""
     room = open_room(shard, room_id)
-    if room is None or room.membership(user_id) != "join":
-        return None
-    server = server_of(user_id)
-    if server == shard.server_name:
-        return room
-    acl = room.state_event(names.SERVER_ACL_KEY)
-    return room if room.is_joined and server_allowed(acl, server) else None
+    return room if room is not None and speakers_among(room, [user_id]) else None
+
+
+def speakers_among(room: Room, user_ids: Iterable[str]) -> set[str]:
+    acl, newest = room.ground[names.SERVER_ACL_KEY].event, room.history.newest
+    joined = {user for user in user_ids if newest((names.MEMBER, user)).membership == "join"}
+    if acl is None and room.is_joined:
+        return joined
+    return {
+        user
+        for user in joined
+        if (server := server_of(user)) == room.shard.server_name
+        or (room.is_joined and server_allowed(acl, server))
+    }
 
 
 @operation
