@@ -2,7 +2,8 @@
 
 Fronts' frames are made between rounds, off the clock, and go to the worker's real connections.
 A round holds what one commit does at 2,000 events/s: four transactions with their receipts,
-and some local sends, receipts and typing. The time is that of the event loop's thread.
+and some local sends, receipts and typing. One parent in a hundred comes 60 ms late, so that most
+remote events wait in the inbox. The time is that of the event loop's thread.
 """
 
 import asyncio
@@ -11,6 +12,7 @@ import random
 import sys
 import tempfile
 import time
+from collections import deque
 from contextlib import contextmanager
 from itertools import count
 
@@ -22,11 +24,14 @@ from cairn.rooms.actions.sending import send_message
 from cairn.rooms.client.receipts import add_receipt
 from cairn.rooms.client.typists import set_typing
 from cairn.rooms.client.updates import ROOM, Receipt
+from cairn.rooms.remote.backlog import FIRST_STRIDE
+from cairn.rooms.remote.gaps import Step, stash
 from cairn.rooms.remote.receiving import receive_events
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, Branch, new_room
 
 FRONTS, SERVERS, TRANSACTIONS = 6, 8, 4
+WITHHELD_SHARE, FETCH_ROUNDS, DELIVERY_ROUNDS = 0.01, 8, 40
 MEMBERS = [f"@member{number}:cairn.test" for number in range(20)]
 TEXT = "Some words of the usual length. " * 3
 CONTENT = b'{"body":"%b","msgtype":"m.text"}' % TEXT.encode()
@@ -63,13 +68,25 @@ class Chatter:
         self.room, self.wires, self.chance = room, wires, random.Random(1)
         self.branch, self.numbers = Branch(room), count()
         self.present = [[] for _ in range(SERVERS)]
+        self.tips = room.extremities
+        self.withheld = deque([[] for _ in range(FETCH_ROUNDS)])
+        self.delivered = deque([self.tips[0]], DELIVERY_ROUNDS)
 
     def round(self):
-        """Each transaction builds on the extremities as they were when the round began."""
-        chance, room_id, tips = self.chance, self.room.room_id, self.room.extremities
+        """Each transaction builds on those of the last round, and on an older event of ours."""
+        chance, room_id, tips = self.chance, self.room.room_id, self.tips
+        self.delivered.append(self.room.head.own_tip.event_id)
+        self.withheld.append([])
+        self.tips = []
+        for origin, event in self.withheld.popleft():
+            step = Step(FIRST_STRIDE, False)
+            self.wires[0].call(stash, room_id, origin, [event], [event.event_id], step)
         for server in chance.sample(range(SERVERS), TRANSACTIONS):
-            self.branch.parents = tips[:10]
+            self.branch.parents = tips + [self.delivered[0]] * (chance.random() < 0.1)
             events = [self._remote(server) for _ in range(chance.randint(2, 3))]
+            self.tips.append(events[-1].event_id)
+            if chance.random() < WITHHELD_SHARE * len(events):
+                self.withheld[-1].append((f"s{server}.test", events.pop(0)))
             readers = chance.choices(self.present[server], k=len(events) + 1)
             receipts = {room_id: [Receipt(0, who, "m.read", "", tips[0], 1) for who in readers]}
             chance.choice(self.wires).call(receive_events, 0, f"s{server}.test", events, receipts)
@@ -77,7 +94,7 @@ class Chatter:
             wire, who, name = chance.choice(self.wires), chance.choice(MEMBERS), next(self.numbers)
             wire.call(send_message, room_id, who, "D", "", str(name), "m.room.message", CONTENT)
             if chance.random() < 0.5:
-                wire.call(add_receipt, room_id, who, "m.read", tips[-1], "")
+                wire.call(add_receipt, room_id, who, "m.read", self.delivered[-1], "")
             else:
                 wire.call(set_typing, room_id, who, chance.choice([0, 30_000]))
         return [(wire.owner, wire.take_frame()) for wire in self.wires]
