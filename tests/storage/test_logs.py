@@ -115,6 +115,11 @@ async def test_grouped_commits_share_transactions_and_rivals_still_have_one_winn
     assert await read_key(log, b"k") == b"%d" % outcomes[41:].index([True])
     assert sizes == [43, 1, 1, 1, 1]
 
+    sizes.clear()
+    chain = [[Change([(b"y", b"." * n)], [(b"y", b"." * (n + 1))])] for n in range(2)]
+    assert await asyncio.gather(*map(groups.commit, [*chain, *apart])) == [[True]] * 42
+    assert sizes == [41, 1]
+
 
 async def test_only_one_of_many_rivals_wins(log):
     claims = [Change([(b"k", None)], [(b"k", b"%d" % number)]) for number in range(50)]

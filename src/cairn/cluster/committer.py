@@ -21,6 +21,7 @@ from cairn.cluster.shard import Batch, Shard
 from cairn.cluster.tasks import Tasks
 from cairn.storage.errors import Unavailable
 from cairn.storage.log import Change, Log, read_keys
+from cairn.storage.logs.grouping import SPACING_S as GROUP_SPACING_S
 
 FULL_ROUND_BYTES = 512 << 10
 """Small, as etcd keeps its last 5,000 transactions in memory. One more batch of any size fits."""
@@ -81,7 +82,7 @@ class Committer:
         self._scribe = scribe
         self._waiting: dict[int, Holding] = {}
         self._wake = asyncio.Event()
-        self._next_round = 0.0
+        self._last_start = self._next_round = 0.0
         self._wanted_at = inf
         self._is_pressed = False
         self._is_retrying = False
@@ -121,13 +122,16 @@ class Committer:
             raise
 
     def _next_start(self) -> float:
+        """The scribe takes one batch of a shard for each group, so a second may as well grow."""
         if self._is_pressed and not self._is_retrying and len(self._rounds) < MAX_ROUNDS_IN_FLIGHT:
-            return 0.0
+            is_queueing = self._rounds and self._scribe.is_open
+            return self._last_start + GROUP_SPACING_S if is_queueing else 0.0
         return inf if self._rounds else max(self._wanted_at, self._next_round)
 
     def _start_round(self) -> None:
         started = time.monotonic()
         if attempts := self._gather():
+            self._last_start = started
             self._rounds.append(self._tasks.spawn(self._run_round(attempts, started)))
 
     async def _run_round(self, attempts: list[_Attempt], started: float) -> None:

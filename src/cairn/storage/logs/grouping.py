@@ -70,25 +70,31 @@ class GroupCommit:
             self._lanes.discard(asyncio.current_task())
 
     def _take_group(self) -> list[_Entry]:
-        """Guards see the log as it was before the group, so no member may touch another's keys."""
+        """Guards see the log as it was before the group, so no member may touch another's keys.
+
+        One that would waits for the next group, and holds back only those that touch its own.
+        """
         group: list[_Entry] = []
+        passed_over: list[_Entry] = []
         written: set[bytes] = set()
         touched: set[bytes] = set()
         size = operations = 0
         while self._waiting:
             entry = self._waiting[0]
-            size += entry.size
-            operations += sum(1 + len(each.expect) + len(each.put) for each in entry.changes)
-            is_full = size > FULL_GROUP_BYTES or operations > MAX_COMMIT_OPERATIONS
-            if group and (is_full or entry.keys & touched or entry.guarded & written):
-                break
-            self._waiting.popleft()
             if time.monotonic() > entry.stale_at:
-                _fail([entry], Unavailable("The log is behind"))
+                _fail([self._waiting.popleft()], Unavailable("The log is behind"))
                 continue
-            group.append(entry)
+            if entry.keys & touched or entry.guarded & written:
+                passed_over.append(self._waiting.popleft())
+            else:
+                size += entry.size
+                operations += sum(1 + len(each.expect) + len(each.put) for each in entry.changes)
+                if group and (size > FULL_GROUP_BYTES or operations > MAX_COMMIT_OPERATIONS):
+                    break
+                group.append(self._waiting.popleft())
             written |= entry.keys
             touched |= entry.keys | entry.guarded
+        self._waiting.extendleft(reversed(passed_over))
         return group
 
     async def _send(self, group: list[_Entry]) -> None:
