@@ -35,5 +35,26 @@ own. [Overload](../docs/overload.md) has the rules, and [Performance](../docs/pe
 | With the queues (`d33693b`) | 505 | 38,862 | 7,630 | 465 MB |
 | Sixteen accepts a turn, and no handshake for those who left (`b790679`) | 591 | 19,177 | 2,188 | 416 MB |
 
-That is better and not solved. Handshakes get a fifth of a front's time, and these clients wait only 10 s for one. No run lost an
-acknowledged event or caused a failover.
+No run lost an acknowledged event or caused a failover.
+
+## The line for handshakes
+
+That left sends being given up, and we blamed the fifth of a front's time that handshakes get. Counting showed two other things.
+A handshake cost 3.3 ms and not under one, as that machine's OpenSSL is set to prefer P-384, so a fifth was 60 a second. And the front
+went on making 60 a second for a minute while its working connections hardly grew. Served in order, a line that is longer than its
+callers' patience gives each turn to one who is just leaving.
+
+```
+python -m sim run everyday --scale 0.1 --rate 3600 --seconds 20 --warmup 0 --drain 200 --cores 2 --processes 2 --set processes.fronts=1
+```
+
+One run each, on a busy machine, with a counter in the front.
+
+| Once someone has waited 3 s | Served/s | Retries | Sends given up, of about 18,000 |
+|---|---|---|---|
+| In order, a fifth of the time (`862b7b0`) | 393 | 30,998 | 4,679 |
+| Newest first, a fifth (`SHARE_WHEN_LONG = 0.2`) | 726 | 10,277 | 361 |
+| **Newest first, half** (`f2f03c0`) | 930 | 1,289 | 0 |
+
+A short line keeps its order and its fifth, which is what protects live requests from a burst. A lasting flood of handshakes can now take
+half of a front. The choice of curve is left to the machine's own policy.

@@ -80,8 +80,8 @@ which takes a fifth. We did not measure this change alone.
 ## Receipts and typing
 
 We had blamed these. Remote typing was under 1% of the owner's time and remote receipts 3%, as fronts already batch
-them. Typing now makes one update a batch. Past 250 receipts a room saves only the newest 1,000 every 10 s, which took
-them to 1.6%. The price is that a failover loses those seconds. Local members' receipts are saved before the reply.
+them. Typing now makes one update a batch. Past 250 receipts a room saved only the newest 1,000 every 10 s, which took
+them to 1.6%. That lost acknowledged receipts in a failover, and was [put right](remote-receipts.md).
 
 ## What is left
 
