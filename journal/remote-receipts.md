@@ -40,7 +40,7 @@ stop anywhere.
 | `--rooms 1 --rate 800`, six runs | 1.52 to 1.75 / 1.65 to 1.79 | 65 to 135 / 80 to 554 |
 | The same with the data in memory, four runs | 1.26 to 1.57 / 1.41 to 1.63 | 137 to 1,000 / 86 to 960 |
 
-The medians of CPU rose by 4 to 5%, which is less than the spread. In one room the tail was longer in five of the first six pairs. The next
+The medians of CPU rose by 4 to 5%, which is less than the spread. In one room the tail was longer in four of the first six pairs. The next
 four were too noisy to confirm that or rule it out. On a quiet machine, three nodes on three cores delivered 1,145 to 1,392/s of an
 overload before, and 1,143 to 1,439/s at `f2f03c0`, which has other changes too.
 
