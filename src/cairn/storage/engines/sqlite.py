@@ -21,7 +21,9 @@ from cairn.storage.engines.directory import EngineDirectory
 logger = logging.getLogger(__name__)
 
 MAX_CACHE_BYTES = 128 << 20
-VACUUM_STEP_PAGES = 128
+PAGE_BYTES = 8192
+"""A row of over a quarter of a page takes a whole one besides, and events have about 1 kB."""
+VACUUM_STEP_PAGES = 64
 ROWS_PER_COMMIT = 1024
 """Bounds the pages that one commit writes, and so the stall."""
 
@@ -47,7 +49,8 @@ class SqliteEngine:
         self._cursor = self._db.cursor()
         # A transaction spans many writes, so that a busy page is written once for them all.
         self._query(
-            f"""PRAGMA auto_vacuum = INCREMENTAL; PRAGMA locking_mode = EXCLUSIVE;
+            f"""PRAGMA page_size = {PAGE_BYTES};
+            PRAGMA auto_vacuum = INCREMENTAL; PRAGMA locking_mode = EXCLUSIVE;
             PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA temp_store = MEMORY;
             PRAGMA secure_delete = ON; PRAGMA cache_size = -{cache_bytes >> 10};
             CREATE TABLE IF NOT EXISTS rows (key BLOB PRIMARY KEY, crc, value) WITHOUT ROWID;
