@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 import orjson
 
-from cairn.api.federation.auth import authenticate
+from cairn.api.federation.auth import Signed, authenticate
 from cairn.api.http import Reply, Request, Response, route
 from cairn.protocol.canonical import MAX_INTEGER
 from cairn.services.federation.history import History
@@ -24,14 +24,14 @@ class _Gap(msgspec.Struct):
 @route("GET", _V1 + "/event/{event_id}")
 @route("GET", _V1 + "/event/{event_id}/")
 async def event(request: Request, event_id: str) -> Reply:
-    origin = (await authenticate(request)).origin
+    origin = (await _asker(request)).origin
     return orjson.dumps(await request.front.service(History).event(origin, event_id))
 
 
 @route("GET", _V1 + "/backfill/{room_id}")
 @route("GET", _V1 + "/backfill/{room_id}/")
 async def backfill(request: Request, room_id: str) -> Reply:
-    origin, history = (await authenticate(request)).origin, request.front.service(History)
+    origin, history = (await _asker(request)).origin, request.front.service(History)
     request.required("v")
     limit = min(max(request.count("limit", MAX_BACKFILL), 1), MAX_BACKFILL)
     return orjson.dumps(await history.backfill(origin, room_id, request.query["v"], limit))
@@ -39,7 +39,7 @@ async def backfill(request: Request, room_id: str) -> Reply:
 
 @route("POST", _V1 + "/get_missing_events/{room_id}")
 async def get_missing_events(request: Request, room_id: str) -> Reply:
-    signed = await authenticate(request)
+    signed = await _asker(request)
     gap = signed.parse(_Gap)
     limit = min(max(gap.limit, 1), MAX_MISSING_EVENTS)
     answer = await request.front.service(History).missing_events(
@@ -50,7 +50,7 @@ async def get_missing_events(request: Request, room_id: str) -> Reply:
 
 @route("GET", _V1 + "/timestamp_to_event/{room_id}")
 async def timestamp_to_event(request: Request, room_id: str) -> Reply:
-    origin, history = (await authenticate(request)).origin, request.front.service(History)
+    origin, history = (await _asker(request)).origin, request.front.service(History)
     request.required("ts")
     request.required("dir")
     backwards = request.is_backwards(default="")
@@ -59,7 +59,7 @@ async def timestamp_to_event(request: Request, room_id: str) -> Reply:
 
 @route("GET", _V1 + "/event_auth/{room_id}/{event_id}")
 async def event_auth(request: Request, room_id: str, event_id: str) -> Reply:
-    origin = (await authenticate(request)).origin
+    origin = (await _asker(request)).origin
     return Response(await request.front.service(History).event_auth(origin, room_id, event_id))
 
 
@@ -76,6 +76,12 @@ async def state_ids(request: Request, room_id: str) -> Reply:
 
 
 async def _state(request: Request, room_id: str, *, ids_only: bool) -> Reply:
-    origin, history = (await authenticate(request)).origin, request.front.service(History)
+    origin, history = (await _asker(request)).origin, request.front.service(History)
     event_id = request.required("event_id")
     return Response(await history.state(origin, room_id, event_id, ids_only=ids_only))
+
+
+async def _asker(request: Request) -> Signed:
+    """A read leaves its queue when its asker gives up. Else each retry would wait behind it."""
+    request.is_dispensable = True
+    return await authenticate(request)

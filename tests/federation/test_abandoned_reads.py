@@ -1,0 +1,60 @@
+"""A server that gives up on a history read does not queue behind it when it asks again."""
+
+import asyncio
+import socket
+from types import SimpleNamespace
+
+from cairn.api.federation import room_history
+from cairn.api.router import Router
+from cairn.api.server import HttpServer
+from cairn.cluster.client import Cluster
+from cairn.cluster.rpc import Dialer
+from cairn.services.federation import history
+from tests.rigs.waiting import eventually
+
+PATH = "/_matrix/federation/v1/state_ids/{room_id}"
+
+
+async def test_reads_that_were_given_up_never_reach_the_shard(monkeypatch):
+    arrived, reached, is_free = [], [], asyncio.Event()
+
+    async def authenticate(request):
+        arrived.append(request)
+        return SimpleNamespace(origin="far.test")
+
+    async def call(operation, room_id, origin, event_id):
+        reached.append(event_id)
+        await is_free.wait()
+        return history.Reading()
+
+    async def ask(event_id):
+        reader, writer = await asyncio.open_connection(*address)
+        path = f"{PATH.format(room_id='!a')}?event_id={event_id}"
+        writer.write(f"GET {path} HTTP/1.1\r\nHost: a\r\n\r\n".encode())
+        return reader, writer
+
+    monkeypatch.setattr(room_history, "authenticate", authenticate)
+    monkeypatch.setattr(history, "READS_PER_ORIGIN", 1)
+    front = SimpleNamespace(cluster=Cluster("", 1, Dialer(None)), server_name="a", service=str)
+    front.cluster.call = call
+    service = history.History(front)
+    front.service = lambda _: service
+    server = HttpServer(front, Router([("GET", PATH, room_history.state_ids)]))
+    listener = socket.create_server(("127.0.0.1", 0))
+    address = listener.getsockname()
+    server.serve(listener, None)
+
+    first = await ask("first")
+    await eventually(lambda: reached)
+    impatient = [await ask("given-up") for _ in range(5)]
+    await eventually(lambda: len(arrived) == 6)
+    for _, writer in impatient:
+        writer.close()
+    await eventually(lambda: not any(each.connection.is_open for each in arrived[1:]))
+    retry = await ask("retry")
+    is_free.set()
+    for reader, writer in (first, retry):
+        assert b" 404 " in await reader.readline()
+        writer.close()
+    await server.drain(1)
+    assert reached == ["first", "retry"]
