@@ -8,7 +8,7 @@ import pytest
 from cairn.cluster.connection import pack
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.registry import require_room
-from cairn.rooms.remote import errands, inbox, receiving, releasing
+from cairn.rooms.remote import errands, inbox, releasing
 from cairn.rooms.remote.errands import Errand, Errands
 from cairn.rooms.remote.gaps import Step, stash
 from cairn.rooms.remote.inbox import EVENTS, Inbox
@@ -145,7 +145,7 @@ async def test_the_last_event_to_come_is_tried_as_a_way_past_a_resting_hole(scen
     assert (offered[-1].origin, offered[-1].blocked.event_id) == ("b.test", others[-1].event_id)
 
 
-async def test_a_full_tray_that_is_stuck_does_not_hold_up_its_origin(scene, monkeypatch):
+async def test_a_full_tray_asks_for_a_retry_and_still_takes_what_it_waits_for(scene, monkeypatch):
     missing, held, refused = await scene.set(3)
     await scene.push("a.test", held)
     monkeypatch.setattr(inbox, "SMALL_TRAY_BYTES", 0)
@@ -153,9 +153,7 @@ async def test_a_full_tray_that_is_stuck_does_not_hold_up_its_origin(scene, monk
     with pytest.raises(MatrixError) as refusal:
         await scene.push("a.test", refused)
     assert refusal.value.status == 429
-    monkeypatch.setattr(inbox, "STUCK_AFTER_S", 0.0)
-    errors = await scene.run(lambda shard: receive_events(shard, 0, "a.test", [refused, missing]))
-    assert errors == {refused.event_id: receiving.STUCK}
+    await scene.push("a.test", missing)
     await scene.reaches(held)
 
 

@@ -27,7 +27,6 @@ MAX_REFUSED = 1000
 MAX_AT_HAND, MAX_AT_HAND_BYTES = 1024, 4096
 """In a busy room most events wait here for a moment, behind some parent that is being fetched."""
 HEARD_EVERY_S = 30.0
-STUCK_AFTER_S = 600.0
 
 _UNTIL_JUDGED = Retention(Keep.QUEUE, "Until judged. Senders wait while their tray is full.")
 EVENTS = Records(150, "inbox", Event, _UNTIL_JUDGED)
@@ -40,8 +39,6 @@ class _Tray:
     key: bytes
     size: int = 0
     heard_at: float | None = None
-    full_since: float | None = None
-    """When it first turned an event away, if it has not shrunk since."""
 
 
 @dataclass(slots=True)
@@ -92,14 +89,6 @@ class Inbox:
     def require_space(self, room_id: str, origin: str) -> None:
         if not self.has_space(room_id, origin):
             raise retry_later("Too many of this server's events await their parents", 5000)
-
-    def note_full(self, room_id: str, origin: str) -> bool:
-        """Whether the tray has been turning events away for so long that it may never drain."""
-        tray, now = self._tray(room_id, origin), time.monotonic()
-        self.note_heard(room_id, origin)
-        if tray.full_since is None:
-            tray.full_since = now
-        return now > tray.full_since + STUCK_AFTER_S
 
     def add(self, origin: str, event: Event) -> Waiter:
         """The caller must go on to note what it lacks, or else to judge it."""
@@ -182,8 +171,6 @@ class Inbox:
         tray = self._tray(room_id, origin)
         tray.size += change
         self._size += change
-        if change < 0:
-            tray.full_since = None
         if tray.size:
             TRAY_BYTES.table.put(self._shard, tray.key, msgspec.msgpack.encode(tray.size))
             return

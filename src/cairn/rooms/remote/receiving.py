@@ -28,7 +28,6 @@ from cairn.rooms.room import Room
 
 NOT_IN_ROOM = "This server is not in the room"
 SHUT_OUT = "The room's server ACL shuts this server out"
-STUCK = "Too many of this server's events await parents that nobody supplies"
 LONGEST_TURN_S = 0.025
 PRESSING_EVENTS = 16
 """A server sends so many at once when it has a backlog, and sends no more until it is answered."""
@@ -161,22 +160,15 @@ def _receive(shard: Shard, room: Room | None, origin: str, event: Event) -> str 
         return SHUT_OUT
     backlog = inbox.backlogs.get(room.room_id)
     if backlog and not backlog.waiters.keys().isdisjoint(event.prev_events):
-        return _hold_unless_stuck(room, origin, event, Missing(absent_parents(room, event), []))
+        hold(room, origin, event, Missing(absent_parents(room, event), []))
+        return None
     outcome = verdict_on(room, event)
     if isinstance(outcome, Missing):
-        return _hold_unless_stuck(room, origin, event, outcome)
+        hold(room, origin, event, outcome)
+        return None
     if inbox.backlogs:
         release_children(room, event.event_id)
     return None if outcome.number else outcome.reason
-
-
-def _hold_unless_stuck(room: Room, origin: str, event: Event, missing: Missing) -> str | None:
-    """A 429 holds up all of the origin's rooms, so it is only for a tray that may yet drain."""
-    inbox, room_id = room.shard.local(Inbox), room.room_id
-    if not inbox.has_space(room_id, origin) and inbox.note_full(room_id, origin):
-        return STUCK
-    hold(room, origin, event, missing)
-    return None
 
 
 def hold(room: Room, origin: str, event: Event, missing: Missing) -> None:
