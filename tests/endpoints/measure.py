@@ -38,9 +38,11 @@ NOISE_MS = 1.0
 
 
 async def answer(case, world, meter):
-    cost, response = await meter.cost(
-        await case.ready(world), 0 if case.method == "GET" else SETTLE_S
-    )
+    request = await case.ready(world)
+    if case.prepare:
+        # A login, say, goes on being told to every room after its reply.
+        await meter.rest()
+    cost, response = await meter.cost(request, 0 if case.method == "GET" else SETTLE_S)
     assert response.status == 200, f"{case.label}: {response.status} {response.body[:200]}"
     return cost
 

@@ -5,6 +5,7 @@ import time
 from dataclasses import dataclass
 
 IDLE_SAMPLE_S = 0.5
+QUIET_S, QUIET_SHARE, MOST_WAITS = 0.01, 0.2, 100
 
 
 @dataclass(frozen=True, order=True)
@@ -30,6 +31,14 @@ class Meter:
             await asyncio.sleep(IDLE_SAMPLE_S)
             rates.append((self._cpu_s() - began) / IDLE_SAMPLE_S)
         self.idle_rate = min(rates)
+
+    async def rest(self):
+        """Wait, for a second at most, until the server has done with earlier requests."""
+        for _ in range(MOST_WAITS):
+            began = self._cpu_s()
+            await asyncio.sleep(QUIET_S)
+            if self._cpu_s() - began < QUIET_S * QUIET_SHARE:
+                return
 
     async def cost(self, request, settle_s=0.0):
         """Returns it with the request's result. Work in the `settle_s` after the reply counts."""
