@@ -15,6 +15,8 @@ from cairn.accounts.users import Account
 from cairn.cluster.blobs import listed_blobs
 from cairn.cluster.shard import now_ms
 from cairn.cluster.tables import TABLES
+from cairn.protocol.errors import MatrixError
+from cairn.services.accounts.to_device import deliver_each
 from tests.rigs.local import LocalCluster
 
 ADA = "@ada:cairn.test"
@@ -39,6 +41,15 @@ def advance(monkeypatch, by_ms):
 
 async def inbox(local):
     return (await local.call(account_changes, ADA, "A", 0)).to_device
+
+
+async def test_a_refused_delivery_is_told_and_holds_up_no_other(local, monkeypatch):
+    monkeypatch.setattr(to_device, "MAX_DELIVERY_BYTES", 3)
+    deliveries = [(ADA, message, {"A": message}) for message in (b"1", b"long", b"2")]
+    with pytest.raises(MatrixError, match="too large"):
+        await local.call(deliver_each, 0, deliveries, True)
+    await local.call(deliver_each, 0, deliveries, False)
+    assert await inbox(local) == [b"1", b"2"]
 
 
 async def test_a_full_or_old_inbox_loses_its_oldest(local, monkeypatch):

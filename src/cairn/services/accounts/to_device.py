@@ -49,7 +49,7 @@ async def send_to_devices(
     for number, (server, part) in enumerate(_remote_parts(front, messages, events)):
         message_id = encode_base64(_digest(name.hex(), str(number)), url_safe=True)
         edus.append((server, msgspec.json.encode(Edu(who.user_id, kind, message_id, part))))
-    await _deliver_here(front, name, events)
+    await _deliver(front, _deliveries(front, name, events), tells_refusal=True)
     if edus:
         await front.cluster.call(queue_messages, who.user_id, name, edus)
 
@@ -64,28 +64,30 @@ def queue_messages(shard: Shard, sender: str, name: bytes, edus: list[tuple[str,
 
 @edu_handler(EDU_TYPE, durable=True)
 async def receive_messages(front: Front, origin: str, contents: list[JsonObject]) -> None:
-    """With one call to each shard, so that the transaction waits for one commit and not many."""
-    by_shard: dict[int, list[Delivery]] = defaultdict(list)
+    deliveries: list[Delivery] = []
     for content in contents:
         with suppress(msgspec.ValidationError, MatrixError):
             edu = msgspec.convert(content, Edu)
             if is_user_id(edu.sender) and server_of(edu.sender) == origin:
                 events = _events(edu.sender, edu.type, edu.messages)
-                for delivery in _deliveries(front, _digest(origin, edu.message_id), events):
-                    by_shard[front.cluster.shard_of(delivery[0])].append(delivery)
-    await asyncio.gather(*[front.cluster.call(deliver_each, *each) for each in by_shard.items()])
+                deliveries += _deliveries(front, _digest(origin, edu.message_id), events)
+    await _deliver(front, deliveries, tells_refusal=False)
 
 
 @operation
-def deliver_each(shard: Shard, index: int, deliveries: list[Delivery]) -> None:
+def deliver_each(shard: Shard, index: int, deliveries: list[Delivery], tells_refusal: bool) -> None:
     """In order. One that is refused holds up no other."""
+    refusals = []
     for delivery in deliveries:
         try:
             deliver_messages(shard, *delivery)
         except MatrixError as refusal:
             if is_passing(refusal):
                 raise
+            refusals.append(refusal)
         shard.pause()
+    if refusals and tells_refusal:
+        raise refusals[0]
 
 
 def _events(sender: str, kind: str, messages: Messages) -> dict[str, dict[str, bytes]]:
@@ -105,9 +107,13 @@ def _event(sender: str, kind: str, content: JsonObject) -> bytes:
     return event
 
 
-async def _deliver_here(front: Front, name: bytes, events: dict[str, dict[str, bytes]]) -> None:
+async def _deliver(front: Front, deliveries: list[Delivery], *, tells_refusal: bool) -> None:
+    """With one call to each shard, so that the sender waits for one commit and not many."""
+    by_shard: dict[int, list[Delivery]] = defaultdict(list)
+    for delivery in deliveries:
+        by_shard[front.cluster.shard_of(delivery[0])].append(delivery)
     await asyncio.gather(
-        *[front.cluster.call(deliver_messages, *each) for each in _deliveries(front, name, events)]
+        *[front.cluster.call(deliver_each, *each, tells_refusal) for each in by_shard.items()]
     )
 
 
