@@ -125,11 +125,10 @@ def list_notifications(
     limit: int,
 ) -> list[Notification]:
     """The newest of all these rooms together. Rooms too quiet to matter are not opened."""
-    heads = [(peek_head(shard, room_id), room_id) for room_id in room_ids]
-    latest = [(_end_of(head.received_s), room_id) for head, room_id in heads if head]
+    latest = [(head.received_s, name) for name in room_ids if (head := peek_head(shard, name))]
     newest: list[tuple[Cutoff, Sight, Entry, Alert, bool]] = []
-    for latest_ms, room_id in sorted(latest, reverse=True):
-        if len(newest) == limit and (latest_ms, room_id) < newest[0][0][:2]:
+    for latest_s, room_id in sorted(latest, reverse=True):
+        if len(newest) == limit and (_end_of(latest_s), room_id) < newest[0][0][:2]:
             break
         for sight, entry, alert, level, is_read in _shown(shard, viewer, room_id, 0, MAX_SCANNED):
             cutoff = _time_of(sight.room, entry), room_id, entry.position

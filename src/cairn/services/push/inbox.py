@@ -5,13 +5,13 @@ import asyncio
 import msgspec
 from msgspec import Raw
 
-from cairn.accounts.memberships import rooms_of
 from cairn.protocol.canonical import JsonObject
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.push_rules import HIGHLIGHT, NOTIFY
 from cairn.rooms.client.unread import Cutoff, Notification, list_notifications
 from cairn.services.front import Front
 from cairn.services.history.viewers import read_preferences
+from cairn.services.sync.device_lists import memberships_by_shard
 from cairn.services.sync.tokens import from_text, to_text
 
 PREFIX = "n1"
@@ -26,13 +26,17 @@ async def notifications(
     before = from_text(start, PREFIX, _decoder) if start else None
     limit, least = max(1, min(limit, MAX_LIMIT)), HIGHLIGHT if only_highlights else NOTIFY
     viewer = Viewer(user_id, "", *await read_preferences(front, user_id))
-    rooms = front.cluster.by_shard(await front.cluster.call(rooms_of, user_id))
+    rooms = {
+        shard: [room_id for room_id, each in held.items() if each.membership == "join"]
+        for shard, held in (await memberships_by_shard(front, user_id)).items()
+    }
     pages = await asyncio.gather(
         *[
             front.cluster.call(
                 list_notifications, shard, viewer, room_ids, before, least, limit + 1
             )
             for shard, room_ids in rooms.items()
+            if room_ids
         ]
     )
     found = sorted((n for page in pages for n in page), key=Notification.cutoff, reverse=True)

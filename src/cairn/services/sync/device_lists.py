@@ -48,7 +48,7 @@ async def changes_between(
     call = front.cluster.call
     own, memberships = await asyncio.gather(
         call(account_changes, user_id, device_id, since.streams.get(ACCOUNT_STREAM, 1), 0),
-        _memberships_by_shard(front, user_id),
+        memberships_by_shard(front, user_id),
     )
     shards = {
         shard: rooms_since(held, since.behind.get(shard, since.memberships))
@@ -64,7 +64,7 @@ async def changes_between(
     return await lists.settle(front, user_id, joined)
 
 
-async def _memberships_by_shard(front: Front, user_id: str) -> dict[int, dict[str, Membership]]:
+async def memberships_by_shard(front: Front, user_id: str) -> dict[int, dict[str, Membership]]:
     if reader := front.service(Hub).followed_reader(user_id):
         return reader.memberships
     found: dict[int, dict[str, Membership]] = {}
