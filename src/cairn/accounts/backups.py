@@ -13,7 +13,8 @@ from cairn.protocol.errors import MatrixError, invalid_param, not_found
 
 LATEST = 0
 MAX_VERSIONS = 20
-PAGE_BYTES = 1 << 20
+PAGE_BYTES = 256 << 10
+"""Small enough for the allocator to reuse the buffers of a page."""
 ROW_OVERHEAD_BYTES = 128
 QUOTA = Quota("key backups", 512 << 20)
 
