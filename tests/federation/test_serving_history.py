@@ -68,6 +68,23 @@ async def test_lists_and_state_are_exact(scene):
     assert set(ids(scene, chain)) == {event.id for event in scene.room.auth_chain([events[1]])}
 
 
+async def test_our_own_state_is_served_signed_and_then_redacted(scene):
+    alice, room_id = scene.alice, scene.room.id
+    topic = await alice.set_state(room_id, "m.room.topic", {"topic": "Rude"})
+    last = await scene.alice_says("last")
+
+    async def served():
+        pdus = (await scene.link.read("state", room_id, event_id=last.id)).ok()["pdus"]
+        return next(pdu for pdu in pdus if pdu["type"] == "m.room.topic")
+
+    first = await served()
+    assert first["content"] == {"topic": "Rude"}
+    assert first["signatures"][alice.user_id.partition(":")[2]]
+    assert await served() == first
+    await alice.call("PUT", "rooms", room_id, "redact", topic, "1", body={})
+    assert await served() == first | {"content": {}}
+
+
 async def test_what_a_server_could_not_see_is_served_redacted(cairn, peers, new_user):
     alice, content = await new_user(cairn), {"history_visibility": "joined"}
     private = [{"type": "m.room.history_visibility", "state_key": "", "content": content}]

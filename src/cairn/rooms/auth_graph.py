@@ -15,13 +15,14 @@ from lru import LRU
 from msgspec import Struct
 
 from cairn.cluster.shard import Shard
-from cairn.cluster.tables import key_of_texts
+from cairn.cluster.tables import PAGE_ROWS, key_of_texts
 from cairn.protocol.events import Event
 from cairn.protocol.names import POWER_LEVELS_KEY, StateKey
 from cairn.protocol.resolution import is_power_event
 from cairn.rooms.cache import Cache, new_owner
 from cairn.rooms.event_store import MissingEventError
 from cairn.rooms.schema import CITATIONS, CITED_ACROSS, NODES
+from cairn.storage.engine import prefix_end
 
 USUAL_COUNT = 1
 """Has no row. Nearly every member event is either current or cited by the next one."""
@@ -39,6 +40,11 @@ class Node(Struct, array_like=True, gc=False):
     origin_server_ts: int
 
 
+class _Keyed(Struct, array_like=True, gc=False):
+    key: StateKey
+
+
+_decode_key = msgspec.msgpack.Decoder(_Keyed).decode
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Node).decode
 _nodes: Cache[int, Node] = Cache(12 << 20, lambda node: 400 + len(node.key[0]) + len(node.key[1]))
@@ -72,6 +78,15 @@ class AuthGraph:
         start = self._prefix + (after + 1).to_bytes(8)
         for key, data in NODES.under(self._shard, self._prefix, start):
             yield int.from_bytes(key[-8:]), _decode(data)
+
+    def keys(self, after: int) -> Iterator[tuple[int, StateKey]]:
+        """Like `nodes`, for a long read that wants only each event's key."""
+        start, end = self._prefix + (after + 1).to_bytes(8), prefix_end(self._prefix)
+        while start < end:
+            rows, start = NODES.leading(self._shard, start, end, PAGE_ROWS)
+            for row_key, data in sorted(rows.items()):
+                if data is not None:
+                    yield int.from_bytes(row_key[-8:]), _decode_key(data).key
 
     def window(self, start: int, stop: int) -> Callable[[int], Node]:
         """Like `node` for a range of numbers, for a reader that goes on to lower ones."""

@@ -9,7 +9,8 @@ from contextlib import AbstractContextManager
 from itertools import islice
 
 from cairn.cluster.shard import Shard
-from cairn.rooms.auth_graph import USUAL_COUNT, AuthGraph, Node
+from cairn.protocol.names import StateKey
+from cairn.rooms.auth_graph import USUAL_COUNT, AuthGraph
 from cairn.rooms.history import Difference, StateHistory
 from cairn.rooms.model import ChainLink, StateVersion
 from cairn.rooms.resolution.fork import Fork
@@ -33,7 +34,7 @@ class Chains:
         self, state: StateVersion, after: int, limit: int, locked: _Locking
     ) -> list[ChainLink]:
         links: list[ChainLink] = []
-        nodes = self._graph.nodes(after)
+        nodes = self._graph.keys(after)
         while len(links) < limit and (batch := list(islice(nodes, STRIDE))):
             with self._shard.lock(self):
                 view = self._view(state, locked)
@@ -52,13 +53,13 @@ class Chains:
                 self._views = []
         self._was_used = False
 
-    def _links(self, view: Fork, nodes: list[tuple[int, Node]]) -> list[ChainLink]:
+    def _links(self, view: Fork, nodes: list[tuple[int, StateKey]]) -> list[ChainLink]:
         """It goes past the caches, which a whole room would only empty."""
         links, counts = [], self._graph.unusual_counts(nodes[0][0], nodes[-1][0])
-        for number, node in nodes:
+        for number, key in nodes:
             if count := view.counts.get(number, counts.get(number, USUAL_COUNT)):
-                current, event_id = self._history.newest_name(node.key)
-                in_state = view.values.get(node.key, current) == number
+                current, event_id = self._history.newest_name(key)
+                in_state = view.values.get(key, current) == number
                 known_id = event_id if current == number else ""
                 links.append(ChainLink(number, in_state, count > in_state, known_id))
         return links

@@ -16,6 +16,7 @@ from cairn.federation.shared_work import SharedWork
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, not_found
 from cairn.protocol.events import Event, load_event
+from cairn.protocol.signing import SigningKey
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.answers import compacted_answer
 from cairn.rooms.model import StateVersion, Unknown
@@ -30,6 +31,7 @@ T = TypeVar("T")
 READS_PER_ORIGIN = 3
 HEAD_START_S = 1.0
 CACHED_PAGES = 32
+CACHED_SIGNED_EVENTS, MAX_CACHED_EVENT_BYTES = 2048, 2048
 SLICE_EVENTS = 100
 MAX_STARTS = 100
 
@@ -66,6 +68,7 @@ class History:
         self._last_shard: LRU[str, int] = LRU(10_000)
         self._page_reads = SharedWork[_Page]()
         self._pages: LRU[_Key, _Page] = LRU(CACHED_PAGES)
+        self._signed: LRU[tuple[SigningKey, str, bytes], bytes] = LRU(CACHED_SIGNED_EVENTS)
 
     async def event(self, origin: str, event_id: str) -> JsonObject:
         """The request names no room, so "not found" takes the word of every shard."""
@@ -255,11 +258,20 @@ class History:
         parts, signed = [], 0
         for event_id, json in bodies:
             if self._own_mark in json:
-                json = self._signer.pdu(load_event(json, event_id, version), version)
+                json = self._signed_state(event_id, json, version)
                 if (signed := signed + 1) % SLICE_EVENTS == 0:
                     await asyncio.sleep(0)
             parts.append(json)
         return b",".join(parts)
+
+    def _signed_state(self, event_id: str, json: bytes, version: RoomVersion) -> bytes:
+        """Every server that joins is sent the same events, and signing is most of their cost."""
+        key = (self._signer.key, version.identifier, json)
+        if (signed := self._signed.get(key)) is None:
+            signed = self._signer.pdu(load_event(json, event_id, version), version)
+            if len(json) <= MAX_CACHED_EVENT_BYTES:
+                self._signed[key] = signed
+        return signed
 
     async def _listed(self, name: str, found: Reading) -> JsonObject:
         return {name: await self.signed(found.events, ROOM_VERSIONS[found.version])} | self._notice(
