@@ -2,6 +2,7 @@
 
 from bisect import bisect_left, insort
 from collections import deque
+from collections.abc import Callable
 from functools import reduce
 from itertools import islice
 from operator import or_
@@ -18,6 +19,7 @@ class Overlay:
         self.write_count = 0
         self._engine = engine
         self._prefix = prefix
+        self._outdated: dict[bytes, Callable[[], bytes]] = {}
         self._cuts: deque[Writes] = deque()
         self._in_flight: Writes = {}  # all of those, the later over the earlier
         self._sorted_keys: list[bytes] | None = None  # built by the first scan after a commit
@@ -26,6 +28,8 @@ class Overlay:
 
     def get(self, key: bytes) -> bytes | None:
         if key in self.pending:
+            if key in self._outdated:
+                self.pending[key] = self._outdated.pop(key)()
             return self.pending[key]
         if key in self._in_flight:
             return self._in_flight[key]
@@ -38,6 +42,18 @@ class Overlay:
         self.pending_bytes += size
         self.write_count += 1
         return size
+
+    def refresh(self, key: bytes, make: Callable[[], bytes]) -> None:
+        """Like `set(key, make())`, for a row that changes many times in a commit.
+
+        `make` may be called at any time up to the cut, and must give the value as it is then.
+        A `set` of that key meanwhile must agree with it.
+        """
+        if key in self.pending:
+            self._outdated[key] = make
+            self.write_count += 1
+        else:
+            self.set(key, make())
 
     def scan(self, start: bytes, end: bytes, limit: int, reverse: bool) -> list[Row]:
         rows: list[Row] = []
@@ -59,6 +75,9 @@ class Overlay:
 
     def cut(self) -> Writes:
         """Hand the pending writes to a commit. They stay visible here until `landed`."""
+        while self._outdated:
+            key, make = self._outdated.popitem()
+            self.pending[key] = make()
         self._sorted_keys = None
         writes, self.pending, self.pending_bytes = self.pending, {}, 0
         self._in_flight = self._in_flight | writes if self._cuts else writes

@@ -147,10 +147,7 @@ class Shard:
     def next_position(self) -> int:
         """The next number in the shard's one stream, from which sync tokens are made."""
         self.position += 1
-        if _POSITION_KEY in self.store.pending:
-            self.store.write_count += 1  # `cut` brings the row up to date.
-        else:
-            self.store.set(_POSITION_KEY, self.position.to_bytes(8))
+        self.store.refresh(_POSITION_KEY, self._position_row)
         return self.position
 
     def wait(self, work: Awaitable[T]) -> T:
@@ -267,8 +264,6 @@ class Shard:
         """Take everything that awaits a commit, unless an operation is halfway through a step."""
         if self._alone is not None or not self.is_open:
             return None
-        if _POSITION_KEY in self.store.pending:
-            self.store.pending[_POSITION_KEY] = self.position.to_bytes(8)
         batch, self.batch = self.batch, Batch()
         batch.size, batch.position = self.store.pending_bytes, self.position
         batch.writes = self.store.cut()
@@ -306,6 +301,9 @@ class Shard:
             while turns:
                 self._resuming.append(turns.popleft()[0])
         self._wake_queued()
+
+    def _position_row(self) -> bytes:
+        return self.position.to_bytes(8)
 
     # Scheduling.
 

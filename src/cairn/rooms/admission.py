@@ -14,7 +14,7 @@ from cairn.protocol.names import CREATE, StateKey
 from cairn.rooms import current, redactions
 from cairn.rooms.arrival import Arrival
 from cairn.rooms.event_store import LIVE, kind_of
-from cairn.rooms.head import Tip, save_head
+from cairn.rooms.head import Tip
 from cairn.rooms.model import (
     ACCEPTED,
     REJECTED,
@@ -90,7 +90,7 @@ def store(room: "Room", arrival: Arrival) -> Record:
 def store_outlier(room: "Room", arrival: Arrival) -> Record:
     record = store(room, arrival)
     room.events.save(record)
-    save_head(room.shard, room.prefix, room.head)
+    room.save_head()
     return record
 
 
@@ -196,7 +196,7 @@ def commit(
     elif is_news:
         for observer in on_gap_hidden.observers:
             observer(room)
-    save_head(room.shard, room.prefix, head)
+    room.save_head()
     return record
 
 

@@ -1,5 +1,8 @@
 """The one row of a room that changes with every event."""
 
+from collections.abc import Callable
+from functools import partial
+
 import msgspec
 from msgspec import Struct
 
@@ -86,6 +89,11 @@ _decode = msgspec.msgpack.Decoder(Head).decode
 
 def save_head(shard: Shard, prefix: bytes, head: Head) -> None:
     HEADS.put(shard, prefix, _encode(head))
+
+
+def head_saver(shard: Shard, prefix: bytes, head: Head) -> Callable[[], None]:
+    """Like `save_head`, for the path of every event: a commit's events share one encoding."""
+    return partial(shard.store.refresh, HEADS.prefix + prefix, partial(_encode, head))
 
 
 def load_head(shard: Shard, prefix: bytes) -> Head:

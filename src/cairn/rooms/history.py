@@ -21,7 +21,7 @@ from cairn.cluster.tables import PAGE_ROWS, key_of, key_of_texts, parts_of
 from cairn.protocol.names import MEMBER, StateKey
 from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.cache import Cache, new_owner
-from cairn.rooms.head import Head, save_head
+from cairn.rooms.head import Head, head_saver
 from cairn.rooms.model import StateChange, StateVersion
 from cairn.rooms.schema import CHANGES, CURRENT, LINES, SUPERSEDED, pack_numbers, unpack_numbers
 from cairn.storage.engine import prefix_end
@@ -83,6 +83,7 @@ class StateHistory:
         self._shard = shard
         self._prefix = prefix
         self._head = head
+        self._save_head = head_saver(shard, prefix, head)
         self._graph = graph
         self.owner = new_owner()
         """Stands for this history in the process's caches."""
@@ -345,7 +346,7 @@ class StateHistory:
         self._head.lines += 1
         line = self._head.lines
         LINES.put(self._shard, self._key(line), parent.to_bytes(8))
-        save_head(self._shard, self._prefix, self._head)
+        self._save_head()
         _lines.put(self.owner + line, _Line(self.ancestry(parent), line << LINE_SHIFT))
         return line << LINE_SHIFT
 

@@ -23,7 +23,7 @@ from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.compaction import pins
 from cairn.rooms.event_store import EventStore
 from cairn.rooms.ground import GROUND_KEYS, Ground
-from cairn.rooms.head import Head, Tip
+from cairn.rooms.head import Head, Tip, head_saver
 from cairn.rooms.history import StateHistory
 from cairn.rooms.model import (
     START,
@@ -60,6 +60,7 @@ class Room:
         self.prefix = prefix
         """Four bytes that stand for the room in this shard's keys."""
         self.head = head
+        self.save_head = head_saver(shard, prefix, head)
         self.forked_s = 0
         """How long the extremities have been seen to disagree about the state."""
         self.lagging: tuple[list[Tip], StateVersion] | None = None

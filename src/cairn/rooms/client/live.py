@@ -15,7 +15,7 @@ from cairn.rooms.client.own_events import Transaction, claim_transaction
 from cairn.rooms.client.rendering import (
     StateEvent,
     has_url,
-    render_entry,
+    render_for_members,
     render_member,
     render_state,
 )
@@ -23,7 +23,7 @@ from cairn.rooms.client.sight import is_withheld, visibility_at
 from cairn.rooms.client.summary import SUMMARY_TYPES, summary_of
 from cairn.rooms.client.unread import remember_mentions
 from cairn.rooms.client.updates import ROOM, Alert, Correction, Line, Start
-from cairn.rooms.model import Entry, StateChange, Verdict
+from cairn.rooms.model import ACCEPTED, Entry, StateChange
 from cairn.rooms.observers import on_event, on_gap_hidden, on_state_change
 from cairn.rooms.room import Room
 from cairn.rooms.schema import GAPS
@@ -54,8 +54,8 @@ def _has_just_arrived(room: Room, number: int) -> bool:
     return (
         entry is not None
         and entry.cursor is not None
-        and entry.verdict is Verdict.ACCEPTED
-        and entry.position == room.position
+        and entry.verdict is ACCEPTED
+        and entry.position == room.head.position
     )
 
 
@@ -90,7 +90,7 @@ def _is_plain(room: Room, entry: Entry) -> bool:
     head, before = room.head, entry.state_before
     if head.gaps and GAPS.get(room.shard, room.prefix + (entry.cursor or b"")) is not None:
         return False
-    if room.order.may_move(entry.event.depth):
+    if head.gaps and room.order.may_move(entry.event.depth):
         return False
     return (
         entry.state_after == head.current
@@ -108,7 +108,7 @@ def _line(room: Room, entry: Entry, transaction: Transaction | None, alert: Aler
     changes_summary = event.state_key is not None and event.type in SUMMARY_TYPES
     return Line(
         entry.position,
-        render_entry(room, entry, {"membership": "join"}, with_room_id=False),
+        render_for_members(room, entry),
         event.event_id,
         event.type,
         event.sender,

@@ -19,6 +19,7 @@ MAX_CACHED_EVENTS = 4096
 MAX_REPLACED = 4096
 MAX_CACHED_EVENT_BYTES = 2048
 _OPENING = b'{"unsigned":{'
+_JOINED = _OPENING + b'"membership":"join"},'
 
 annotate: Hook[Callable[[Room, Entry, str, JsonObject], None]] = Hook()
 """Adds to the `unsigned` of an event that a user reads from the past. Live events skip it."""
@@ -97,6 +98,13 @@ def render_entry(room: Room, entry: Entry, unsigned: JsonObject, *, with_room_id
         unsigned["redacted_because"] = msgspec.Raw(client_json(redaction.event))
     body = client_json(event, with_room_id=with_room_id)
     return b'{"unsigned":%b,%b' % (_encode(unsigned), body[1:])
+
+
+def render_for_members(room: Room, entry: Entry) -> bytes:
+    """As everyone sees it who was joined at the time, with no room ID."""
+    if entry.event.state_key is None and not entry.redacted_by:
+        return _JOINED + client_json(entry.event, with_room_id=False)[1:]
+    return render_entry(room, entry, {"membership": "join"}, with_room_id=False)
 
 
 def with_transaction_id(json: bytes, transaction_id: str) -> bytes:

@@ -61,7 +61,7 @@ def span_at(room: Room, cursor: Cursor, backwards: bool) -> Span | None:
 
 @on_event
 def _note_event(room: Room, entry: Entry) -> None:
-    spans, index = room.shard.local(_Open).spans, _index_of(entry.cursor or START)
+    spans, index = room.shard.local(_Open).spans, room.head.last_slot // SPAN_SLOTS
     last, ts = spans.get(room.prefix), entry.event.origin_server_ts
     if last is not None and last.index == index:
         last.size += 1

@@ -80,7 +80,8 @@ class Backlog:
         return opened
 
     def remove(self, waiter: Waiter) -> None:
-        self.note(waiter, (), "")
+        if waiter.lacks:
+            self.note(waiter, (), "")
         waiter.copies = []
         del self.waiters[waiter.event_id]
 

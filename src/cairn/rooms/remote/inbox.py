@@ -14,7 +14,7 @@ import msgspec
 from lru import LRU
 
 from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention, key_of, parts_of
+from cairn.cluster.tables import Keep, Records, Retention, key_of, key_of_texts, parts_of
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
 from cairn.rooms.remote.backlog import Backlog, Hole, Waiter
@@ -53,6 +53,10 @@ class News:
     """Rooms whose trays may have events that their backlogs lack."""
 
 
+def _key(room_id: str, origin: str, depth: int, event_id: str) -> bytes:
+    return key_of_texts(room_id, origin) + depth.to_bytes(8) + key_of_texts(event_id)
+
+
 class Inbox:
     def __init__(self, shard: Shard) -> None:
         self.backlogs: dict[str, Backlog] = {}
@@ -61,7 +65,8 @@ class Inbox:
         """Events that left the inbox without being stored. Fetching them again is no use."""
         self.has_news = asyncio.Event()
         self._news = News()
-        self._at_hand: LRU[tuple[str, str, int, str], Event] = LRU(MAX_AT_HAND)
+        self._at_hand: LRU[tuple[str, str, int, str], tuple[Event, bytes]] = LRU(MAX_AT_HAND)
+        """Each with its key."""
         self._shard = shard
         self._trays: dict[str, dict[str, _Tray]] = {}
         self._size = 0
@@ -97,12 +102,12 @@ class Inbox:
 
     def store(self, origin: str, event: Event) -> None:
         """Leaves it out of the backlog, so the caller must go on to have it sorted."""
-        key = key_of(*(place := (event.room_id, origin, event.depth, event.event_id)))
+        key = _key(*(place := (event.room_id, origin, event.depth, event.event_id)))
         if EVENTS.table.get(self._shard, key) is None:
             EVENTS.table.put(self._shard, key, msgspec.msgpack.encode(event))
             self._resize(event.room_id, origin, len(event.json))
             if len(event.json) <= MAX_AT_HAND_BYTES:
-                self._at_hand[place] = event
+                self._at_hand[place] = event, key
 
     def ask_to_sort(self, room_id: str) -> None:
         if room_id in self._trays:
@@ -110,16 +115,17 @@ class Inbox:
 
     def get(self, room_id: str, origin: str, depth: int, event_id: str) -> Event | None:
         place = room_id, origin, depth, event_id
-        return self._at_hand.get(place) or EVENTS.get(self._shard, *place)
+        return held[0] if (held := self._at_hand.get(place)) else EVENTS.get(self._shard, *place)
 
     def events(self, room_id: str, origin: str) -> Iterator[Event]:
         """By depth. One may have been removed since its page was read."""
         return (event for _, event in EVENTS.under(self._shard, room_id, origin))
 
     def delete(self, room_id: str, origin: str, depth: int, event_id: str) -> None:
-        if (event := self.get(room_id, origin, depth, event_id)) is not None:
-            self._at_hand.pop((room_id, origin, depth, event_id), None)
-            EVENTS.delete(self._shard, room_id, origin, depth, event_id)
+        place = room_id, origin, depth, event_id
+        held = self._at_hand.pop(place) if place in self._at_hand else None
+        if (event := held[0] if held else self.get(*place)) is not None:
+            EVENTS.table.delete(self._shard, held[1] if held else _key(*place))
             self._resize(room_id, origin, -len(event.json))
 
     def settle(self, room_id: str, event_id: str) -> list[Waiter]:
