@@ -50,7 +50,7 @@ class Room:
     ) -> Event:
         """Sign a new event and hold it, unpublished: it is served on request but is not a tip."""
         parents = list(self.tips.values())[:MAX_PARENTS] if parents is None else parents
-        auth = self._auth_events(sender, kind, content, state_key) if auth is None else auth
+        auth = self.auth_events(sender, kind, content, state_key) if auth is None else auth
         fields = {
             "room_id": self.id,
             "sender": sender,
@@ -165,7 +165,7 @@ class Room:
         except KeyError:
             raise UnknownHistoryError(event_id) from None
 
-    def _auth_events(
+    def auth_events(
         self, sender: str, kind: str, content: Json, state_key: str | None
     ) -> list[Event]:
         keys = [POWER_LEVELS, (MEMBER, sender)]

@@ -14,6 +14,7 @@ from lru import LRU
 
 from sim.matrix.events import Event, countersign, is_authentic, is_intact, server_of
 from sim.matrix.signing import Json, Signer, encode_base64, parse_authorization, request_is_signed
+from sim.remote import hosting
 from sim.remote.history import ROOM_READS, Read
 from sim.remote.keyring import Keyring
 from sim.remote.room import Room, UnknownHistoryError
@@ -93,6 +94,8 @@ class RemoteServer:
         body = orjson.loads(request.body) if request.body else {}
         if endpoint == "send":
             return await self._receive(segments[1], body, thorough)
+        if endpoint in ("make_join", "send_join"):
+            return await self._admit(endpoint, unquote(segments[1]), unquote(segments[2]), body)
         try:
             return self._read(endpoint, [*map(unquote, segments[1:]), ""], query, body)
         except UnknownHistoryError:
@@ -116,6 +119,16 @@ class RemoteServer:
             case "user", "devices":
                 return _json({"user_id": arguments[1], "stream_id": 0, "devices": []})
         return _UNRECOGNIZED
+
+    async def _admit(self, endpoint: str, room_id: str, user: str, join: Json) -> Response:
+        if (room := self._commons.rooms.get(room_id)) is None:
+            return _NOT_FOUND
+        if endpoint == "make_join":
+            return _json(hosting.offer_join(room, user))
+        await self._verify(join)
+        reply = hosting.accept_join(room, join)
+        self.on_pdu(join)
+        return _json(self._envelope() | reply)
 
     async def _receive(self, transaction_id: str, transaction: Json, thorough: bool) -> Response:
         pdus = transaction.get("pdus", ())
