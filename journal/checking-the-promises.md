@@ -24,6 +24,16 @@ have been simpler, but a clock that jumps two hours makes every event old (only 
 gave up after 60 s, which is also how long they waited on a connection that a power cut had left open. They get
 the checker's 240 s, and a write is repeated after 5 s.
 
+A second reader went over both. The 240 s hides no wrong answer, but it took away the only bound on a cutover's 60 s, and
+the checker never asked whether a refusal came with a retry. It now does, and a fault from outside can carry a limit. The 90 s
+loosens no check, but it narrows one: a room of rank r is first cut after 90 r seconds, so of 450 rooms about 22 are cut by hand in half an hour.
+It does not bind the governor, which a run on real machines lets cut at any age.
+
+**Hosted rooms, push and remote receipts come on top of the load.** One more of the oracle's rooms is founded by a scripted server,
+and every 5 s a newcomer joins a fresh one, so that faults meet the handshake. Push sends one message at a time, since the manual lets a
+round drop all but the newest five. Each remote receipt has another reader, in a room of 300, or the next would hide a loss. Against the
+server of 3292494, which saved such a room's receipts every 10 s, two kills gave 29 stale reads. Against e74c07e and later, none.
+
 **The budget is pressed with messages.** Uploads were tried first, as they fill a disk fastest. They are part of
 the floor, so within 100 s the server was rightly refusing uploads, with nothing for the governor to free. Large
 messages in rooms that nothing else compacts give it work for as long as the run lasts, and each checkpoint there
@@ -75,6 +85,12 @@ disk's own cache, and the clock jumps reach only Python.
   where it began.
 - Flipped fragments must be scrubbed before the next fault. `healthy` cannot know of damage that nothing
   has read, and erasing other nodes meanwhile would exceed the minority that is promised.
+- A banned user's sync was searched for a later event's ID, and once held it: as an extremity of the signed checkpoint that ended their
+  history. Promise 3 needs that checkpoint. That one field is now exempt, and the sync is searched for the event's text too.
+- A server with too few fragments passed once, after `cairn compact` had stopped sealing busy shards' rows (3a9fe5d). In the next run it lost
+  only three uploads, so the likely cause is that the erased node held none. One file of 3 MB is now uploaded before any fault. Short runs
+  still have less in the vault than they had.
+- A request that ran out of patience while the governor's cuts were being counted ended the run with no audit.
 - A server with fencing planted out passed two of six runs, once fronts turned to a new owner sooner. The first guess was
   that every writer was soon waiting on the paused node, so that no value changed. Hasty writers did not cure it. The
   test now wakes the workers a second before their etcd, and caught the plant in eight runs of eight.

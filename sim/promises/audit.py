@@ -36,14 +36,14 @@ class Audit:
         world.note("audit_began")
         self._deadline = now() + SETTLE_SECONDS
         await self._each(partial(self._close, place) for place in world.places)
-        while world.awaited_by_peers and now() < self._deadline:
+        while world.awaited and now() < self._deadline:
             await asyncio.sleep(0.1)
         await stop_readers()
         everyone = [*following, Reader(world, probes.sleeper, 0)]
         await self._each(partial(self._catch_up, reader) for reader in everyone)
         for place in world.places:
             await world.guarded(self._read_room(place))
-        await self._each(probes.kept)
+        await self._each([*probes.kept, *world.last_looks])
         await self._each(partial(probes.read_register, each) for each in probes.registers)
         await self._each(partial(self._drain_keys, owner) for owner in probes.key_owners)
         world.note("audit_ended", peer_faults=list(world.federation.commons.faults))

@@ -111,6 +111,8 @@ class Doors:
                     status, body = response.status, response.body
                     break
                 self.retries[f"{response.status} {response.body[:100]!r}"] += 1
+                if response.status == 429 and b'"retry_after_ms"' not in response.body:
+                    self._recorder.note("refused", request=f"{method} {path}")
             except OSError as error:
                 self.retries[type(error).__name__] += 1
                 if isinstance(error, TimeoutError):

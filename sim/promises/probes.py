@@ -3,7 +3,7 @@
 import asyncio
 import hashlib
 import itertools
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import Any
 
@@ -11,14 +11,16 @@ from sim.matrix.signing import Json, canonical
 from sim.promises import readers
 from sim.promises.doors import WrongAnswerError, path_of
 from sim.promises.record import COMPACTED
-from sim.promises.registers import Register, registers_of
+from sim.promises.registers import Register, RemoteReceipts, registers_of
 from sim.promises.traffic import Traffic
 from sim.promises.world import Member, World
+from sim.remote.server import RemoteServer
 
 _KEYS = 12
 _TEXT = {"msgtype": "m.text", "body": "after the ban"}
 _ALGORITHM = "signed_curve25519"
 _MEDIA_BYTES = (100, 3_000, 3_000, 40_000, 40_000, 300_000)
+_LARGE_MEDIA_BYTES = 3_000_000
 
 
 class Probes:
@@ -34,9 +36,14 @@ class Probes:
         self._rng = world.rng
         self._own_rooms: list[tuple[Member, str]] = []
 
-    async def prepare(self) -> None:
+    async def prepare(self, audience: RemoteServer) -> None:
         self.sleeper = await self._world.register()
         await asyncio.gather(*(self._add_registers() for _ in range(4)))
+        receipts = await RemoteReceipts.gather(self._world, audience)
+        await self._write(receipts, 0)
+        self.registers.append(receipts)
+        # Whatever is drawn later, one file has fragments on every node before the first fault.
+        await self.upload(_LARGE_MEDIA_BYTES)
 
     async def _add_registers(self) -> None:
         """The room is local, since resolution may rightly undo a change in a shared one."""
@@ -106,7 +113,7 @@ class Probes:
                 continue
             if draw < 0.5:
                 user, device = peer.resident, "DEVICE"
-                world.awaited_by_peers.add((sender.id, number))
+                world.awaited.add((sender.id, number))
             path = path_of("sendToDevice", readers.DEVICE_MESSAGE, world.fresh_name())
             for _ in range(2 if self._rng.random() < 0.1 else 1):
                 request = {"messages": {user: {device: content}}}
@@ -118,9 +125,9 @@ class Probes:
                 event_id = await self._traffic.send(place, place.steward)
                 world.note("followed", to=user, id=event_id, **content)
 
-    async def upload(self) -> None:
+    async def upload(self, size: int | None = None) -> None:
         world, who = self._world, self._rng.choice(self._world.members)
-        data = self._rng.randbytes(self._rng.choice(_MEDIA_BYTES))
+        data = self._rng.randbytes(size or self._rng.choice(_MEDIA_BYTES))
         uri = (await world.ask(who, "POST", "/_matrix/media/v3/upload", data)).json["content_uri"]
         path = f"/_matrix/client/v1/media/download/{uri.removeprefix('mxc://')}"
 
@@ -227,14 +234,14 @@ class Probes:
         await world.ask(
             place.steward, "POST", path_of("rooms", place.id, "ban"), {"user_id": who.id}
         )
-        secret = await self._traffic.send(place, place.steward)
+        secret = await self._traffic.send(place, place.steward, name=(text := world.fresh_name()))
         send = path_of("rooms", place.id, "send", "m.room.message", world.fresh_name())
         await asyncio.gather(
             self._must_fail("a send after a ban", who, "PUT", send, _TEXT),
             self._must_fail(
                 "a read after a ban", who, "GET", path_of("rooms", place.id, "event", secret)
             ),
-            self._must_not_sync(who, place.id, secret),
+            self._must_not_sync(who, place.id, secret, text),
         )
         logout = await world.ask(who, "POST", "/logout", {}, allowed=(200, 401))
         if logout.status == 200:
@@ -252,12 +259,22 @@ class Probes:
         )
         self._world.note("barred", what=what, user=who.id, got_in=answer.status == 200)
 
-    async def _must_not_sync(self, who: Member, room: str, secret: str) -> None:
+    async def _must_not_sync(self, who: Member, room: str, *secrets: str) -> None:
         answer = await self._world.ask(who, "GET", "/sync?timeout=0")
-        got_in = (
-            room in answer.json.get("rooms", {}).get("join", {}) or secret.encode() in answer.body
-        )
+        got_in = reveals(answer.json, room, secrets)
         self._world.note("barred", what="a sync after a ban", user=who.id, got_in=got_in)
+
+
+def reveals(sync: Json, room: str, secrets: Iterable[str]) -> bool:
+    """Whether a banned user's sync has them joined, or gives away any of these.
+
+    Their history may end at a later cut, whose signed checkpoint must name its extremities.
+    """
+    rooms = sync.get("rooms", {})
+    timeline = rooms.get("leave", {}).get(room, {}).get("timeline", {})
+    timeline.get(COMPACTED, {}).get("checkpoint", {}).pop("extremities", None)
+    text = canonical(sync).decode()
+    return room in rooms.get("join", {}) or any(secret in text for secret in secrets)
 
 
 def _sha(data: bytes) -> str:

@@ -10,22 +10,27 @@ from typing import Any, Protocol
 
 from sim.promises.audit import Audit
 from sim.promises.ballast import ROOM_MESSAGES, Ballast
-from sim.promises.doors import ADMIN_API, Doors, path_of
+from sim.promises.doors import ADMIN_API, Doors, WrongAnswerError, path_of
 from sim.promises.everyday import Crowd, Everyday, RoamingTarget
+from sim.promises.gateway import Gateway
 from sim.promises.holes import Holes
 from sim.promises.probes import Probes
 from sim.promises.readers import Reader, SlidingReader
 from sim.promises.record import Recorder, now
 from sim.promises.traffic import Traffic
+from sim.promises.visits import Visits
 from sim.promises.world import World
 from sim.remote.federation import Federation
+from sim.remote.server import RemoteServer
 from sim.servers.authority import Identity
 from sim.servers.ports import free_port
 from sim.target import trusting
+from sim.wire.server import HttpServer
 
 _COMPACTION_PAUSE_SECONDS = 3.0
 _MAX_OPEN_PROBES = 100
 _PEERS = 3
+_PUSHERS = 2
 _SLIDING_READERS = 4
 
 
@@ -95,10 +100,12 @@ class Session:
     async def run(self, faults: Callable[[], Awaitable[object]]) -> None:
         """The load lasts until `faults` returns, which must leave the cluster able to serve."""
         world = self._world
-        with self._federation, contextlib.closing(self.doors):
+        with self._federation, contextlib.closing(self.doors), contextlib.ExitStack() as ports:
             await world.populate(self._load.rooms, [*itertools.islice(self._names, _PEERS)])
-            await self._probes.prepare()
-            holes = Holes(world, await self._federation.add_server(next(self._names)))
+            await self._probes.prepare(await self._add_server())
+            holes = Holes(world, await self._add_server())
+            visits = Visits(world, await self._add_server())
+            gateway = await self._open_gateway(ports)
             # Every fourth reader dawdles, so that its timelines are limited.
             readers = [
                 Reader(world, member, 4.0 if number % 4 == 3 else 0.2)
@@ -120,17 +127,34 @@ class Session:
                 async with contextlib.AsyncExitStack() as running:
                     if self._crowd:
                         await running.enter_async_context(self._crowd.running(self._recorder))
-                    await self._offer_load(faults, holes)
+                    await self._offer_load(faults, holes, visits, gateway)
                 await Audit(world, self._traffic, self._probes).run(readers, stop_readers)
             finally:
                 for task in (*following, *lasting, *world.tasks):
                     task.cancel()
                 world.note("retries", counts=self.doors.retries)
 
+    async def _add_server(self) -> RemoteServer:
+        return await self._federation.add_server(next(self._names))
+
+    async def _open_gateway(self, ports: contextlib.ExitStack) -> Gateway:
+        address, tls = next(self._names), self._site.identity.server_context()
+        gateway = Gateway(self._world, address)
+        listener = HttpServer(gateway.answer, self._site.bind, int(address.rpartition(":")[2]), tls)
+        await listener.start()
+        ports.callback(listener.stop)
+        return gateway
+
     def _start(self, *work: Coroutine[Any, Any, object]) -> list[asyncio.Task[None]]:
         return [asyncio.create_task(self._world.guarded(each)) for each in work]
 
-    async def _offer_load(self, faults: Callable[[], Awaitable[object]], holes: Holes) -> None:
+    async def _offer_load(
+        self,
+        faults: Callable[[], Awaitable[object]],
+        holes: Holes,
+        visits: Visits,
+        gateway: Gateway,
+    ) -> None:
         world, probes, load = self._world, self._probes, self._load
         world.note("load_began", **dataclasses.asdict(load))
         self._start_compacting()
@@ -138,6 +162,8 @@ class Session:
             world.spawn(probes.write_registers(register, lambda: self._is_loading))
         for sender in world.members[:3]:
             world.spawn(probes.send_to_devices(sender, lambda: self._is_loading))
+        for _ in range(_PUSHERS):
+            world.spawn(gateway.keep_notifying(lambda: self._is_loading))
         offering = self._start(
             self._traffic.offer(load.rate),
             self._traffic.beat(),
@@ -149,6 +175,7 @@ class Session:
             self._repeat(probes.ban_and_log_out, 0.5),
             self._repeat(probes.redact, 0.5),
             self._repeat(holes.probe, 0.2),
+            self._repeat(visits.probe, 0.2),
         )
         try:
             await (self._under_pressure(faults) if load.press else faults())
@@ -173,7 +200,8 @@ class Session:
             await faults()
         finally:
             loading.cancel()
-        self._world.note("governed", cuts=await ballast.count_cuts() - before)
+        with contextlib.suppress(WrongAnswerError):  # A failed run still needs its audit.
+            self._world.note("governed", cuts=await ballast.count_cuts() - before)
 
     async def _repeat(self, probe: Callable[[], Awaitable[None]], per_second: float) -> None:
         room = asyncio.Semaphore(min(_MAX_OPEN_PROBES, int(20 * per_second)))

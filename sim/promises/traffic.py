@@ -30,6 +30,7 @@ class Traffic:
         """Open-loop. In an outage, a room stops at `_MAX_OPEN_SENDS` waiting sends."""
         places = self._world.places
         weights = list(itertools.accumulate(1 / rank for rank in range(1, len(places) + 1)))
+        rate *= weights[-1] / weights[-2]  # The room that another server hosts comes on top.
         due = now()
         while True:
             due += self._rng.expovariate(rate)
@@ -46,9 +47,11 @@ class Traffic:
             await asyncio.sleep(BEAT_SECONDS / len(self._world.places))
             self._start_send(place, now())
 
-    async def send(self, place: Place, who: Member, due: float | None = None) -> str:
+    async def send(
+        self, place: Place, who: Member, due: float | None = None, name: str = ""
+    ) -> str:
         """One client transaction, whose ID starts the event's text. Some are sent twice at once."""
-        world, name = self._world, self._world.fresh_name()
+        world, name = self._world, name or self._world.fresh_name()
         kind, body = contents.message(self._rng, f"{name} ", who.id, place.encrypted)
         path = path_of("rooms", place.id, "send", kind, name)
 

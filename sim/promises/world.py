@@ -7,7 +7,7 @@ import random
 import secrets
 import traceback
 from collections import deque
-from collections.abc import Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -16,6 +16,7 @@ from sim.matrix.signing import Json, encode_base64
 from sim.promises.doors import Answer, Doors, WrongAnswerError, path_of
 from sim.promises.peers import GrudgingRoom, Peer
 from sim.promises.record import Recorder
+from sim.remote import hosting
 from sim.remote.federation import Federation
 from sim.remote.server import RemoteServer
 
@@ -66,8 +67,11 @@ class World:
         self.peers: list[Peer] = []
         self.tasks: set[asyncio.Task[None]] = set()
         """Requests under way, which the audit waits for."""
-        self.awaited_by_peers: set[tuple[str, int]] = set()
-        """To-device messages on their way out, by stream and number."""
+        self.awaited: set[tuple[str, object]] = set()
+        """What is on its way out of the cluster, for which the audit waits."""
+        self.last_looks: list[Callable[[], Awaitable[None]]] = []
+        """Reads that are made once, in the audit."""
+        self._reached: set[tuple[str, object]] = set()
         self._recorder = recorder
         self._run = secrets.token_hex(3)
         self._numbers = itertools.count()
@@ -93,6 +97,16 @@ class World:
         self, who: Member, method: str, path: str, body: Json | bytes | None = None, **options: Any
     ) -> Answer:
         return await self.doors.client(who.token, method, path, body, **options)
+
+    def expect(self, party: str, item: str) -> None:
+        """The cluster now owes this to a party outside it, which may have got it already."""
+        self.note("owed", party=party, item=item)
+        self.awaited |= {(party, item)} - self._reached
+
+    def reached(self, party: str, item: str | None) -> None:
+        self.note("reached", party=party, item=item)
+        self._reached.add((party, item))
+        self.awaited.discard((party, item))
 
     async def register(self) -> Member:
         """If a lost attempt took the name, another is tried."""
@@ -122,6 +136,7 @@ class World:
         )
         self.members = await asyncio.gather(*(self.register() for _ in range(rooms + 4)))
         self.places = await asyncio.gather(*map(self._found, range(rooms)))
+        self.places.append(await self._found_elsewhere())
 
     def _add_peer(self, server: RemoteServer) -> None:
         peer = Peer(server, self.doors, self._recorder)
@@ -144,7 +159,7 @@ class World:
             for user, devices in edu["content"]["messages"].items():
                 for content in devices.values():
                     self.note("device_got", to=user, message_id=message_id, **content)
-                    self.awaited_by_peers.discard((content["stream"], content["number"]))
+                    self.awaited.discard((content["stream"], content["number"]))
 
     async def _found(self, number: int) -> Place:
         version, encrypted = (12, 11, 10)[number % 3], number % 2 == 1
@@ -162,8 +177,23 @@ class World:
         place = Place(GrudgingRoom(room_id, version), members, encrypted)
         self.federation.commons.rooms[room_id] = place.graph
         await self._federate(place)
-        self.note("room", room=room_id, version=version, members=[each.id for each in members])
-        return place
+        return await self._open(place)
+
+    async def _found_elsewhere(self) -> Place:
+        """A remote server's room, whose state the cluster takes from the reply to its join."""
+        host, members = self.peers[0], self.members[-_MEMBERS_PER_ROOM:]
+        founder = host.server.user("founder")
+        graph = hosting.found(GrudgingRoom, host.signer, founder, 12, {members[0].id: 100})
+        for peer in self.peers:
+            graph.add(peer.signer, peer.resident, MEMBER, {"membership": "join"}, peer.resident)
+        graph.add(host.signer, founder, "m.room.topic", {"topic": "The first topic"}, "")
+        for event in graph.events.values():
+            self.record_event(graph, event, before_our_join=True)
+        graph.theirs.update(graph.events)
+        self.federation.commons.rooms[graph.id] = graph
+        for member in members:
+            await self.ask(member, "POST", path_of("join", graph.id, via=host.server.name), {})
+        return await self._open(Place(graph, members, encrypted=False))
 
     async def _federate(self, place: Place) -> None:
         """The oracle needs the whole graph, so the past is copied before anything is compacted."""
@@ -176,11 +206,17 @@ class World:
         for event in graph.events.values():
             self.record_event(graph, event, founding=True)
         graph.theirs.update(graph.events)
+
+    async def _open(self, place: Place) -> Place:
+        graph, first = place.graph, self.peers[0]
         content = {"membership": "join"}
         join = graph.add(first.signer, first.moderator, MEMBER, content, first.moderator)
         self.record_event(graph, join, founding=True)
         await self.federation.link(first.server).send([join])
         await self.set_moderator_power(place, 50)
+        members = [each.id for each in place.members]
+        self.note("room", room=place.id, version=graph.version, members=members)
+        return place
 
     async def set_moderator_power(self, place: Place, level: int) -> None:
         content = place.graph.state[POWER_LEVELS].pdu["content"]

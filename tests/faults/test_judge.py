@@ -192,9 +192,53 @@ def press_without_a_cut(record):
     first(record, "load_began")["press"] = True
 
 
+def withhold_from(party):
+    def doctor(record):
+        item = first(record, "owed", lambda entry: entry["party"] == party)["item"]
+        record["reached"] = [entry for entry in record["reached"] if entry["item"] != item]
+
+    return doctor
+
+
+def import_less_state(record):
+    first(record, "visited")["state"].popitem()
+
+
+def forget_a_remote_join(record):
+    first(record, "visited")["membership"] = None
+
+
+def lose_an_event_of_the_host(record):
+    first(record, "visited")["missing"].append("$welcome")
+
+
+def lose_a_remote_receipt(record):
+    first(record, "read", lambda entry: "remote receipts" in entry["name"])["value"] = -1
+
+
+def refuse_with_no_time_to_retry(record):
+    record["refused"].append({"request": "PUT /send"})
+
+
+def outlast_a_limit(record):
+    began = first(record, "load_began")["at"]
+    record["fault"].append({"name": "cutover", "began": began + 1, "limit_s": 0.1})
+
+
 DOCTORINGS = {
-    "saved": [acknowledge_a_ghost, damage_an_upload],
-    "state": [change_the_state, sync_a_key_that_is_not_there, change_old_state, cut_at_other_state],
+    "saved": [
+        acknowledge_a_ghost,
+        damage_an_upload,
+        forget_a_remote_join,
+        lose_an_event_of_the_host,
+    ],
+    "state": [
+        change_the_state,
+        sync_a_key_that_is_not_there,
+        change_old_state,
+        cut_at_other_state,
+        import_less_state,
+    ],
     "compacted": [
         say_plain_not_found,
         forge_the_answer,
@@ -215,11 +259,14 @@ DOCTORINGS = {
         honour_a_dead_token,
         skip_an_event_in_sliding_sync,
         lose_a_receipt,
+        lose_a_remote_receipt,
         leave_out_a_join,
     ],
     "to_device": [repeat_a_device_message, drop_a_device_message, overtake_a_device_message],
     "one_time_keys": [hand_out_a_key_again],
-    "delivery": [starve_a_peer],
+    "delivery": [starve_a_peer, withhold_from("host")],
+    "push": [withhold_from("gateway")],
+    "answers": [refuse_with_no_time_to_retry, outlast_a_limit],
     "bounded": [overspend, press_without_a_cut],
     "everyday": [
         everyday_with(correct=False),

@@ -14,6 +14,7 @@ PROMISES = (
     "to_device",
     "one_time_keys",
     "delivery",
+    "push",
     "bounded",
     "answers",
 )

@@ -43,6 +43,7 @@ class Graph:
         return (
             entry is not None
             and not entry.get("contested")
+            and not entry.get("before_our_join")
             and entry["pdu"]["type"] != "org.matrix.dummy_event"
             and event_id not in self.oracle.rejected
         )

@@ -4,6 +4,7 @@ from sim.matrix.signing import Json
 from sim.promises.judge.accounts import judge_accounts
 from sim.promises.judge.findings import Findings
 from sim.promises.judge.graph import graphs_of
+from sim.promises.judge.outside import judge_outside
 from sim.promises.judge.rooms import RoomJudge
 from sim.promises.judge.timelines import judge_timelines
 from sim.promises.judge.timing import time_faults
@@ -15,6 +16,8 @@ def judge(record: Record) -> Json:
     for entry in record["wrong"]:
         complaint = f"status {entry['status']}" if entry["status"] else "no answer in time"
         findings.require("answers", False, complaint, entry)
+    for entry in record["refused"]:
+        findings.require("answers", False, "a 429 gives no time to retry", entry)
     for entry in record["broken"]:
         findings.require("answers", False, "the run broke", entry["what"], entry["at"])
     for entry in record["disk"]:
@@ -31,6 +34,12 @@ def judge(record: Record) -> Json:
     RoomJudge(record, graphs, findings).judge()
     judge_timelines(record, graphs, findings)
     judge_accounts(record, findings)
+    judge_outside(record, findings)
+    faults = time_faults(record)
+    for fault in faults:
+        if "limit_s" in fault:
+            in_time = fault["outage_s"] <= fault["limit_s"]
+            findings.require("answers", in_time, "sends waited too long", fault)
     return findings.summary() | {
         "events": len(record["event"]),
         "rejected": sum(len(graph.oracle.rejected) for graph in graphs.values()),
@@ -40,7 +49,7 @@ def judge(record: Record) -> Json:
             max((e["used"] / e["budget"] for e in record["disk"]), default=0), 2
         ),
         "retries": record["retries"][0]["counts"],
-        "faults": time_faults(record),
+        "faults": faults,
         "everyday": next(iter(record["everyday"]), None),
     }
 
