@@ -75,7 +75,7 @@ class Call:
     """Run when the operation has ended and its writes are committed."""
     is_background: bool = False
     is_pressing: bool = False
-    """It did enough work to be worth a commit of its own, and its caller has more waiting."""
+    """Its caller has much more to send after the reply, so it is worth a commit of its own."""
 
 
 @dataclass(slots=True)

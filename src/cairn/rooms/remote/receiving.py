@@ -29,8 +29,6 @@ from cairn.rooms.room import Room
 NOT_IN_ROOM = "This server is not in the room"
 SHUT_OUT = "The room's server ACL shuts this server out"
 LONGEST_TURN_S = 0.025
-PRESSING_EVENTS = 16
-"""A server sends so many at once when it has a backlog, and sends no more until it is answered."""
 UNVERIFIED_PAGE = 50
 
 
@@ -45,13 +43,18 @@ def version_of(shard: Shard, room_id: str) -> tuple[str, bool] | None:
 
 @operation
 def receive_events(
-    shard: Shard, index: int, origin: str, events: list[Event], receipts: ByRoom | None = None
+    shard: Shard,
+    index: int,
+    origin: str,
+    events: list[Event],
+    receipts: ByRoom | None = None,
+    is_pressing: bool = False,
 ) -> dict[str, str]:
     """Errors by event ID. A rejected event is no error: it is stored, as its children need it.
 
     Receipts come last, since one of the events may be their reader's join.
     """
-    shard.call.is_pressing = len(events) >= PRESSING_EVENTS
+    shard.call.is_pressing = is_pressing
     errors: dict[str, str] = {}
     by_room: dict[str, deque[Event]] = {}
     for event in events:

@@ -7,6 +7,7 @@ fails the whole request, which the sender repeats; it would never repeat a per-e
 import asyncio
 import logging
 import os
+import time
 from collections import defaultdict
 from collections.abc import Coroutine, Sized
 from contextlib import suppress
@@ -50,6 +51,8 @@ KEY_PATIENCE_S = 3.0
 """After this an event waits for its keys in the inbox, and no longer holds up its neighbours."""
 MAX_LOOSE_HANDLERS = 2000
 MAX_ESCORT_BYTES = 32 << 10
+MANY_EVENTS, PRESSING_S, MAX_PRESSING_ORIGINS = 16, 0.25, 1000
+"""A server that sends so many again so soon has more waiting, which each reply's delay holds up."""
 _BY_DEPTH = attrgetter("depth")
 
 _Parsed = tuple[UnverifiedEvent, RoomVersion, JsonObject]
@@ -59,7 +62,7 @@ _Contents = dict[str, list[JsonObject]]
 class _Share(NamedTuple):
     """What a transaction holds for one shard. It is one call, and as a rule one commit."""
 
-    events: list[Event]
+    pdus: list[_Parsed]
     receipts: ByRoom
 
 
@@ -70,11 +73,22 @@ class _Ahead(NamedTuple):
     stored: asyncio.Task[None]
 
 
+class _Delivery(NamedTuple):
+    """What all the shares of a transaction have in common."""
+
+    origin: str
+    verifier: Verifier
+    results: JsonObject
+    ahead: _Ahead | None
+    is_pressing: bool
+
+
 class Receiver:
     def __init__(self, front: Front) -> None:
         self._front = front
         self._cluster = front.cluster
         self._versions: LRU[str, RoomVersion] = LRU(MAX_CACHED_ROOMS)
+        self._pressing_until: LRU[str, float] = LRU(MAX_PRESSING_ORIGINS)
         self._loose_handlers = 0
         self._finishing: set[str] = set()
 
@@ -190,23 +204,36 @@ class Receiver:
         shares: defaultdict[int, _Share] = defaultdict(lambda: _Share([], {}))
         for room_id, of_room in receipts.items():
             shares[self._cluster.shard_of(room_id)].receipts[room_id] = of_room
-        for unverified, version, pdu in parsed:
+        for each in parsed:
+            shares[self._cluster.shard_of(each[0].room_id)].pdus.append(each)
+        is_large = len(parsed) >= MANY_EVENTS
+        is_pressing = is_large and time.monotonic() < self._pressing_until.get(origin, 0.0)
+        delivery = _Delivery(origin, verifier, results, ahead, is_pressing)
+        smallest_first = sorted(shares, key=lambda index: len(shares[index].pdus))
+        await _all([self._store(index, shares[index], delivery) for index in smallest_first])
+        if is_large:
+            self._pressing_until[origin] = time.monotonic() + PRESSING_S
+        return results
+
+    async def _verify(self, pdus: list[_Parsed], delivery: _Delivery) -> list[Event]:
+        if len(pdus) >= MANY_EVENTS:
+            await asyncio.sleep(0)  # The smaller shares leave before this one is checked.
+        events = []
+        for unverified, version, pdu in pdus:
             event_id, room_id, error = unverified.event_id, unverified.room_id, ""
             try:
-                event = verifier.verify(unverified, version)
-                shares[self._cluster.shard_of(room_id)].events.append(event)
+                events.append(delivery.verifier.verify(unverified, version))
             except KeysUnavailable:
-                if ahead:
-                    await ahead.stored
+                if delivery.ahead:
+                    await delivery.ahead.stored
                 json = encode_canonical({k: v for k, v in pdu.items() if k != "unsigned"})
-                error = await self._cluster.call(hold_unverified, room_id, origin, event_id, json)
+                error = await self._cluster.call(
+                    hold_unverified, room_id, delivery.origin, event_id, json
+                )
             except MatrixError as refusal:
                 error = refusal.message
-            results[event_id] = {"error": error} if error else {}
-        await _all(
-            [self._store(index, origin, share, results, ahead) for index, share in shares.items()]
-        )
-        return results
+            delivery.results[event_id] = {"error": error} if error else {}
+        return sorted(events, key=_BY_DEPTH)
 
     async def _parse(self, pdus: list[Any], results: JsonObject) -> list[_Parsed]:
         pdus = [
@@ -244,18 +271,20 @@ class Receiver:
         known = await self._cluster.call(membership_in, user_id, pdu["room_id"])
         return ROOM_VERSIONS.get(known.room_version) if known else None
 
-    async def _store(
-        self, index: int, origin: str, share: _Share, results: JsonObject, ahead: _Ahead | None
-    ) -> None:
-        events, receipts = share
-        events.sort(key=_BY_DEPTH)
+    async def _store(self, index: int, share: _Share, delivery: _Delivery) -> None:
+        origin, _, results, ahead, is_pressing = delivery
+        events, receipts = await self._verify(share.pdus, delivery), share.receipts
+        if not events and not receipts:
+            return
         if ahead and events:
             is_aside = await self._cluster.call(set_aside, index, ahead.escort, events, receipts)
             await ahead.stored
             if is_aside:
                 self._front.tasks.spawn(self._let_through(index, ahead.escort))
                 return
-        errors = await self._cluster.call(receive_events, index, origin, events, receipts)
+        errors = await self._cluster.call(
+            receive_events, index, origin, events, receipts, is_pressing
+        )
         for event in events if errors else ():
             error = errors.get(event.event_id)
             if error and not (error == NOT_IN_ROOM and await self._ends_invite(event)):
