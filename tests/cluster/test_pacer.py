@@ -62,7 +62,10 @@ async def test_a_queue_at_a_lock_does_not_take_a_turn_for_each_holder(tmp_path, 
     assert len({at for _, at in held}) <= 3
 
 
-async def test_a_chain_of_short_callbacks_waits_for_one_turn_and_not_one_each(tmp_path):
+async def test_a_chain_of_short_callbacks_waits_for_one_turn_and_not_one_each(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(pacer, "FREE_S", 60.0)
     steps, chains = [], []
 
     async def chain():
@@ -81,6 +84,28 @@ async def test_a_chain_of_short_callbacks_waits_for_one_turn_and_not_one_each(tm
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.on_shard(0, work)
         assert await asyncio.gather(*chains) == [0] * 10
+
+
+async def test_a_task_that_works_in_every_pass_gets_no_more_time_than_operations(tmp_path):
+    steps = []
+
+    async def replay():
+        while True:
+            time.sleep(pacer.FREE_S)
+            steps.append("task")
+            await asyncio.sleep(0)
+
+    def work(shard):
+        for _ in range(10):
+            time.sleep(1.1 * SLICE_S)
+            steps.append("operation")
+            shard.pause()
+        return steps[steps.index("operation") :].count("task")
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        replaying = asyncio.create_task(replay())
+        assert await local.on_shard(0, work) <= 25
+        replaying.cancel()
 
 
 async def test_a_worker_that_is_full_of_operations_counts_as_late(tmp_path):

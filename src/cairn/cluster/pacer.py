@@ -16,6 +16,8 @@ from weakref import WeakKeyDictionary
 TURN_S = 0.004
 FREE_PASSES = 4
 """From an operation's end, to the committer, to its round, to the socket."""
+FREE_S = 0.004
+"""They end sooner if they take this long, as when some task does a step of work in each."""
 
 
 class Pacer:
@@ -32,7 +34,7 @@ class Pacer:
         if self._ends_at is not None:
             return time.monotonic() < self._ends_at
         self._ends_at = time.monotonic() + TURN_S
-        asyncio.get_running_loop().call_soon(self._next_turn, self._ends_at, FREE_PASSES)
+        asyncio.get_running_loop().call_soon(self._end_turn, self._ends_at)
         return True
 
     def join(self, run_queued: Callable[[], None]) -> None:
@@ -46,9 +48,13 @@ class Pacer:
         self.join(ended.set)
         await ended.wait()
 
-    def _next_turn(self, ends_at: float, passes: int) -> None:
-        if passes and time.monotonic() >= ends_at:
-            asyncio.get_running_loop().call_soon(self._next_turn, ends_at, passes - 1)
+    def _end_turn(self, ends_at: float) -> None:
+        now = time.monotonic()
+        self._next_turn(FREE_PASSES if now >= ends_at else 0, now + FREE_S)
+
+    def _next_turn(self, passes: int, latest: float) -> None:
+        if passes and time.monotonic() < latest:
+            asyncio.get_running_loop().call_soon(self._next_turn, passes - 1, latest)
             return
         self._ends_at = None
         while self._waiting and self.has_time():
