@@ -28,7 +28,8 @@ The owner's CPU for each receipt, with its share of a commit: `python -m tests.r
 | **In memory, and also one row for each call, deleted at the trimming** | 40 to 43 |
 
 A new owner reads those rows back. They are deleted oldest first, and only once their receipts are in the table, so a trimming can
-stop anywhere.
+stop anywhere. It takes only the rows that were there when it began. At first it went on until none was left, so receipts that came
+faster than it stored them would have kept every row for good.
 
 ## The whole server
 

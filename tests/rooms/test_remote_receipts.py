@@ -11,6 +11,7 @@ from cairn.rooms.client import receipts
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.updates import Receipt
 from cairn.rooms.registry import require_room, room_ids
+from cairn.services.federation.receipts import receipts_in
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
 
 USERS = [f"@guest{number}:other.test" for number in range(8)]
@@ -70,3 +71,41 @@ def test_receipts_survive_failovers_before_and_during_trimming(on_shard, monkeyp
         assert list(receipts.FLOODS.under(shard)) == []
 
     on_shard(start, *[work_and_stop] * 10, finish)
+
+
+def test_trimming_ends_and_frees_its_rows_though_receipts_come_faster(on_shard, monkeypatch):
+    monkeypatch.setattr(receipts, "TRIM_AFTER", 0)
+    others = [job for job in JOBS if job.step is not receipts.trim_receipts]
+    monkeypatch.setattr(keeper, "JOBS", others)
+
+    def scenario(shard):
+        room, heard = new_room(shard), []
+        receive(room, *map(Branch(room).member, USERS))
+
+        def hear():
+            assert len(heard) < 100, "the trimming never ends"
+            heard.append(f"${len(heard)}")
+            batch = [Receipt(0, user, "m.read", "", heard[-1], 1) for user in USERS[:2]]
+            with monkeypatch.context() as inner:
+                inner.setattr(shard, "pause", lambda: None)
+                receipts.receive_receipts(shard, {room.room_id: batch})
+
+        for _ in range(3):
+            hear()
+            before = dict(receipts.FLOODS.under(shard))
+            with monkeypatch.context() as patch:
+                patch.setattr(shard, "pause", hear)
+                receipts.trim_receipts(shard)
+            assert before.keys().isdisjoint(dict(receipts.FLOODS.under(shard)))
+            found = receipts.receipts_for(room, Viewer(ADA), 1)
+            assert {r.user_id: r.event_id for r in found} == dict.fromkeys(USERS[:2], heard[-1])
+
+    on_shard(scenario)
+
+
+def test_a_reader_whose_name_is_too_long_for_a_user_reaches_no_shard():
+    read = {"event_ids": ["$event"], "data": {"ts": 1}}
+    readers = dict.fromkeys([USERS[0], f"@{'a' * 300}:other.test"], read)
+    edu = {"edu_type": "m.receipt", "content": {"!room:other.test": {"m.read": readers}}}
+    (found,) = receipts_in([edu], "other.test").values()
+    assert [receipt.user_id for receipt in found] == USERS[:1]

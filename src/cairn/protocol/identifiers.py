@@ -37,6 +37,11 @@ def is_user_id(value: object) -> TypeGuard[str]:
     return _is_identifier(value, "@") and is_server_name(server_of(value))
 
 
+def is_user_of(user_id: str, server: str) -> bool:
+    """For a server whose name is known to be sound."""
+    return server_of(user_id) == server and _is_identifier(user_id, "@")
+
+
 def is_new_localpart(localpart: str) -> bool:
     """Whether an account may be registered with this name today."""
     return _NEW_LOCALPART.fullmatch(localpart) is not None

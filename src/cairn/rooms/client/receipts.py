@@ -179,18 +179,23 @@ def trim_receipts(shard: Shard) -> None:
     growth = shard.local(_Growth)
     grown = {room_id for room_id, count in growth.added.items() if count >= TRIM_AFTER}
     for room_id in grown | growth.floods.keys():
-        room = require_room(shard, room_id)
-        _sort_in(room, growth.flood_in(room_id))
-        # Only now may receipts be stored directly: one left in the flood would replace them.
-        del growth.floods[room_id]
+        room, flood = require_room(shard, room_id), growth.flood_in(room_id)
+        _sort_in(room, flood)
+        # Only then may receipts be stored directly: one left in the flood would replace them.
+        if not flood.rows:
+            del growth.floods[room_id]
         growth.added.pop(room_id, None)
         _trim(room)
 
 
 def _sort_in(room: Room, flood: _Flood) -> None:
-    """The oldest rows go first, so that whatever a new owner finds of them is harmless to redo."""
-    while flood.rows:
-        if flood.newest:
+    """The oldest rows go first, so that whatever a new owner finds of them is harmless to redo.
+
+    Those that come meanwhile are left for the next time, or this might never end.
+    """
+    last = flood.rows[-1] if flood.rows else 0
+    while flood.rows and flood.rows[0] <= last:
+        if flood.newest and next(iter(flood.newest.values())).position <= last:
             _, receipt = flood.newest.popitem(last=False)
             RECEIPTS.put(room, _subject(receipt), receipt)
         else:

@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from cairn.protocol.canonical import MAX_INTEGER
-from cairn.protocol.identifiers import fits_identifier, is_event_id, is_room_id, server_of
+from cairn.protocol.identifiers import fits_identifier, is_event_id, is_room_id, is_user_of
 from cairn.rooms.client.receipts import PUBLIC_RECEIPT, ByRoom
 from cairn.rooms.client.updates import Receipt
 
@@ -41,7 +41,7 @@ def _of_users(users: object, origin: str) -> Iterator[Receipt]:
             continue
         event_id, data = next(iter(read.event_ids), None), read.data
         is_sound = fits_identifier(data.thread_id) and 0 <= data.ts <= MAX_INTEGER
-        if server_of(user_id) == origin and is_event_id(event_id) and is_sound:
+        if is_user_of(user_id, origin) and is_event_id(event_id) and is_sound:
             yield Receipt(0, user_id, PUBLIC_RECEIPT, data.thread_id, event_id, data.ts)
 
 

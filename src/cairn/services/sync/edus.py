@@ -10,7 +10,7 @@ import msgspec
 from cairn.cluster.operations import Operation
 from cairn.cluster.shard import now_ms
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject
-from cairn.protocol.identifiers import is_room_id, server_of
+from cairn.protocol.identifiers import is_room_id, is_user_of
 from cairn.rooms.client.presence import MAX_STATUS_CHARS, PresenceSettings, receive_presence
 from cairn.rooms.client.typists import receive_typing
 from cairn.rooms.client.updates import Presence
@@ -76,7 +76,7 @@ async def on_presence(front: Front, origin: str, contents: list[JsonObject]) -> 
                 heard = msgspec.convert(value, _Presence)
             except msgspec.ValidationError:
                 continue
-            if server_of(heard.user_id) == origin:
+            if is_user_of(heard.user_id, origin):
                 active_ms = max(0, now_ms() - heard.last_active_ago)
                 presence = Presence(0, heard.user_id, heard.presence, heard.status_msg, active_ms)
                 front.service(_Relay).add(receive_presence, heard.user_id, presence)
@@ -89,6 +89,6 @@ async def on_typing(front: Front, origin: str, contents: list[JsonObject]) -> No
             notice = msgspec.convert(content, _Typing)
         except msgspec.ValidationError:
             continue
-        if server_of(notice.user_id) == origin and is_room_id(notice.room_id):
+        if is_user_of(notice.user_id, origin) and is_room_id(notice.room_id):
             item = (notice.room_id, notice.user_id, notice.typing)
             front.service(_Relay).add(receive_typing, notice.room_id, item)
