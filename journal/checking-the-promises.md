@@ -90,6 +90,8 @@ disk's own cache, and the clock jumps reach only Python.
 - A server with too few fragments passed once, after `cairn compact` had stopped sealing busy shards' rows (3a9fe5d). In the next run it lost
   only three uploads, so the likely cause is that the erased node held none. One file of 3 MB is now uploaded before any fault. Short runs
   still have less in the vault than they had.
+- Paging took an empty chunk for the end, though it had an `end` and the gap's mark, and once failed a run for the notice that the
+  next page would have had. The specification says to go on until there is no `end`. It now does, and demands the same as before.
 - A request that ran out of patience while the governor's cuts were being counted ended the run with no audit.
 - A server with fencing planted out passed two of six runs, once fronts turned to a new owner sooner. The first guess was
   that every writer was soon waiting on the paused node, so that no value changed. Hasty writers did not cure it. The
