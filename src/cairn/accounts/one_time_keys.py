@@ -11,6 +11,7 @@ from cairn.cluster.shard import Shard
 from cairn.cluster.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError, invalid_param, too_large
 
+DEVICES_IN_STEP = 50
 MAX_KEYS = 1000
 MAX_ALGORITHMS = 8
 REMEMBERED_CLAIMS = 200
@@ -81,12 +82,16 @@ def add_keys(shard: Shard, user_id: str, device_id: str, one_time: Keys, fallbac
 
 @command
 def claim_keys(shard: Shard, user_id: str, algorithms: dict[str, str]) -> dict[str, Keys]:
-    """A key of the given algorithm for each device that has one. A fault may waste some."""
+    """A key of the given algorithm for each device that has one.
+
+    A failover wastes the keys that were taken before a pause, so few claims have any.
+    """
     claimed = {}
-    for device_id, algorithm in algorithms.items():
+    for number, (device_id, algorithm) in enumerate(algorithms.items()):
+        if number and number % DEVICES_IN_STEP == 0:
+            shard.pause()
         if key := _claim(shard, user_id, device_id, algorithm):
             claimed[device_id] = key
-        shard.pause()
     return claimed
 
 
