@@ -86,6 +86,16 @@ async def test_a_gap_is_marked_and_then_filled_in_place(ada, peers):
     assert timeline(await ada.now(), room.id) == []
 
 
+async def test_paging_goes_past_a_gap_whose_peer_is_too_slow(ada, peers):
+    """A client takes a page that ends where it started for the start of the room."""
+    server, room = await after_a_gap(peers, ada)
+    at_the_gap = section(await ada.now(), room.id)["timeline"]["prev_batch"]
+    server.delay_seconds = 25
+    pages = [page async for page in ada.pages(room.id, at_the_gap)]
+    notice, first = bodies(event for page in pages for event in page["chunk"])
+    assert (notice.startswith("Some messages are missing"), first) == (True, "early")
+
+
 async def test_a_gap_that_nobody_fills_is_shown_to_people(ada, peers):
     _, room = await after_a_gap(peers, ada)
     pages = [page async for page in ada.pages(room.id)]

@@ -97,10 +97,9 @@ async def _read_filling_gaps(front: Front, room_id: str, viewer: Viewer, walk: W
     for _ in range(MAX_BACKFILLS):
         if chunk.gap is None or (walk.backwards and len(chunk.events) >= walk.limit):
             break
-        filled = await _fill(front, room_id, chunk.gap, deadline)
-        if not filled:
+        if not await _fill(front, room_id, chunk.gap, deadline):
             # A client takes an empty chunk to be the end, so go on to the other side.
-            if filled is not None and walk.backwards and not chunk.events:
+            if walk.backwards and not chunk.events:
                 beyond = replace(walk, start=chunk.end, crosses_gap=True)
                 return await front.cluster.call(read_messages, room_id, viewer, beyond)
             break
@@ -108,11 +107,11 @@ async def _read_filling_gaps(front: Front, room_id: str, viewer: Viewer, walk: W
     return chunk
 
 
-async def _fill(front: Front, room_id: str, gap: Gap, deadline: float) -> bool | None:
-    """Whether anything went into the gap. None if the fetching goes on past the deadline."""
+async def _fill(front: Front, room_id: str, gap: Gap, deadline: float) -> bool:
+    """Whether anything went into the gap by the deadline. The fetching goes on regardless."""
     fetching = front.tasks.spawn(_backfill(front, room_id, gap))
     await asyncio.wait([fetching], timeout=max(0, deadline - asyncio.get_running_loop().time()))
-    return fetching.result() if fetching.done() else None
+    return fetching.done() and fetching.result()
 
 
 async def _backfill(front: Front, room_id: str, gap: Gap) -> bool:
