@@ -22,6 +22,8 @@ from cairn.storage.errors import Unavailable
 
 GRACE_S = 0.25
 """How long a long-poll that has other news waits for a shard."""
+RESUMING_GRACE_S = 3.0
+"""A device that seldom calls has no session to keep a late answer, and would never get one."""
 FIRST_RETRY_S, LAST_RETRY_S = 0.002, 0.25
 TOO_BUSY, BUSY_RETRY_S = 429, 2.0
 
@@ -72,6 +74,7 @@ class RoomReader:
         """Start again from a token that is not the last one given out."""
         self.stop()
         self.token, self.is_first, self.full_state = token or Token(), token is None, full_state
+        self._patient_until = time.monotonic() + RESUMING_GRACE_S
         watcher, reader = self._watcher, self._watcher.reader
         watcher.changed.clear()
         watcher.moved.clear()
@@ -200,7 +203,7 @@ class RoomReader:
         work = self._fetch(shard, question, self._known_in(shard))
         task = self._asking[shard] = self._watcher.hub.front.tasks.spawn(work)
         task.add_done_callback(self._answered)
-        self._patient_until = time.monotonic() + GRACE_S
+        self._patient_until = max(self._patient_until, time.monotonic() + GRACE_S)
 
     def _answered(self, task: asyncio.Task[_Fetched]) -> None:
         if not task.cancelled():
