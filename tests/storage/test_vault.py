@@ -308,3 +308,21 @@ async def test_over_rpc(tmp_path_factory):
     assert await reader.names("s0") == set()
     for each in (writer, reader, dialer, *servers.values()):
         each.close()
+
+
+async def test_the_fragments_of_a_large_blob_leave_in_different_passes_of_the_loop(make_nodes):
+    nodes, passes, left_in = make_nodes(), 0, []
+
+    async def count_passes():
+        nonlocal passes
+        while True:
+            passes += 1
+            await asyncio.sleep(0)
+
+    async def note():
+        left_in.append(passes)
+
+    nodes.before_call, counting = note, asyncio.create_task(count_passes())
+    await nodes.vault().put(NAME, DATA)
+    counting.cancel()
+    assert len(set(left_in)) == len(left_in) == 12

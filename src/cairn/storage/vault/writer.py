@@ -35,12 +35,17 @@ class Writer:
     async def carry_out(self, name: str, data: bytes, plan: Plan, holdings: Holdings) -> None:
         """Store what can be stored, and add it to the holdings."""
         arguments = (data, plan.stripe, set(plan.indexes.values()))
-        if len(data) > INLINE_CODING_BYTES:
+        is_large, turn = len(data) > INLINE_CODING_BYTES, asyncio.Lock()
+        if is_large:
             payloads = await asyncio.to_thread(coding.encode, *arguments)
         else:
             payloads = coding.encode(*arguments)
 
         async def store(node: str) -> Fragment:
+            if is_large:
+                # Sending copies and encrypts. For all fragments at once, that is a long step.
+                async with turn:
+                    await asyncio.sleep(0)
             index = plan.indexes[node]
             fragment = Fragment(plan.stripe, index)
             return await self._peers.store_at(node).store(name, fragment, payloads[index])
