@@ -69,6 +69,8 @@ disk's own cache, and the clock jumps reach only Python.
 | A first sync had none of the user's receipts, in most runs | A newer receipt had replaced the row while the sync was being built, and lay past its position | The sync gives the newer one (7ac5b45). `test_a_sync_that_overlaps_a_new_receipt_still_has_one` |
 | **The 31-minute run on twelve machines failed `everyday`.** Members fell up to 626 s behind, 1.7% of deliveries to members never came, and 209 events came without a parent | Not known. Replies and remote servers were at most 65 s late, so it is in reading. A guess is that members of many rooms filled gaps from `/messages` more slowly than events came, until compaction overtook them. `cairn compact` had stopped finishing before the move, so SQLite is not the only suspect | **Open**, with no regression test. No run of 8 minutes or less showed it. `everyday` keeps no history, so its report cannot say whether those gaps were marked |
 | With five nodes unable to send, some rooms stalled for the whole 15 s. The other direction cost 5 s | Not known. Seen once, on twelve machines | Open. It costs time only |
+| **Paging stopped at a gap**, with no notice, when a fault slowed the search for what was missing | After 15 s the server gave an empty page that ended where it began. We first taught the checker to ask again, as the specification allows. But matrix-js-sdk takes such a page for the start of the room | The server now goes past the gap, and the checker is as it was. `test_paging_goes_past_a_gap_whose_peer_is_too_slow` |
+| On starved cores, a server's `/state_ids` got no answer in 240 s | Each retry queued behind the same origin's abandoned reads | A read leaves the queue when its asker hangs up. `test_reads_that_were_given_up_never_reach_the_shard` |
 | `KeyError` in a callback when a front stops | Two errands of one user are cancelled, the later first | Harmless: the front is stopping anyway |
 
 ## Where the checker was wrong
@@ -90,8 +92,6 @@ disk's own cache, and the clock jumps reach only Python.
 - A server with too few fragments passed once, after `cairn compact` had stopped sealing busy shards' rows (3a9fe5d). In the next run it lost
   only three uploads, so the likely cause is that the erased node held none. One file of 3 MB is now uploaded before any fault. Short runs
   still have less in the vault than they had.
-- Paging took an empty chunk for the end, though it had an `end` and the gap's mark, and once failed a run for the notice that the
-  next page would have had. The specification says to go on until there is no `end`. It now does, and demands the same as before.
 - A request that ran out of patience while the governor's cuts were being counted ended the run with no audit.
 - A server with fencing planted out passed two of six runs, once fronts turned to a new owner sooner. The first guess was
   that every writer was soon waiting on the paused node, so that no value changed. Hasty writers did not cure it. The

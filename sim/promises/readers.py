@@ -8,7 +8,7 @@ import orjson
 
 from sim.matrix.signing import Json, canonical
 from sim.promises.doors import Answer, path_of
-from sim.promises.record import COMPACTED, now
+from sim.promises.record import COMPACTED
 from sim.promises.world import Member, Place, World
 
 DEVICE_MESSAGE = "org.example.checked"
@@ -42,12 +42,10 @@ async def page_back(
 ) -> Json:
     """All that `/messages` gives between two tokens, oldest first, and how it ended.
 
-    With `after`, only what follows that event. An empty page at a gap is no end while it gives
-    a token to go on with, as when a fault delays the search for what is missing.
+    With `after`, only what follows that event.
     """
     events: list[Json] = []
     gaps: list[Json] = []
-    deadline = now() + world.doors.patience_seconds
     while True:
         query = {"dir": "b", "limit": "100", "from": start, "to": to}
         page = (await world.ask(who, "GET", path_of("rooms", room, "messages", **query))).json
@@ -58,9 +56,7 @@ async def page_back(
             break
         events += page["chunk"]
         gaps += page.get(_GAPS, ())
-        if page.get("end") and page.get(_GAPS) and not page["chunk"] and now() < deadline:
-            await asyncio.sleep(0.5)
-        elif page.get("end") in (None, start) or not page["chunk"]:
+        if page.get("end") in (None, start) or not page["chunk"]:
             break
         start = page["end"]
     return {
