@@ -16,6 +16,7 @@ class Case:
     `prepare` is not timed. It may also return `by`, who asks in place of Ada, and `body`.
     A `body` that is a function is given the world and the values.
     `grows` names what the request's job grows with, if anything.
+    `check` is given the world and the parsed answer.
     """
 
     method: str
@@ -24,6 +25,7 @@ class Case:
     prepare: Callable | None = None
     grows: str = ""
     note: str = ""
+    check: Callable | None = None
 
     @property
     def label(self):

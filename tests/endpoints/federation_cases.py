@@ -3,6 +3,7 @@
 import time
 
 from sim.matrix.events import Event
+from tests.endpoints import checks
 from tests.endpoints.account_cases import a_key, claim, new_picture, published_keys, query
 from tests.endpoints.cases import cases_under
 from tests.endpoints.room_cases import CHECKPOINTS
@@ -89,8 +90,16 @@ CASES = [
     federation("GET v1/event_auth/{room}/{join}"),
     federation("GET v1/backfill/{room}?v={event}&limit=100"),
     federation("POST v1/get_missing_events/{room}", missing),
-    federation("GET v1/state/{room}?event_id={event}", None, new_state, "members"),
-    federation("GET v1/state_ids/{room}?event_id={event}", None, new_state, "members"),
+    federation(
+        "GET v1/state/{room}?event_id={event}", None, new_state, "members", check=checks.pdus
+    ),
+    federation(
+        "GET v1/state_ids/{room}?event_id={event}",
+        None,
+        new_state,
+        "members",
+        check=checks.state_ids,
+    ),
     federation("GET v1/timestamp_to_event/{room}?dir=f&ts={ts}"),
     federation(f"GET unstable/{CHECKPOINTS}"),
     federation(f"GET unstable/{CHECKPOINTS}/1/state"),
@@ -110,9 +119,9 @@ CASES = [
     federation("GET v1/media/download/{file}", grows="bytes"),
     federation("GET v1/media/thumbnail/{picture}?width=96&height=96", None, new_picture, "pixels"),
     federation(f"GET v1/make_join/{{room}}/{{user}}?{VERSIONS}", prepare=visitor),
-    federation("PUT v2/send_join/{room}/{id}", None, JOIN, "members"),
+    federation("PUT v2/send_join/{room}/{id}", None, JOIN, "members", check=checks.pdus),
     federation("PUT v2/send_join/{room}/{id}?omit_members=true", None, JOIN, note="no members"),
-    federation("PUT v1/send_join/{room}/{id}", None, JOIN, "members"),
+    federation("PUT v1/send_join/{room}/{id}", None, JOIN, "members", check=checks.pdus),
     federation("GET v1/make_leave/{room}/{user}", prepare=member),
     federation("PUT v2/send_leave/{room}/{id}", prepare=LEAVE),
     federation("PUT v1/send_leave/{room}/{id}", prepare=LEAVE),

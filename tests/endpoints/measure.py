@@ -7,6 +7,7 @@ It exits with 1 if an endpoint's cost grows faster than its job.
 
 import asyncio
 import contextlib
+import json
 import re
 import statistics
 import sys
@@ -44,6 +45,8 @@ async def answer(case, world, meter):
         await meter.rest()
     cost, response = await meter.cost(request, 0 if case.method == "GET" else SETTLE_S)
     assert response.status == 200, f"{case.label}: {response.status} {response.body[:200]}"
+    if case.check:
+        case.check(world, json.loads(response.body))
     return cost
 
 

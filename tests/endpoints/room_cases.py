@@ -1,5 +1,6 @@
 """Reading and writing rooms as a client."""
 
+from tests.endpoints import checks
 from tests.endpoints.cases import cases_under
 
 v1, v3, unstable = (cases_under(f"/_matrix/client/{name}/") for name in ("v1", "v3", "unstable"))
@@ -82,8 +83,18 @@ def typing(w, v):
 
 R, RELATIONS = "rooms/{room}", "rooms/{room}/relations/{root}"
 CASES = [
-    v3("GET sync?filter={filter}&set_presence=offline", grows="rooms", note="first, lazy"),
-    v3("GET sync?set_presence=offline", grows="rooms, members", note="first, not lazy"),
+    v3(
+        "GET sync?filter={filter}&set_presence=offline",
+        grows="rooms",
+        note="first, lazy",
+        check=checks.lazy_sync,
+    ),
+    v3(
+        "GET sync?set_presence=offline",
+        grows="rooms, members",
+        note="first, not lazy",
+        check=checks.eager_sync,
+    ),
     v3(
         "GET sync?filter={filter}&since={since}&set_presence=offline",
         prepare=one_message,
@@ -96,11 +107,11 @@ CASES = [
     v3(f"GET {R}/messages?dir=b&limit=20&filter={{lazy}}"),
     v3(f"GET {R}/context/{{event}}?filter={{lazy}}"),
     v3(f"GET {R}/event/{{event}}"),
-    v3(f"GET {R}/state", grows="members"),
+    v3(f"GET {R}/state", grows="members", check=checks.state),
     v3(f"GET {R}/state/m.room.create"),
     v3(f"GET {R}/state/m.room.member/{{remote}}"),
-    v3(f"GET {R}/members", grows="members"),
-    v3(f"GET {R}/joined_members", grows="members"),
+    v3(f"GET {R}/members", grows="members", check=checks.members),
+    v3(f"GET {R}/joined_members", grows="members", check=checks.joined_members),
     v3(f"GET {R}/aliases", grows="aliases"),
     v1(f"GET {RELATIONS}?limit=10"),
     v1(f"GET {RELATIONS}/m.thread?limit=10"),

@@ -29,5 +29,7 @@ async def test_every_case_succeeds(start_cairn):
         response = await (await case.ready(world))
         if response.status != 200 or b'"errcode"' in response.body or b'"error"' in response.body:
             refused[case.label] = response.body[:200]
+        elif case.check:
+            case.check(world, response.json())
     world.close()
     assert not refused, "\n".join(f"{label}: {body}" for label, body in refused.items())

@@ -133,6 +133,7 @@ class World:
         self.room = await self.link.join(room_id, self.peer.user("first"))
         users = [self.peer.user(f"u{number}") for number in range(self.size["remote members"])]
         joins = await crowd(self.link, self.room, users)
+        self.joins = {user: join.id for user, join in zip(users, joins, strict=True)}
         self.names |= {"room": room_id, "alias": f"#hall:{self.server.server_name}"}
         self.names |= {"peer": self.peer.name, "remote": users[0], "join": joins[-1].id}
         await self.remote_messages(self.size["messages"])
