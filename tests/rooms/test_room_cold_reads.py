@@ -1,13 +1,21 @@
 """A first sync reads little of a room that is not cached, and shows the same."""
 
 import asyncio
+import math
 import time
 
+from cairn.cluster.sealed.cache import BLOCKS
+from cairn.cluster.sealed.rewriting import seal
 from cairn.cluster.sealed.upkeep import settle
 from cairn.rooms.client import companions, warming
 from cairn.rooms.client.alerts import alert_of
+from cairn.rooms.client.catch_up import Question, Want, catch_up
+from cairn.rooms.client.news import View, Viewer
 from cairn.rooms.client.recent import alerts_after
 from cairn.rooms.client.rendering import render_member
+from cairn.rooms.client.standing import standing_of
+from cairn.rooms.packs import EVENTS
+from cairn.rooms.packs.unpacking import Unpacker
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.schema import AUTH_EVENTS
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say, whole_timeline
@@ -73,6 +81,28 @@ def test_the_most_recently_active_rooms_are_read_when_a_shard_opens(on_shard, mo
         while sum(cached()) < 2 and time.monotonic() < deadline:
             shard.wait(asyncio.sleep(0.02))
         assert cached() == [False, True, True]
+
+    on_shard(before, after_a_restart)
+
+
+def test_a_first_sync_unpacks_a_block_of_many_rooms_once(on_shard, monkeypatch):
+    wants, unpacked = [], []
+
+    def before(shard):
+        for number in range(300):
+            room = new_room(shard, name=str(number))
+            wants.append(Want(room.room_id, standing_of(room, ADA).position))
+            shard.pause()
+        seal(AUTH_EVENTS.tree(shard))
+
+    def after_a_restart(shard):
+        values = Unpacker.values
+        monkeypatch.setattr(Unpacker, "values", lambda pack: unpacked.append(1) or values(pack))
+        monkeypatch.setattr(BLOCKS, "capacity_bytes", 400_000)
+        by_id = sorted(wants, key=lambda want: want.room_id)
+        answer = catch_up(shard, 0, Question(Viewer(ADA), [View(10)], by_id, None))
+        assert sorted(news.room_id for news in answer.joined) == [want.room_id for want in by_id]
+        assert len(unpacked) == math.ceil(4 * 300 / EVENTS.block_rows)
 
     on_shard(before, after_a_restart)
 

@@ -1,7 +1,8 @@
 """The rooms of a shard: opening them, making them, and finding an event among them."""
 
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from typing import TypeVar
 from weakref import WeakValueDictionary
 
 from cairn.cluster.shard import Shard
@@ -15,7 +16,10 @@ from cairn.rooms.model import Lookup, Unknown
 from cairn.rooms.room import Room
 from cairn.rooms.schema import HEADS, PREFIX_BYTES, ROOM_PREFIXES
 
+T = TypeVar("T")
+
 MAX_OPEN_ROOMS = 2048
+FEW_ROOMS = 16
 
 
 class OpenRooms:
@@ -58,6 +62,19 @@ def peek_head(shard: Shard, room_id: str) -> Head | None:
         return room.head
     prefix = ROOM_PREFIXES.get(shard, room_id.encode())
     return None if prefix is None else load_head(shard, prefix)
+
+
+def in_storage_order(shard: Shard, items: list[T], room_id_of: Callable[[T], str]) -> list[T]:
+    """For reading many rooms: small ones share blocks, which are then unpacked once. Pauses."""
+    if len(items) <= FEW_ROOMS:
+        return items
+    recent, places = shard.local(OpenRooms).recent, []
+    for index, room_id in enumerate(map(room_id_of, items)):
+        room = recent.get(room_id)
+        prefix = room.prefix if room else ROOM_PREFIXES.get(shard, room_id.encode())
+        places.append((prefix or b"", index))
+        shard.pause()
+    return [items[index] for _, index in sorted(places)]
 
 
 def require_room(shard: Shard, room_id: str) -> Room:

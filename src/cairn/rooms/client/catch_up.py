@@ -14,7 +14,7 @@ from cairn.rooms.client.summary import summary_of
 from cairn.rooms.client.typists import Typists
 from cairn.rooms.client.unread import unread_in
 from cairn.rooms.client.updates import DeviceChange
-from cairn.rooms.registry import open_room
+from cairn.rooms.registry import in_storage_order, open_room
 
 
 class Want(msgspec.Struct, array_like=True, gc=False):
@@ -52,7 +52,7 @@ def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
     """None if a membership has changed and the reader's shard has yet to hear. Ask again soon."""
     typists = shard.local(Typists)
     answer = Answer(shard.position)
-    for want in question.wants:
+    for want in in_storage_order(shard, question.wants, lambda want: want.room_id):
         if (room := open_room(shard, want.room_id)) is None:
             continue
         sight = Sight(room, question.viewer)
