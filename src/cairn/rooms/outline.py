@@ -43,7 +43,7 @@ def is_plain(event: Event, create_id: str | None) -> bool:
     return (
         event.sender == event.state_key
         and event.membership in ("join", "leave")
-        and _AUTHORISER not in event.json
+        and event.json.find(_AUTHORISER) < 0
         # A creator's first join is allowed for following the create event.
         and event.prev_events != (create_id,)
     )

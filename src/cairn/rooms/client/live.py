@@ -88,9 +88,10 @@ def _publish_event(room: Room, entry: Entry) -> None:
 
 def _is_plain(room: Room, entry: Entry) -> bool:
     head, before = room.head, entry.state_before
-    if head.gaps and GAPS.get(room.shard, room.prefix + (entry.cursor or b"")) is not None:
-        return False
-    if head.gaps and room.order.may_move(entry.event.depth):
+    if head.gaps and (
+        GAPS.get(room.shard, room.prefix + (entry.cursor or b"")) is not None
+        or room.order.may_move(entry.event.depth)
+    ):
         return False
     return (
         entry.state_after == head.current
