@@ -6,7 +6,8 @@ and 0.7 ms.
 
 **That mostly failed, and `everyday` reached 2,000/s only for 15 s.** Over 75 s it missed the limits in three
 runs of three, and 1,500/s held in two. What gain there is came from queues and cliffs. Some of it
-came from the inbox's rewrite and from fronts filling a limited `/sync` themselves, which landed at the same time.
+came from the inbox's rewrite and from fronts filling a limited `/sync` themselves, which landed at the same time. [A second round](cheaper-events.md)
+took a further tenth, and 2,000/s then held for a minute.
 
 Runs of the simulator are `--rooms 1 --scale 0.001 --cores 10 --compact 10s` on a 32-core virtual machine, one
 run each. The same commit varied there by a fifth from run to run, so only large differences mean anything.

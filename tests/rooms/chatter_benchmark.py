@@ -42,6 +42,8 @@ class Wire:
 
     def __init__(self, handlers):
         self.front, self.owner, self.frames = Connection({}), Connection(handlers), []
+        self.refusals = []
+        self.owner.refuse = lambda _, error: self.refusals.append(error)
         self.front.connection_made(self)
         self.owner.connection_made(self)
 
@@ -55,9 +57,12 @@ class Wire:
         return 0
 
     def call(self, operation, *arguments):
-        self.front._send(0, 1, operation.name, pack((0, b"", pack(arguments))))
+        body = pack((0, b"", operation.encode_arguments(arguments, {})))
+        self.front._send(0, 1, operation.name, body)
 
     def take_frame(self):
+        if self.refusals:
+            raise self.refusals[0]
         self.frames.clear()
         self.front._flush()
         return b"".join(self.frames)

@@ -57,8 +57,9 @@ def test_a_speaker_who_has_lost_the_right_gains_nothing_by_citing_the_past(on_sh
 def test_other_citations_types_and_state_are_judged_afresh(on_shard):
     def work(shard):
         room, branch = with_a_speaker(shard, events={"m.sticker": 1})
-        assert verdict(room, copy_of(branch).event(GUEST, "m.sticker", {})) is REJECTED
-        assert verdict(room, copy_of(branch).event(GUEST, "m.sticker", {})) is REJECTED
+        for number in range(2):
+            sticker = copy_of(branch).event(GUEST, "m.sticker", {"number": number})
+            assert verdict(room, sticker) is REJECTED
         assert verdict(room, copy_of(branch).event(GUEST, "m.room.message", {}, "")) is REJECTED
         del branch.state["m.room.member", GUEST]
         assert verdict(room, branch.say(GUEST)) is REJECTED

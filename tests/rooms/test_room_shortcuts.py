@@ -16,7 +16,18 @@ from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.history import LAST_TRUNK_VERSION
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room, room_ids
-from tests.rooms.room_rig import ADA, BEN, Branch, events_of, new_room, receive, room_of, say
+from tests.rooms.room_rig import (
+    ADA,
+    BEN,
+    Branch,
+    events_of,
+    full_resolution,
+    new_room,
+    receive,
+    room_of,
+    say,
+    state_ids,
+)
 from tests.rooms.test_room_lag import Crowd
 
 GUEST = "@guest:other.test"
@@ -157,6 +168,26 @@ def test_a_lagging_state_reads_as_it_is_stored(on_shard, seed):
                 for state in states:
                     assert room.state_number(key, state) == room.history.get(state, key)
         assert sum(state > LAST_TRUNK_VERSION for state in states) > 10
+
+    on_shard(work)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_extremities_that_are_known_only_to_lag_resolve_to_the_current_state(on_shard, seed):
+    crowd = Crowd(seed, "12", [0, 0.03, 0.08][seed % 3])
+    crowd.set_up()
+    for _ in range(70):
+        crowd.step()
+
+    def work(shard):
+        room, claims = room_of(shard, crowd.graph), 0
+        for event in events_of(crowd.graph).values():
+            receive(room, event)
+            if room.tips_only_lag:
+                claims += 1
+                assert room.lags.union(tip.state for tip in room.head.tips) == (room.current, 0)
+                assert state_ids(room) == full_resolution(room)
+        assert claims > 0
 
     on_shard(work)
 
