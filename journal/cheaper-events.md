@@ -45,8 +45,8 @@ nearly full also spends what it saves on smaller batches. It took 23,000 transac
 | A transaction's receipts open their room and read its ACL once | |
 | Caches of small values are `lru-dict`'s, and rows reach the engine in key order | Sorted, five rows took 4.2 to 4.8 µs against 5.1 to 6.4 |
 
-No stored row or wire format changed, so neither did disk use or the time to restore. Precedents take about 8 MB in a
-worker at most. The node's memory rose by about 20 MB in `bulk`, and by less than its spread in `everyday`.
+No stored row or wire format changed, so neither did disk use or the time to restore. A worker's 8,192 precedents take
+an estimated 8 MB. The node's memory rose by about 20 MB in `bulk`, and by less than its spread in `everyday`.
 
 ## What was not
 
@@ -61,10 +61,10 @@ worker at most. The node's memory rose by about 20 MB in `bulk`, and by less tha
 ## Wrong guesses
 
 We took 0.45 ms an event to hide some large cost that sampling had missed. It does not. An event is about 5,000 to 7,000
-bytecodes in 200 to 300 calls. `perf` gives the interpreter 62% of the worker, RocksDB 13%, the C library 8% and the kernel 7%.
+bytecodes. In `bulk`, `perf` gives the interpreter 62% of the worker, RocksDB 13%, the C library 8% and the kernel 7%.
 
-A profile at a lower rate misleads. At 600/s, writing to sockets looked like 14% of the worker, and with batches as large as
-at 2,000/s it is 2%. At a low rate few events wait in the inbox, which at 2,000/s adds about a tenth.
+Our first profile, by `py-spy --nonblocking` at 600/s, gave 14% to writing to sockets. One by a timer inside the worker, with batches
+as large as at 2,000/s, gave 2%. A low rate also hides the inbox, which adds about a tenth to the bytecodes of `chatter_benchmark`.
 
 Half is out of reach of changes like these. It needs the path from judging to rendering rewritten in a compiled language, or a
 room split over processes.
