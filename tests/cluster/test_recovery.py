@@ -1,6 +1,7 @@
 """What a shard waits for between losing its owner and being served again."""
 
 import asyncio
+from collections import Counter
 
 import pytest
 
@@ -107,6 +108,21 @@ def test_an_orphan_goes_to_no_worker_that_would_only_pass_it_on():
     }
     plan = replan([Seat("a", "b"), Seat("b", "a"), Seat("x", "y"), Seat("y", "x")], workers, 4)
     assert sorted(seat.owner for seat in plan) == ["a", "a", "b", "b"]
+
+
+def test_a_shard_moves_once_when_workers_return_one_after_another():
+    plan, moves = [Seat("old")] * 12, Counter()
+    for beat in range(60):
+        ages = {"old": 1000, "a": beat, "b": beat - 5, "c": beat - 10}
+        workers = {
+            name: WorkerInfo(name, name, "", "", "", age, 1, False, [*range(12)], {}, [])
+            for name, age in ages.items()
+            if age >= 0
+        }
+        plan, earlier = replan(plan, workers, 12), plan
+        moves.update(index for index in range(12) if plan[index].owner != earlier[index].owner)
+    assert set(Counter(seat.owner for seat in plan).values()) == {3}
+    assert list(moves.values()) == [1] * 9
 
 
 async def test_workers_that_die_together_leave_together(tmp_path):

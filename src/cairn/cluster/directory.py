@@ -61,6 +61,7 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     """A cheaper address, for processes on the same node."""
     incarnation: str
     beat: int
+    """Counted from the start of this incarnation."""
     timeout_s: float
     """How long this value must be seen unchanged before anyone may declare the worker dead."""
     is_draining: bool

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from cairn.cluster import directory
 from cairn.cluster.clock import elapsed_s
 from cairn.cluster.directory import View, WorkerInfo
-from cairn.cluster.placement import replan
+from cairn.cluster.placement import replan, seniority
 from cairn.cluster.scribe import ScribeRoute
 from cairn.storage.log import Change, Log, single
 
@@ -83,7 +83,7 @@ class Heartbeat:
 
     async def _join(self, describe: Callable[[str, int], WorkerInfo]) -> None:
         # A fresh incarnation for each try, so that a delayed try cannot revive a removed one.
-        self.incarnation, self._has_applied = secrets.token_hex(8), True
+        self.incarnation, self._beats, self._has_applied = secrets.token_hex(8), 0, True
         version = (directory.FORMAT_KEY, b"%d" % directory.FORMAT_VERSION)
         await self._renew(describe, [(self.guard()[0], None)], [self.guard(), version])
 
@@ -128,7 +128,10 @@ class Heartbeat:
             del view.workers[name]
 
     async def _replan(self, view: View, stored_plan: bytes | None) -> View:
-        wishes = [(w.name, w.is_draining, w.warm, w.strain.quota) for w in view.workers.values()]
+        wishes = [
+            (w.name, w.is_draining, w.warm, w.strain.quota, seniority(w))
+            for w in view.workers.values()
+        ]
         may_balance = not self.has_lately_lost_workers()
         inputs = (stored_plan, wishes, may_balance)
         if inputs == self._settled_inputs:

@@ -7,6 +7,15 @@ from functools import partial
 from cairn.cluster.directory import Seat, WorkerInfo
 from cairn.cluster.strain import is_slow
 
+NEWCOMER_BEATS, FOUNDER_BEATS = 16, 50
+"""A worker that has just joined is slow for a while, and others often follow it, which changes the
+plan again. So a shard waits for it to settle, unless the owner too has only just started."""
+
+
+def seniority(worker: WorkerInfo) -> int:
+    """0 for a newcomer, and 2 for a worker that was there well before it."""
+    return (worker.beat >= NEWCOMER_BEATS) + (worker.beat >= FOUNDER_BEATS)
+
 
 def replan(
     plan: list[Seat], workers: Mapping[str, WorkerInfo], shard_count: int, may_balance: bool = True
@@ -44,8 +53,9 @@ def _promote(index: int, seat: Seat, workers: Mapping[str, WorkerInfo]) -> Seat:
         return Seat(seat.owner) if seat.owner in workers else Seat()
     if seat.owner not in workers:
         return Seat(standby.name)
-    if index in standby.warm and (seat.is_moving or workers[seat.owner].is_draining):
-        owner = workers[seat.owner]
+    owner = workers[seat.owner]
+    is_due = seat.is_moving and seniority(owner) - seniority(standby) < 2
+    if index in standby.warm and (is_due or owner.is_draining):
         is_useful = owner.node != standby.node and not owner.is_draining
         return Seat(standby.name, owner.name if is_useful else "")
     return seat
