@@ -26,6 +26,9 @@ class Network:
         network = self
 
         class Dialer:
+            async def connect(self, address):
+                pass
+
             async def call(self, address, function, padding):
                 if (seconds := network.delay(own, address, padding)) is None:
                     raise Unavailable("No answer")
@@ -63,9 +66,10 @@ def network(monkeypatch):
         (lambda one, other, _: SLOW_S * (one != other), ""),
         (lambda one, other, _: SLOW_S * ({one, other} == {"a", "b"}), ""),
         (lambda one, other, _: SLOW_S * ("a" in (one, other)), ""),
+        (lambda one, other, _: SLOW_S * (2 if one == "a" != other else 1), ""),
         (lambda one, other, _: 0.001 if (one in "ab") == (other in "ab") else None, ""),
     ],
-    ids=["one", "minority", "all", "one-pair", "busy-process", "partition"],
+    ids=["one", "minority", "all", "one-pair", "busy-process", "starved-machine", "partition"],
 )
 async def test_only_a_node_whose_own_link_is_slow_is_blamed(network, delay, blamed):
     assert await network.blamed_after(3) == ""
@@ -73,6 +77,14 @@ async def test_only_a_node_whose_own_link_is_slow_is_blamed(network, delay, blam
     assert await network.blamed_after(links.ROUNDS_TO_BLAME - 1) == ""
     assert await network.blamed_after(2) == blamed
     assert await network.blamed_after(40) == blamed
+
+
+async def test_only_peers_that_answer_and_vote_could_elect_another_leader(network):
+    for name in "abc":
+        network.watches[name].is_voting = lambda: True
+    network.delay = lambda one, other, _: None if other == "c" else 0.001
+    await network.blamed_after(2)
+    assert network.watches["a"].count_voting_peers() == 1
 
 
 async def test_a_narrow_link_is_not_trusted_for_being_quick_while_idle(network):

@@ -9,7 +9,7 @@ for all blames nobody. A peer that does not answer says nothing about speed, and
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from math import inf
 from statistics import median_low
@@ -35,6 +35,7 @@ TRIAL_BYTES, TRIAL_S = 512 << 10, 0.5
 class Sample:
     trip_s: float
     peers_usual_s: float
+    is_voting: bool
     taken_at: float
 
 
@@ -50,10 +51,11 @@ class Verdict:
     def is_trial_due(self) -> bool:
         return self.is_slow and self._calm_rounds >= self._rounds_to_trial
 
-    def note_round(self, usual_s: float, peers_usual_s: Sequence[float]) -> None:
-        if not peers_usual_s:
+    def note_round(self, usual_s: float, expected_s: float) -> None:
+        """`usual_s` is infinite if no peer has answered."""
+        if usual_s == inf:
             self._slow_rounds = 0
-        elif usual_s > max(SLOW_TRIP_S, SLOW_FACTOR * median_low(peers_usual_s)):
+        elif usual_s > max(SLOW_TRIP_S, SLOW_FACTOR * expected_s):
             self._slow_rounds, self._calm_rounds = self._slow_rounds + 1, 0
             self.is_slow |= self._slow_rounds >= ROUNDS_TO_BLAME
         else:
@@ -75,6 +77,7 @@ class LinkWatch:
     ) -> None:
         self.verdict = Verdict()
         self.usual_s = inf
+        self.is_voting: Callable[[], bool] = lambda: False
         self._dialer = dialer
         self._tasks = tasks
         self._own_address = own_address
@@ -82,8 +85,8 @@ class LinkWatch:
         self._samples: dict[str, Sample] = {}
         self._probes: dict[str, asyncio.Task[None]] = {}
 
-    def answering_peers(self) -> list[str]:
-        return list(self._recent())
+    def count_voting_peers(self) -> int:
+        return sum(sample.is_voting for sample in self._recent().values())
 
     async def probe(self) -> None:
         was_slow = self.verdict.is_slow
@@ -104,19 +107,18 @@ class LinkWatch:
 
     def _judge(self) -> None:
         samples = list(self._recent().values())
-        # A call to itself shows how much of a round trip is only this process being busy.
+        self.usual_s = median_low([each.trip_s for each in samples] or [inf])
+        peers_s = median_low([each.peers_usual_s for each in samples] or [inf])
+        # A call to itself shows what a round trip takes just because this process is busy.
         own = self._samples.get(self._own_address)
-        if own is None or not samples:
-            samples, self.usual_s = [], inf
-        else:
-            self.usual_s = max(0.0, median_low(each.trip_s for each in samples) - own.trip_s)
-        self.verdict.note_round(self.usual_s, [each.peers_usual_s for each in samples])
+        self.verdict.note_round(self.usual_s, max(peers_s, own.trip_s if own else inf))
 
     async def _sample(self, address: str) -> None:
+        await self._dialer.connect(address)  # A handshake's time is mostly the processor's.
         began = elapsed_s()
-        usual_s, _ = await self._dialer.call(address, echo, b"")
+        usual_s, is_voting, _ = await self._dialer.call(address, echo, b"")
         now = elapsed_s()
-        self._samples[address] = Sample(now - began, usual_s, now)
+        self._samples[address] = Sample(now - began, usual_s, is_voting, now)
 
     async def _carries_load(self) -> bool:
         addresses = [self._peers()[name] for name in self._recent()]
@@ -133,8 +135,8 @@ class LinkWatch:
 
 
 @remote
-async def echo(watch: LinkWatch, padding: bytes) -> tuple[float, bytes]:
-    return watch.usual_s, padding
+async def echo(watch: LinkWatch, padding: bytes) -> tuple[float, bool, bytes]:
+    return watch.usual_s, watch.is_voting(), padding
 
 
 @remote

@@ -56,6 +56,7 @@ class Member:
         self._directory = directory
         self._dialer = access.dialer
         self._links = links
+        links.is_voting = lambda: self.is_voting
         self._entry = access.entry()
         self._process = EtcdProcess(access, directory, on_line)
         self._control = Control(self._entry.log_address, access.credentials)
@@ -243,7 +244,7 @@ class Member:
         after a second. A pause needs no link, and leaves the member's vote as safe as it was.
         """
         nodes = self._access.charter.roster.storage()
-        can_be_spared = len(self._links.answering_peers()) > len(nodes) // 2
+        can_be_spared = self._links.count_voting_peers() > len(nodes) // 2
         if self._links.verdict.is_slow and can_be_spared and (await self.standing()).is_leader:
             logger.warning("Pausing the log's leader, so that another is elected")
             with self._process.paused(), contextlib.suppress(TimeoutError):
