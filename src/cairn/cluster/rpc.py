@@ -97,6 +97,7 @@ class Dialer:
 
     def __init__(self, tls: ssl.SSLContext | None) -> None:
         self.tls = tls
+        self.connect_timeout_s = CONNECT_TIMEOUT_S
         self.handlers: dict[str, Handler] = {}
         """What the far end may call in return."""
         self.connections: dict[str, Connection] = {}
@@ -141,7 +142,7 @@ class Dialer:
         loop = asyncio.get_running_loop()
         connection = Connection(self.handlers)
         try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            async with asyncio.timeout(self.connect_timeout_s):
                 if address.startswith(_UNIX):
                     await loop.create_unix_connection(lambda: connection, address[len(_UNIX) :])
                 else:

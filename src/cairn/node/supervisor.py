@@ -37,6 +37,9 @@ logger = logging.getLogger("cairn.node.supervisor")
 
 FOLLOW_INTERVAL_S = 0.5
 SCRUB_INTERVAL_S = 60.0
+LOCAL_CONNECT_TIMEOUT_S = 20.0
+"""Nodes on one machine lose no packets, but all shake hands at once on the same cores. If they gave
+up as soon as usual, each round of handshakes could be too late, for ever."""
 
 
 class Supervisor:
@@ -44,6 +47,8 @@ class Supervisor:
         self, home: Home, name: str, directory: NodeDirectory, settings: Settings, loan: Loan | None
     ) -> None:
         self._access = Access(home, name, f"unix:{directory.run.socket_path('supervisor')}")
+        if self._access.charter.is_local:
+            self._access.dialer.connect_timeout_s = LOCAL_CONNECT_TIMEOUT_S
         self._entry = self._access.entry()
         self._directory = directory
         self._loan = loan

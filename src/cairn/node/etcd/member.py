@@ -102,7 +102,9 @@ class Member:
 
     async def testimony(self) -> Testimony:
         copy = await self._process.read_copy()
-        is_unreadable = copy is None and self._phase is Phase.OUTSIDE and self._process.has_files()
+        is_unreadable = (
+            copy is None and self._phase is Phase.OUTSIDE and await self._process.has_ever_written()
+        )
         return Testimony(copy, self.is_voting, is_unreadable or self._directory.has_fragments())
 
     async def endorse(self, plan: Plan, seconds: float) -> bool:

@@ -50,6 +50,12 @@ class EtcdProcess:
     def has_files(self) -> bool:
         return bool(wal.files(self.data))
 
+    async def has_ever_written(self) -> bool:
+        try:
+            return self.has_files() and not await asyncio.to_thread(wal.is_blank, self.data)
+        except FileNotFoundError:
+            raise Unavailable("The log's files are changing") from None
+
     async def read_copy(self) -> LogCopy | None:
         """A copy that etcd keeps refusing counts as none, so that the others go on without it."""
         if self._failed_starts >= FAILED_STARTS_OF_A_DAMAGED_COPY:

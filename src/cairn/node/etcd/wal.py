@@ -63,6 +63,14 @@ def read_copy(data: Path) -> LogCopy | None:
     return LogCopy(replay.member_id, (replay.term, replay.index), electorates)
 
 
+def is_blank(data: Path) -> bool:
+    """Whether etcd made its first file and was stopped before it wrote anything there."""
+    paths, replay = files(data), _replay(data)
+    if len(paths) != 1 or not replay.member_id or replay.index or replay.state:
+        return False
+    return not paths[0].read_bytes()[replay.end :].strip(b"\0")
+
+
 def commit_whole_log(data: Path) -> None:
     """Mark every entry as committed, as a new leader would. The member must be stopped.
 
