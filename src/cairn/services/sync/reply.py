@@ -119,15 +119,18 @@ class Reply:
         rooms[room_id] = template % held.shown
 
     def finish(self, next_batch: str, key_counts: bytes) -> bytes:
-        sections = [_section(b"join", self.joined)] if self.joined else []
-        if self.left:
-            sections.append(_section(b"leave", self.left))
-        for name, rooms in self._others.items():
-            sections.append(_section(name.encode(), rooms))
-        fields = [key_counts, *self._fields]
-        if sections:
-            fields.append(b'"rooms":{%b}' % b",".join(sections))
-        return b'%b%b",%b}' % (_OPENING, next_batch.encode(), b",".join(fields))
+        """In one join, as each copy of a first sync would be megabytes of fresh memory."""
+        parts = [_OPENING, next_batch.encode(), b'",', b",".join([key_counts, *self._fields])]
+        lead, closing = b',"rooms":{"', b"}"
+        for name, rooms in (("join", self.joined), ("leave", self.left), *self._others.items()):
+            if rooms:
+                parts += (lead, name.encode(), b'":{')
+                for room_id, fields in rooms.items():
+                    parts += (_encode(room_id), b":{", fields, b"},")
+                parts[-1] = b"}}"
+                lead, closing = b',"', b"}}"
+        parts.append(closing)
+        return b"".join(parts)
 
     def _nothing(self) -> bytes:
         return b'"timeline":{"events":[],"limited":false}%b]}' % self._style.state_opening
@@ -195,8 +198,3 @@ def _summary(summary: Summary, user_id: str) -> bytes:
     if summary.heroes is not None:
         fields["m.heroes"] = heroes_for(summary, user_id)
     return b',"summary":' + _encode(fields)
-
-
-def _section(name: bytes, rooms: dict[str, bytes]) -> bytes:
-    members = [b"%b:{%b}" % (_encode(room_id), fields) for room_id, fields in rooms.items()]
-    return b'"%b":{%b}' % (name, b",".join(members))
