@@ -20,8 +20,8 @@ from cairn.cluster.roster import Roster
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
 
-FORMAT_VERSION = 2
-"""Of the directory and all that is in it. 2 added tables, so 1 opens as it is."""
+FORMAT_VERSION = 3
+"""Of the directory and all that is in it. 2 and 3 only add to it, so 1 opens as it is."""
 OLDEST_FORMAT = 1
 LOCK_RETRY_S = 0.05
 
