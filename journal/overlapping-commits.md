@@ -7,6 +7,9 @@ long before the machines are full. A transaction touches 5.4 shards on average, 
 
 We expected to find CPU to save, and found waiting.
 
+**Outcome.** On one quiet machine the 99th percentile fell by about a quarter. **On twelve real machines no gain could be seen, and the
+target is still missed.**
+
 ## Where the CPU goes
 
 Three nodes on three shared cores at 1,500/s, with compaction: shard workers took 0.77 of a core, etcd 0.56, fronts 0.45 and
@@ -47,6 +50,31 @@ On three cores the last column's gain was lost in waiting for a core. It costs 1
 or more, within 0.25 s of the reply to as many, is pressing. `everyday` is seldom that, and
 [closer rounds made it worse](one-scribe.md).
 
+## All of it together
+
+Six nodes on a 32-core AMD EPYC virtual machine that ran nothing else, sharing its disk, with fsync. Commit `a44668a` took turns with the same
+tree less these changes, on seeds 1 to 3. Ranges are over the three runs. Every answer was right.
+
+```
+python -m sim run bulk --nodes 6 --cores 24 --processes 8 --scale 0.04 --setup-concurrency 32 --seconds 14 --warmup 3 --drain 6 \
+    --compact 10s --set processes.fronts=2 --set processes.shard_workers=2 --rate 8000 --rate 13000 --seed SEED
+```
+
+| | Without | With |
+|---|---|---|
+| 8,000/s: reply p50 / p99, ms | 52–60 / 119–159 | 46–51 / 94–110 |
+| 13,000/s: reply p50 / p99, ms | 66–76 / 212–270 | 57–58 / 168–179 |
+| 13,000/s: cores of the shard workers | 4.2–4.9 | 4.6–4.9 |
+| 13,000/s: cores of etcd | 2.3–2.5 | 2.4 |
+| Memory of all nodes at the end, GB | 8.7–9.5 | 9.8–10.1 |
+
+We did not find out why memory was higher. At 8,000/s it was not.
+
+Twelve machines of 4 cores then gave a p50 / p99 of 126 / 323 ms at 10,000/s, 145 / 472 at 15,000/s and 323 / 4,757 at 20,000/s, in one run
+of 15 s stages at `92615bf`. 0.2.0 had given 84 / 237, 135 / 548 and 242 / 4,262, but on other machines, and machines differ by more than
+this gain. The mean node used 2.1 of its cores at 15,000/s. etcd's leader seemed to be on a slow machine, so the commit itself is probably
+what is left. Its time was not measured in that run.
+
 ## Why overlapping is safe
 
 A batch is guarded by the tenure, the seal and the head that the batch before it writes, as it always was. So the log takes a shard's
@@ -54,7 +82,7 @@ batches in order or not at all, and one that overtakes is refused and sent again
 "unknown", and is explained by finding the head of this batch or of a later one. While any round is retrying none starts behind it, or each
 would be refused in turn for as long as the load lasted. No stored format changed.
 
-It costs at most two more batches in memory for each shard, usually of 50 kB. Disk and recovery are as they were: what is in flight
+By design it holds at most two more batches in memory for each shard, usually of 50 kB. Disk and recovery are as they were: what is in flight
 was never acknowledged.
 
 ## What went wrong
