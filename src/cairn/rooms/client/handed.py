@@ -10,6 +10,7 @@ from collections.abc import Iterable
 import msgspec
 
 from cairn.cluster.tables import Keep, Retention, Table, key_of
+from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.model import Checkpoint, Cursor
 from cairn.rooms.observers import on_cut
@@ -41,8 +42,11 @@ def handed_to(room: Room, viewer: Viewer) -> list[Handed]:
     return _decode(row) if row else []
 
 
-def note_handed(room: Room, viewer: Viewer, stretch: Handed, depths: Iterable[int]) -> None:
-    if not any(map(room.order.may_move, depths)):
+def note_handed(
+    room: Room, viewer: Viewer, wanted: EventFilter, stretch: Handed, depths: Iterable[int]
+) -> None:
+    """Under a filter nothing is noted, as that would hide from later pages what it left out."""
+    if not wanted.allows_all or not any(map(room.order.may_move, depths)):
         return
     joined: list[Handed] = []
     for each in sorted([*handed_to(room, viewer), stretch]):

@@ -152,7 +152,9 @@ def _walk_back(
             break
     if entries and stop is not None and trail.stretches:  # It fills a limited sync.
         stretch = Handed(entries[-1].cursor, start, moves)
-        note_handed(sight.room, sight.viewer, stretch, (each.depth for each in entries))
+        note_handed(
+            sight.room, sight.viewer, walk.wanted, stretch, (each.depth for each in entries)
+        )
     if chunk.end is not None:
         chunk.end += trail.suffix(moves, has_gone_on=chunk.end != chunk.start)
     return chunk, entries

@@ -80,9 +80,8 @@ class Stretch:
         self._news.prev_batch = cursor_token(low) + Trail(self._end).suffix(moves, has_gone_on=True)
         if stop is not None:
             take_back(room, viewer, stop)
-            note_handed(
-                room, viewer, Handed(low, self._end, moves), (e.event.depth for e in entries)
-            )
+            stretch, depths = Handed(low, self._end, moves), (e.event.depth for e in entries)
+            note_handed(room, viewer, self._view.timeline, stretch, depths)
 
     def add_state(self, *, full: bool) -> bool:
         """Returns whether the room's summary may have changed."""
