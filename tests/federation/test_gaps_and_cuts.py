@@ -144,14 +144,13 @@ async def test_an_event_that_moves_behind_an_older_token_is_given_just_once(scen
 
 
 async def test_an_event_that_a_filter_left_out_is_still_paged_after_it_moves(scene):
-    first = scene.say("first")
-    other = scene.room.add(scene.peer.signer, first.pdu["sender"], "org.example.other", {})
-    withheld, last = scene.say("withheld"), scene.say("last")
+    other = scene.room.add(scene.peer.signer, scene.bob, "org.example.other", {})
+    first, withheld, last = (scene.say(body) for body in ("first", "withheld", "last"))
     forget(scene, withheld, last, knows_state=True)
     await scene.alice.sync(0)
     await scene.link.send([last])
     token = (await next_timeline(scene, last.id))["prev_batch"]
-    await scene.link.send([first, other])
+    await scene.link.send([other, first])
     reply = await scene.alice.sync(0, '{"room":{"timeline":{"types":["org.example.other"]}}}')
     assert len(reply["rooms"]["join"][scene.room.id]["timeline"]["events"]) == 1
     await scene.link.send([withheld])
