@@ -68,7 +68,7 @@ python -m sim run bulk --nodes 6 --cores 24 --processes 8 --scale 0.04 --setup-c
 | 13,000/s: cores of etcd | 2.3–2.5 | 2.4 |
 | Memory of all nodes at the end, GB | 8.7–9.5 | 9.8–10.1 |
 
-We did not find out why memory was higher. At 8,000/s it was not.
+We did not find out why memory was higher. At 8,000/s it was not, nor on three saturated nodes after 100 s: 3.1 GB without and 3.0 with.
 
 Twelve machines of 4 cores then gave a p50 / p99 of 126 / 323 ms at 10,000/s, 145 / 472 at 15,000/s and 323 / 4,757 at 20,000/s, in one run
 of 15 s stages at `92615bf`. 0.2.0 had given 84 / 237, 135 / 548 and 242 / 4,262, but on other machines, and machines differ by more than
@@ -84,6 +84,9 @@ would be refused in turn for as long as the load lasted. No stored format change
 
 By design it holds at most two more batches in memory for each shard, usually of 50 kB. Disk and recovery are as they were: what is in flight
 was never acknowledged.
+
+`tests/cluster/test_overlapping_commits.py` holds each of those windows open. Three cases of the promise checker passed with every caller
+made pressing, which overlapped 9,143 batches, and so did twelve runs of `bulk` with nodes killed or paused. Their data was in memory, so none tried a power cut.
 
 ## What went wrong
 
