@@ -13,7 +13,11 @@ shows how the parts fit.
 |---|---|
 | [commit-log](commit-log.md) | etcd against a quorum log of our own. Both were built, and the slower one runs |
 | [one-scribe](one-scribe.md) | Why twelve machines were slower than three, and one etcd transaction for all workers |
+| [overlapping-commits](overlapping-commits.md) | Why a full transaction waited two commits for its reply, and what removing that gained |
 | [placing-by-lateness](placing-by-lateness.md) | Moving shards off a busy or slow worker |
+| [slow-links](slow-links.md) | A node that is alive behind a slow link, and why it falls silent |
+| [where-a-failover-goes](where-a-failover-goes.md) | Age, not SQLite, and what else delayed recovery |
+| [starting-on-starved-cores](starting-on-starved-cores.md) | Two ways in which a first start never ended |
 | [when-a-disk-may-vote](when-a-disk-may-vote.md) | Stock etcd loses a write when a disk is rolled back. What a returning node does instead |
 | [operations-on-uncommitted-state](operations-on-uncommitted-state.md) | Synchronous state machines on greenlets, with replies held until the commit |
 | [leased-pushes](leased-pushes.md) | How fronts answer without a call and are never stale, and ownership without a coordinator |
@@ -45,6 +49,8 @@ shows how the parts fit.
 | [resolution-by-conflict](resolution-by-conflict.md) | State resolution that reads only the conflict, and how it is compared with Synapse |
 | [incremental-resolution](incremental-resolution.md) | Resolving a fork of four days one event at a time |
 | [one-busy-room](one-busy-room.md) | A flat profile that would not shrink, and the queues and cliffs that were the real limit |
+| [cheaper-events](cheaper-events.md) | Taking work off a busy room's owner |
+| [what-grew-with-age](what-grew-with-age.md) | Cuts, surveys and reclaiming that cost more the longer a server had run |
 | [lagging-states](lagging-states.md) | Skipping resolution where senders only lag |
 | [bystanders](bystanders.md) | Leaving the members that a long fork only missed out of its resolution |
 | [lapsed-state](lapsed-state.md) | Dropping old topics without changing any resolution |
@@ -59,6 +65,8 @@ shows how the parts fit.
 | [outbound-cursors](outbound-cursors.md) | Sending to thousands of servers with one row for each event |
 | [closing-gaps](closing-gaps.md) | An inbox and a walk back, for events whose parents are missing |
 | [gaps-side-by-side](gaps-side-by-side.md) | Fetching every missing parent at once, so that a busy room recovers |
+| [moved-events](moved-events.md) | An event that moves after it was shown, and a parent that nobody has |
+| [remote-receipts](remote-receipts.md) | Three ways to lose an acknowledged receipt, and saving them in the events' own commit |
 | [keys-beside-events](keys-beside-events.md) | One commit for a transaction whose room keys must come first |
 | [large-transactions-in-pieces](large-transactions-in-pieces.md) | Checking the signature of a huge body in bounded memory |
 
@@ -67,9 +75,11 @@ shows how the parts fit.
 | Entry | Subject |
 |---|---|
 | [sync-from-tails](sync-from-tails.md) | Rendering an event once, and answering `/sync` on the front |
+| [members-who-fall-behind](members-who-fall-behind.md) | Why the first long fault run failed, and rendering a gap once for all who fill it |
 | [unread-without-writes](unread-without-writes.md) | Unread counts, push and presence with no write for each member |
 | [pages-that-read-every-room](pages-that-read-every-room.md) | Requests whose cost grew with the account, and what mended them |
 | [cold-first-sync](cold-first-sync.md) | What a first sync reads after a restart, and warming the busiest rooms |
+| [long-lists](long-lists.md) | Member lists and first syncs that grew faster than their size |
 | [tokens-name-their-user](tokens-name-their-user.md) | Token checks, logouts and registration with no shared state |
 | [device-lists](device-lists.md) | Telling of a changed device, and why remote keys are not stored |
 | [media-on-the-uploaders-shard](media-on-the-uploaders-shard.md) | Charging a quota in the commit that stores the file |
