@@ -42,7 +42,9 @@ A third of the time that `sim compare` gives for another server's join is the si
 
 A member of 10,000 rooms got no answer at all, only a 429 after 50 s. Some 25 small rooms share a pack. They were
 visited in the order of their IDs, so each unpacked its packs again. In the order of storage, the 300 rooms of the
-regression test unpack 5 packs where they took 161.
+regression test unpack 5 packs where they took 161. That sync then took about 18 s,
+which is still four times as much a room as at 1,000: no cache holds so many, nor do four shards keep them open. A later run
+at a load average of 330 got the 429 again. It was not profiled, so starvation is only the likely cause.
 
 What is left is flat: about 13 point reads and two scans for each room. A cache of whole replies would have passed
 the benchmark, which asks nine times, and helped nobody, since a device's first sync comes once.
