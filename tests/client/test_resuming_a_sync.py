@@ -1,7 +1,9 @@
-"""A device whose session has gone gets its slow rooms too."""
+"""A device whose session has gone gets its slow rooms too, and only it waits for them."""
 
 import asyncio
 from types import SimpleNamespace
+
+import pytest
 
 from cairn.accounts.memberships import Membership
 from cairn.rooms.client.catch_up import Answer
@@ -12,9 +14,16 @@ from cairn.services.sync.tokens import Token
 from cairn.services.sync.watcher import Watcher
 
 
-async def test_a_new_session_waits_for_a_shard_longer_than_a_long_poll_does(monkeypatch):
+@pytest.fixture
+def delays():
+    """Seconds that each shard takes to answer."""
+    return {0: 0, 1: 0.1}
+
+
+@pytest.fixture
+async def session(monkeypatch, delays):
     async def catch_up(operation, shard, question):
-        await asyncio.sleep(0.1 * shard)
+        await asyncio.sleep(delays[shard])
         return Answer(1, [News(want.room_id) for want in question.wants])
 
     async def follow_rooms(*_):
@@ -24,11 +33,28 @@ async def test_a_new_session_waits_for_a_shard_longer_than_a_long_poll_does(monk
     monkeypatch.setattr(rooms, "RESUMING_GRACE_S", 600)
     reader, joined = Reader("@ada:a", 0), Membership("join", "$join", "@ada:a", 0, b"", "12")
     reader.memberships = {0: {"!quick": joined}, 1: {"!slow": joined}}
-    front = SimpleNamespace(
-        cluster=SimpleNamespace(call=catch_up), tasks=SimpleNamespace(spawn=asyncio.create_task)
-    )
+    cluster = SimpleNamespace(call=catch_up, shard_of=["!quick", "!slow"].index)
+    front = SimpleNamespace(cluster=cluster, tasks=SimpleNamespace(spawn=asyncio.create_task))
     hub = SimpleNamespace(front=front, attach=lambda *_: reader, follow_rooms=follow_rooms)
     session = rooms.RoomReader(Watcher(hub, "@ada:a", "phone"), rooms.Scope(lambda _: View(10)))
     session.resume(Token(), full_state=False)
-    harvest = await session.harvest(is_strict=False)
-    assert {excerpt.news.room_id for excerpt in harvest.joined} == {"!quick", "!slow"}
+    yield session
+    session.stop()
+
+
+async def harvested(session):
+    async with asyncio.timeout(30):
+        harvest = await session.harvest(is_strict=False)
+    return {excerpt.news.room_id for excerpt in harvest.joined}
+
+
+async def test_a_new_session_waits_for_a_shard_longer_than_a_long_poll_does(session):
+    assert await harvested(session) == {"!quick", "!slow"}
+
+
+async def test_its_next_reply_does_not_wait_for_a_shard_that_has_since_died(session, delays):
+    await harvested(session)
+    delays[1] = 600
+    session.send_whole("!quick")
+    session.send_whole("!slow")
+    assert await harvested(session) == {"!quick"}

@@ -166,6 +166,7 @@ class RoomReader:
         if self._asking or self.token.behind or watcher.reader.position > self.token.memberships:
             self._take_answers(harvest)
         self.is_first = False
+        self._patient_until = min(self._patient_until, time.monotonic() + GRACE_S)
         return harvest
 
     def _take_answers(self, harvest: Harvest) -> None:
