@@ -1,14 +1,12 @@
 """The checker is worth something only if it fails a server that is broken."""
 
 import os
-import signal
 import sys
 from pathlib import Path
 
 import pytest
 
 from sim.promises import audit, doors
-from sim.servers.processes import send_signal
 from tests.faults.trials import verdict_of
 
 
@@ -44,13 +42,9 @@ def erase_one(rig):
 
 
 def pause_each(rig):
-    """Workers wake before their etcd, or they might hear that they are deposed before any read."""
     for node in rig.cluster.nodes():
-        workers = [process for process in rig.processes(node) if process.name() != "etcd"]
         rig.cluster.pause(node)
-        rig.linger(7, 7)
-        send_signal(workers, signal.SIGCONT)
-        rig.linger(1, 1)
+        rig.linger(8, 8)
         rig.cluster.resume(node)
         rig.linger(4, 4)
 

@@ -3,7 +3,10 @@
 `PLANTED_FAULT` names the function to run. The server itself has no switch for any of them.
 """
 
+import asyncio
 import os
+from functools import partial
+from types import SimpleNamespace
 
 
 def reply_before_commit():
@@ -22,6 +25,26 @@ def reply_before_commit():
     committer.Committer._spacing_s = lambda self, landed: 0.3
 
 
+def late_news():
+    """No fault: a worker whose lease has lapsed gets each answer to its heartbeat a second late."""
+    from cairn.cluster import clock, heartbeat
+
+    async def late(beating, ask, request):
+        answer = await ask(request)
+        if beating.is_member and clock.elapsed_s() > beating.lease_end:
+            await asyncio.sleep(1)
+        return answer
+
+    def start_late(self, *args):
+        start(self, *args)
+        self._scribe = SimpleNamespace(
+            commit=partial(late, self, self._scribe.commit),
+            read=partial(late, self, self._scribe.read),
+        )
+
+    start, heartbeat.Heartbeat.__init__ = heartbeat.Heartbeat.__init__, start_late
+
+
 def no_fencing():
     """A deposed owner answers, and commits, for as long as it has not heard of its successor."""
     from cairn.cluster import committer, worker
@@ -30,6 +53,8 @@ def no_fencing():
     committer._Attempt.change = lambda self: committer.Change([], change(self).put)
     worker.Worker.has_lease = lambda self: True
     worker.CUT_OFF_S = float("inf")
+    # Else it often hears in time, and does no harm for the checker to find.
+    late_news()
 
 
 def too_few_fragments():
