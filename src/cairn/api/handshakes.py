@@ -1,69 +1,54 @@
-"""Answering new TLS connections no faster than the open ones can bear.
+"""Answering new TLS connections beside the event loop.
 
-A handshake takes up to a few milliseconds. Hundreds of servers that call at once would otherwise
-all be answered in one turn of the event loop, while every live request waited.
+A handshake takes up to a few milliseconds, nearly all in OpenSSL and without the interpreter's
+lock. When a node dies, its clients all call at once. On the loop their handshakes would either hold
+up every live request, or be rationed while the machine's other cores were idle.
 
 A long line is served from its end. At its head would be those who are just giving up, so nearly
 every handshake would be wasted, and their retries would keep the line long.
 """
 
-import asyncio
+import threading
 import time
 from collections import OrderedDict
 from collections.abc import Callable
-from weakref import WeakKeyDictionary
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache
 
-SHARE_OF_TIME, SHARE_WHEN_LONG = 0.2, 0.5
+THREADS = 2
+"""One works while the other waits for the interpreter. A flood can take no more cores than this."""
 LONG_WAIT_S = 3.0
 """The line is long once someone has waited this. Callers commonly give up at 10 s."""
-BURST_S = 0.004
-"""Of work, which a front that has had none lately does with no wait."""
-REST_S = 0.004
 
 Answer = Callable[[], None]
+"""Runs in another thread."""
 
 
 class Handshakes:
     def __init__(self) -> None:
         self._waiting: OrderedDict[Answer, float] = OrderedDict()
-        self._credit_s = BURST_S
-        self._earned_at = time.monotonic()
-        self._is_resting = False
+        self._lock = threading.Lock()
+        self._threads = ThreadPoolExecutor(THREADS, "handshakes")
 
     def join(self, answer: Answer) -> None:
-        self._waiting[answer] = time.monotonic()
-        if not self._is_resting:
-            self._earn(SHARE_OF_TIME)
-            self._credit_s = min(self._credit_s, BURST_S)
-            self._serve()
+        with self._lock:
+            self._waiting[answer] = time.monotonic()
+        self._threads.submit(self._serve_one)
 
     def leave(self, answer: Answer) -> None:
-        self._waiting.pop(answer, None)
+        with self._lock:
+            self._waiting.pop(answer, None)
 
-    def _earn(self, share: float) -> None:
-        now = time.monotonic()
-        self._credit_s += (now - self._earned_at) * share
-        self._earned_at = now
-
-    def _serve(self) -> None:
-        """The credit of a long turn is kept whole, so a busy front still takes connections."""
-        now = time.monotonic()
-        is_long = now - next(iter(self._waiting.values()), now) > LONG_WAIT_S
-        self._earn(SHARE_WHEN_LONG if is_long else SHARE_OF_TIME)
-        try:
-            while self._waiting and self._credit_s > 0:
-                started = time.thread_time()
-                self._waiting.popitem(last=is_long)[0]()
-                self._credit_s -= time.thread_time() - started
-        finally:
-            self._is_resting = bool(self._waiting)
-            if self._is_resting:
-                asyncio.get_running_loop().call_later(REST_S, self._serve)
+    def _serve_one(self) -> None:
+        with self._lock:
+            if not self._waiting:
+                return
+            is_long = time.monotonic() - next(iter(self._waiting.values())) > LONG_WAIT_S
+            answer, _ = self._waiting.popitem(last=is_long)
+        answer()
 
 
-_queues: WeakKeyDictionary[asyncio.AbstractEventLoop, Handshakes] = WeakKeyDictionary()
-
-
+@cache
 def handshakes() -> Handshakes:
     """All the ports of a process share one."""
-    return _queues.setdefault(asyncio.get_running_loop(), Handshakes())
+    return Handshakes()

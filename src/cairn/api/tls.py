@@ -5,6 +5,7 @@ loop's own layer keeps a large buffer for each connection, and OpenSSL's memory 
 large as the most that they ever held. So bytes go through those a slice at a time.
 """
 
+import asyncio
 import contextlib
 import ssl
 from collections.abc import Callable
@@ -32,8 +33,10 @@ class SecureConnection(Connection):
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
         self._is_greeted = self._is_agreed = False
+        self._loop = asyncio.get_running_loop()
         self._hello = b""
-        """What has arrived, until its turn to be answered comes."""
+        """While this awaits its answer, the TLS object and its buffers are another thread's."""
+        self._after_hello = b""
 
     def write(self, data: bytes) -> None:
         if not self.is_open or self.transport.is_closing():
@@ -56,7 +59,8 @@ class SecureConnection(Connection):
             # It fails once the farewell is written, as the client's own is not waited for.
             with contextlib.suppress(ssl.SSLError):
                 self._tls.unwrap()
-        self._send_pending()
+        if not self._hello:
+            self._send_pending()
         super().close()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -69,17 +73,36 @@ class SecureConnection(Connection):
             self._take(data)
             return
         # Reading goes on, or a client that has given up would be answered all the same.
-        is_first, self._hello = not self._hello, self._hello + data
-        if len(self._hello) > MAX_HELLO_BYTES:
+        if len(self._hello) + len(self._after_hello) + len(data) > MAX_HELLO_BYTES:
             self.transport.abort()
-        elif is_first:
+        elif self._hello:
+            self._after_hello += data
+        else:
+            self._hello = data
             handshakes().join(self._greet)
 
     def _greet(self) -> None:
-        """A hello can come in pieces, and only the last is costly. So each takes a turn."""
-        hello, self._hello = self._hello, b""
-        if not self.transport.is_closing():
-            self._take(hello)
+        """In a thread. A hello can come in pieces, and the last is costly, so each takes a turn."""
+        is_sound = False
+        try:
+            self._incoming.write(self._hello)
+            with contextlib.suppress(ssl.SSLWantReadError):
+                self._tls.do_handshake()
+            is_sound = True
+        except ssl.SSLError:
+            pass
+        finally:
+            self._loop.call_soon_threadsafe(self._send_greeting, is_sound)
+
+    def _send_greeting(self, is_sound: bool) -> None:
+        later, self._hello, self._after_hello = self._after_hello, b"", b""
+        self._is_greeted = bool(self._outgoing.pending)
+        if not is_sound:
+            self.close()  # With an alert, which tells the client why.
+        elif self._is_greeted:
+            self._send_pending()
+        if later and not self.transport.is_closing():
+            self.data_received(later)
 
     def _take(self, data: bytes) -> None:
         plain: list[bytes] = []
@@ -94,7 +117,6 @@ class SecureConnection(Connection):
             self.transport.close()
             return
         if self._outgoing.pending:
-            self._is_greeted = True
             self._send_pending()
         if plain:
             super().data_received(b"".join(plain))
