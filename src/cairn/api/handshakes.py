@@ -8,12 +8,14 @@ A long line is served from its end. At its head would be those who are just givi
 every handshake would be wasted, and their retries would keep the line long.
 """
 
+import logging
 import threading
 import time
 from collections import OrderedDict
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from functools import cache
+
+logger = logging.getLogger(__name__)
 
 THREADS = 2
 """One works while the other waits for the interpreter. A flood can take no more cores than this."""
@@ -27,25 +29,31 @@ Answer = Callable[[], None]
 class Handshakes:
     def __init__(self) -> None:
         self._waiting: OrderedDict[Answer, float] = OrderedDict()
-        self._lock = threading.Lock()
-        self._threads = ThreadPoolExecutor(THREADS, "handshakes")
+        self._changed = threading.Condition()
+        for _ in range(THREADS):
+            threading.Thread(target=self._serve, name="handshakes", daemon=True).start()
 
     def join(self, answer: Answer) -> None:
-        with self._lock:
+        with self._changed:
             self._waiting[answer] = time.monotonic()
-        self._threads.submit(self._serve_one)
+            self._changed.notify()
 
     def leave(self, answer: Answer) -> None:
-        with self._lock:
+        with self._changed:
             self._waiting.pop(answer, None)
 
-    def _serve_one(self) -> None:
-        with self._lock:
-            if not self._waiting:
-                return
+    def _serve(self) -> None:
+        while True:
+            try:
+                self._take_next()()
+            except Exception:
+                logger.exception("A handshake failed")
+
+    def _take_next(self) -> Answer:
+        with self._changed:
+            self._changed.wait_for(lambda: self._waiting)
             is_long = time.monotonic() - next(iter(self._waiting.values())) > LONG_WAIT_S
-            answer, _ = self._waiting.popitem(last=is_long)
-        answer()
+            return self._waiting.popitem(last=is_long)[0]
 
 
 @cache
