@@ -1,40 +1,122 @@
+"""Many new TLS connections at once, as when a node dies and its clients come here."""
+
 import asyncio
-import time
+import queue
+import socket
+import ssl
+import threading
 from functools import partial
+from types import SimpleNamespace
+
+import pytest
 
 from cairn.api import handshakes as pacing
+from cairn.api import tls
 from cairn.api.handshakes import Handshakes
+from cairn.api.router import Router
+from cairn.api.server import HttpServer
+
+PATIENCE_S = 20
 
 
-def shake_hands(answered, number):
-    end = time.thread_time() + 0.001
-    while time.thread_time() < end:
-        pass
-    answered.append(number)
+@pytest.fixture
+def stopped_line(monkeypatch):
+    """A line with one thread, which is kept busy until the event is set."""
+    monkeypatch.setattr(pacing, "THREADS", 1)
+    line, has_begun, may_go_on = Handshakes(), threading.Event(), threading.Event()
+    line.join(lambda: has_begun.set() or may_go_on.wait(PATIENCE_S))
+    assert has_begun.wait(PATIENCE_S)
+    return line, may_go_on
 
 
-async def test_a_crowd_is_answered_in_order_over_many_turns_and_a_lone_caller_at_once(monkeypatch):
-    monkeypatch.setattr(pacing, "LONG_WAIT_S", 60)
-    handshakes, answered = Handshakes(), []
-    for number in range(100):
-        handshakes.join(partial(shake_hands, answered, number))
-        assert answered[0] == 0
-    assert len(answered) < 50
-    async with asyncio.timeout(20):
-        while len(answered) < 100:
-            await asyncio.sleep(0.01)
-    assert answered == list(range(100))
-
-
-async def test_a_long_line_is_served_from_its_end_and_without_those_who_left(monkeypatch):
-    handshakes, answered = Handshakes(), []
-    callers = [partial(shake_hands, answered, number) for number in range(30)]
+@pytest.mark.parametrize(("long_wait_s", "step"), [(3600, 1), (-1, -1)])
+def test_a_line_is_served_in_order_until_it_is_long_and_without_those_who_left(
+    stopped_line, monkeypatch, long_wait_s, step
+):
+    monkeypatch.setattr(pacing, "LONG_WAIT_S", long_wait_s)
+    (line, may_go_on), answered = stopped_line, queue.Queue()
+    callers = [partial(answered.put, number) for number in range(30)]
     for caller in callers:
-        handshakes.join(caller)
-    at_once = len(answered)
-    handshakes.leave(callers[-1])
-    monkeypatch.setattr(pacing, "LONG_WAIT_S", 0)
-    async with asyncio.timeout(20):
-        while len(answered) < 29:
+        line.join(caller)
+    line.leave(callers[0])
+    line.leave(callers[-1])
+    may_go_on.set()
+    assert [answered.get(timeout=PATIENCE_S) for _ in range(28)] == list(range(1, 29))[::step]
+
+
+def test_a_line_outlives_a_handshake_that_fails(stopped_line):
+    (line, may_go_on), is_answered = stopped_line, threading.Event()
+    line.join(lambda: 1 / 0)
+    line.join(is_answered.set)
+    may_go_on.set()
+    assert is_answered.wait(PATIENCE_S)
+
+
+@pytest.fixture
+async def front(authority):
+    identity, listener = authority.issue(), socket.create_server(("127.0.0.1", 0))
+    server, address = HttpServer(None, Router([])), listener.getsockname()
+    server.serve(listener, (identity.certificate, identity.key))
+    yield server, address
+    await server.drain(1)
+
+
+def hello_of(authority):
+    hello = ssl.MemoryBIO()
+    with pytest.raises(ssl.SSLWantReadError):
+        authority.client_context().wrap_bio(ssl.MemoryBIO(), hello, False, "a.test").do_handshake()
+    return hello.read()
+
+
+async def test_a_crowd_is_worked_through_while_the_event_loop_has_no_time(
+    front, authority, monkeypatch, stopped_line
+):
+    (_, address), (line, may_go_on) = front, stopped_line
+    monkeypatch.setattr(pacing, "LONG_WAIT_S", 3600)
+    monkeypatch.setattr(tls, "handshakes", lambda: line)
+    streams = [await asyncio.open_connection(*address) for _ in range(50)]
+    for _, writer in streams:
+        writer.write(hello_of(authority))
+    async with asyncio.timeout(PATIENCE_S):
+        while len(line._waiting) < len(streams):
             await asyncio.sleep(0.01)
-    assert answered == [*range(at_once), *range(28, at_once - 1, -1)]
+    is_through = threading.Event()
+    line.join(is_through.set)
+    may_go_on.set()
+    assert is_through.wait(PATIENCE_S)  # This blocks the loop.
+    for reader, writer in streams:
+        assert await reader.readexactly(1) == b"\x16"
+        writer.close()
+
+
+async def test_a_connection_may_be_closed_while_its_hello_is_being_answered(
+    front, authority, monkeypatch, caplog
+):
+    (server, address), line = front, asyncio.Queue()
+    fake = SimpleNamespace(join=line.put_nowait, leave=lambda answer: None)
+    monkeypatch.setattr(tls, "handshakes", lambda: fake)
+    reader, writer = await asyncio.open_connection(*address)
+    writer.write(hello_of(authority))
+    async with asyncio.timeout(PATIENCE_S):
+        (await line.get())()
+        (connection,) = server._connections
+        connection.close()
+        assert await reader.read() == b""
+    writer.close()
+    assert not caplog.records
+
+
+async def test_a_hello_that_never_ends_is_cut_off_while_it_waits(front, monkeypatch, stopped_line):
+    (server, address), (line, may_go_on) = front, stopped_line
+    monkeypatch.setattr(tls, "handshakes", lambda: line)
+    _, writer = await asyncio.open_connection(*address)
+    writer.write(b"\x16\x03\x01")
+    async with asyncio.timeout(PATIENCE_S):
+        while not line._waiting:
+            await asyncio.sleep(0.01)
+        writer.write(bytes(tls.MAX_HELLO_BYTES))
+        while server._connections:
+            await asyncio.sleep(0.01)
+    assert not line._waiting
+    may_go_on.set()
+    writer.close()
