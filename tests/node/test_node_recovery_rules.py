@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from cairn.node.etcd.recovery import Found, LogCopy, Reseed, Resume, Wait, decide, quorum
+from cairn.node.etcd.recovery import Found, LogCopy, Reseed, Resume, Wait, decide, excuse, quorum
 from cairn.node.etcd.recovery import Testimony as Word
 from cairn.node.etcd.seats import (
     Add,
@@ -34,6 +34,15 @@ def test_a_new_cluster_waits_for_every_founder():
 def test_a_new_log_is_never_started_over_remains():
     heard = {"a": Word(None), "b": Word(None), "c": Word(None, has_remains=True)}
     assert isinstance(decide("abc", heard), Wait)
+
+
+def test_lost_disks_are_spoken_of_only_once_a_second_round_has_found_the_same():
+    # The first two answered before they had started, and the third after the first election.
+    outcome = decide("abc", {"a": Word(None), "b": Word(None), "c": word("c", 4, term=2)})
+    for previous in (None, Found(), Wait("waiting for c")):
+        assert "disks" not in excuse(outcome, previous)
+    assert excuse(outcome, outcome).endswith("disks is gone, so restore one of: a, b")
+    assert excuse(Wait("waiting for c"), None) == "waiting for c"
 
 
 def test_a_majority_of_suspect_disks_waits_for_the_rest():

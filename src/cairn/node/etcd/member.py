@@ -21,7 +21,7 @@ from cairn.node.directories import NodeDirectory
 from cairn.node.etcd import standing as calls
 from cairn.node.etcd.control import Control
 from cairn.node.etcd.process import EtcdProcess
-from cairn.node.etcd.recovery import Found, Plan, Reseed, Testimony, Wait, decide
+from cairn.node.etcd.recovery import Found, Plan, Reseed, Testimony, Wait, decide, excuse
 from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each
 from cairn.node.etcd.upkeep import purge_released_files, shrink_database
 from cairn.node.etcd.warden import Warden
@@ -67,6 +67,7 @@ class Member:
         self._leader_seen_at = self._state_since = time.monotonic()
         self._endorsed: tuple[Plan | None, float] = (None, 0.0)
         self._lost: tuple[list[str], float] = ([], 0.0)
+        self._last_outcome: Plan | Wait | None = None
 
     @property
     def is_voting(self) -> bool:
@@ -201,8 +202,9 @@ class Member:
         heard = await ask_each(answering, lambda at: call(at, calls.testimony), TESTIMONY_TIMEOUT_S)
         lost, until = self._lost
         plan = decide([n.name for n in nodes], heard, lost if time.monotonic() < until else ())
+        previous, self._last_outcome = self._last_outcome, plan
         if isinstance(plan, Wait):
-            raise Unavailable(plan.reason)
+            raise Unavailable(excuse(plan, previous))
         return plan, [node for node in nodes if node.name in heard]
 
     async def _recover(self, standings: dict[str, Standing]) -> None:

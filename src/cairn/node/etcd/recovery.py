@@ -38,6 +38,9 @@ class Testimony(msgspec.Struct, frozen=True):
 
 class Wait(msgspec.Struct, frozen=True, tag=True):
     reason: str
+    is_alarming: bool = False
+    """Nodes testify at different moments, so a log that is just being founded can look like this.
+    By the next round a quorum has copies, as they have elected a leader."""
 
 
 class Found(msgspec.Struct, frozen=True, tag=True):
@@ -79,8 +82,15 @@ def decide(
         return (best and _top_up(copies, unbroken, copies[best])) or _wait_for(missing)
     if best is None or len(nodes) - len(copies) > spares(len(nodes)):
         empty = ", ".join(name for name in nodes if name not in copies)
-        return Wait(f"more than a minority of the disks is gone, so restore one of: {empty}")
+        reason = f"more than a minority of the disks is gone, so restore one of: {empty}"
+        return Wait(reason, is_alarming=True)
     return _resume(copies, unbroken, copies[best]) or Reseed(best)
+
+
+def excuse(wait: Wait, previous: Plan | Wait | None) -> str:
+    """What to tell the operator, given the outcome of the round before."""
+    is_confirmed = isinstance(previous, Wait) and previous.is_alarming
+    return "comparing the copies" if wait.is_alarming and not is_confirmed else wait.reason
 
 
 def quorum(voter_count: int) -> int:
