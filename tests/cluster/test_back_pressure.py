@@ -159,6 +159,27 @@ async def test_a_turn_starts_few_requests_and_writes_go_ahead_of_reads():
     assert {method for _, method in started[-count // 6 :]} == {"GET"}
 
 
+@pytest.mark.parametrize(
+    ("waited_s", "fewest", "most"),
+    [(0, 200, 300), (2, 5, 20), (turnstile.LONGEST_DEFERRAL_S + 1, 200, 300)],
+)
+async def test_polls_that_have_waited_give_way_to_writes_but_not_for_ever(
+    monkeypatch, waited_s, fewest, most
+):
+    started, clock = [], SimpleNamespace(monotonic=lambda: 0.0)
+    monkeypatch.setattr(turnstile, "time", clock)
+    door = turnstile.Turnstile(lambda request: started.append(request.method))
+    common = {"headers": {}, "connection": SimpleNamespace(is_open=True)}
+    for method, path in [("PUT", "/send")] * 550 + [("GET", "/sync")] * 500:
+        door.enter(SimpleNamespace(method=method, path=path, **common))
+    clock.monotonic = lambda: waited_s
+    while door.waiting:
+        await asyncio.sleep(0)
+    polls_after_the_last_write = started[::-1].index("PUT")
+    assert len(started) == 1050
+    assert fewest <= 500 - polls_after_the_last_write <= most
+
+
 def test_a_front_takes_many_waiting_connections_in_a_turn():
     async def turns_to_accept(count):
         server = HttpServer(None, Router([]))

@@ -6,6 +6,7 @@ a turn starts only a few milliseconds of it. The rest waits unparsed, in a lane 
 """
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -16,13 +17,18 @@ TURN_US = 8000
 REQUEST_US, MOST_US = 150, 10_000
 BYTES_PER_US = 6
 """These estimate a request's cost. A body is mostly events, whose signatures are checked."""
+NEWS_US_PER_S, MOST_NEWS_US = 2000, 3000
+"""A long-poll that has waited has that much more news, which it shares with no other reply, and
+often a session to rebuild. Counted as cheap, such polls would take the writes' share as well."""
+LONGEST_DEFERRAL_S = 15.0
+"""Past this a poll counts as cheap again, so that it is answered while tails still reach back."""
 LONG_POLL = "/sync"
 
 
 @dataclass(slots=True)
 class _Lane:
     share: int
-    waiting: deque[WireRequest] = field(default_factory=deque)
+    waiting: deque[tuple[WireRequest, float]] = field(default_factory=deque)
     served: float = 0.0
     """Cost so far, over its share. The lane with the least goes next."""
 
@@ -44,12 +50,12 @@ class Turnstile:
         lane = self._polls if request.path.endswith(LONG_POLL) else lane
         if not lane.waiting:
             lane.served = max(lane.served, self._served)  # Idleness earns no credit.
-        lane.waiting.append(request)
+        lane.waiting.append((request, time.monotonic()))
         self.waiting += 1
 
-    def _pass(self, request: WireRequest) -> int:
+    def _pass(self, request: WireRequest, news_us: int = 0) -> int:
         size = int(request.headers.get(b"content-length", 0))
-        cost_us = min(REQUEST_US + size // BYTES_PER_US, MOST_US)
+        cost_us = min(REQUEST_US + size // BYTES_PER_US + news_us, MOST_US)
         self._start(request)
         if not self._spent_us:
             self._loop.call_soon(self._next_turn)
@@ -60,8 +66,13 @@ class Turnstile:
         self._spent_us = 0
         while self.waiting and self._spent_us < TURN_US:
             lane = min((lane for lane in self._lanes if lane.waiting), key=lambda x: x.served)
-            request, self._served = lane.waiting.popleft(), lane.served
+            (request, since), self._served = lane.waiting.popleft(), lane.served
             self.waiting -= 1
             # A client that gave up will ask again, so working for it now would be wasted.
             if request.connection.is_open:
-                lane.served += self._pass(request) / lane.share
+                news_us = _news_us(time.monotonic() - since) if lane is self._polls else 0
+                lane.served += self._pass(request, news_us) / lane.share
+
+
+def _news_us(waited_s: float) -> int:
+    return min(int(waited_s * NEWS_US_PER_S), MOST_NEWS_US) if waited_s < LONGEST_DEFERRAL_S else 0
