@@ -44,7 +44,8 @@ A member of 10,000 rooms got no answer at all, only a 429 after 50 s. Some 25 sm
 visited in the order of their IDs, so each unpacked its packs again. In the order of storage, the 300 rooms of the
 regression test unpack 5 packs where they took 161. That sync then took about 18 s,
 which is still four times as much a room as at 1,000: no cache holds so many, nor do four shards keep them open. A later run
-at a load average of 330 got the 429 again. It was not profiled, so starvation is only the likely cause.
+at a load average of 330 got the 429 again. It was not profiled, so starvation is only the likely cause. On four
+cores of its own it took 16 s of CPU after a restart, which is 1.25 times as much a room as at 100 rooms. So the cliff is the step from warm to cold.
 
 What is left is flat: about 13 point reads and two scans for each room. A cache of whole replies would have passed
 the benchmark, which asks nine times, and helped nobody, since a device's first sync comes once.
