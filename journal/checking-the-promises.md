@@ -63,15 +63,37 @@ disk's own cache, and the clock jumps reach only Python.
 | **After a move, replaced nodes served under the wrong server name.** Tokens were unknown, peers got 401s and our own events forked, while `status` said healthy. Seen 17 minutes into a run on 12 hosts (seed 100), and then every time with `move`, `erase-twice` | A standby's directory has a placeholder name. Having the signing key was taken as proof of having adopted the real one, but a node made from the operator's older copy gets the key first | Fixed in 687f4ae: the charter records the adoption. Kept as `replace-after-a-move`, which fails before that commit and passes on it. Neither fault shows it alone, nor does `cairn up`, whose nodes share one directory |
 | Synced state kept a topic that `/state` and the oracle lacked (seeds 5 and 9) | Two topics conflicted, and their sender had lost power, so resolution removed the key. `/sync` cannot express that | The manual overclaimed, and now says so. The judge allows exactly this: a contested, accepted event whose key the oracle lacks |
 | One cut link between two healthy nodes stalls the requests that need it, until it heals (p99 16 to 18 s with two such links among five nodes) | Both still reach the log, so neither loses its shards, and no call was relayed | Calls now go through a third node (cc8906b). The p99 is 4.2 to 5.6 s |
-| A node on a saturated link stalls its rooms | Its small heartbeats still pass | Open. It costs time only, but without bound |
+| A node on a saturated link stalls its rooms | Its small heartbeats still pass | It now [gives up its shards](slow-links.md) (c74c0f6). On twelve machines, 20 s at 1 Mbit/s stopped sends for 2.4 s |
 | **After a second move, a third of the requests got 401s**, for unknown tokens or "another server" | `move start` took the name from the operator's copy of the directory, in which no node had run, and passed the placeholder on | The name comes from the log (af8c4cb). `test_moving_on_from_a_copy_of_the_directory_in_which_no_node_ran` |
 | **Five events never reached any member of `everyday`'s busiest room, while their children did** | One request for missing parents timed out during a fault. Another peer then vouched for the state, and the gap stayed | A gap is crossed only once its origin has failed for a minute (2a18b27). `test_a_passing_fault_of_the_origin_opens_no_gap` |
 | A first sync had none of the user's receipts, in most runs | A newer receipt had replaced the row while the sync was being built, and lay past its position | The sync gives the newer one (7ac5b45). `test_a_sync_that_overlaps_a_new_receipt_still_has_one` |
-| **The 31-minute run on twelve machines failed `everyday`.** Members fell up to 626 s behind, 1.7% of deliveries to members never came, and 209 events came without a parent | Not known. Replies and remote servers were at most 65 s late, so it is in reading. A guess is that members of many rooms filled gaps from `/messages` more slowly than events came, until compaction overtook them. `cairn compact` had stopped finishing before the move, so SQLite is not the only suspect | **Open**, with no regression test. No run of 8 minutes or less showed it. `everyday` keeps no history, so its report cannot say whether those gaps were marked |
-| With five nodes unable to send, some rooms stalled for the whole 15 s. The other direction cost 5 s | Not known. Seen once, on twelve machines | Open. It costs time only |
+| **The 31-minute run on twelve machines failed `everyday`.** Members fell up to 626 s behind, 1.7% of deliveries to members never came, and 209 events came without a parent | By inference from a local copy: members who were behind [read history more slowly than it grew](members-who-fall-behind.md), until compaction overtook them. No run of 8 minutes or less showed it | History is rendered once for all readers (5b460b6). `test_a_gap_is_read_twice_however_many_members_fill_it`. The run [passed when repeated](#the-long-run-repeated) |
+| With five nodes unable to send, some rooms stalled for the whole 15 s. The other direction cost 5 s | Never proved. Probably [where the shards were sent](where-a-failover-goes.md) | When the run was repeated, 4.0 s on RocksDB and 7.2 s on SQLite |
 | **Paging stopped at a gap**, with no notice, when a fault slowed the search for what was missing | After 15 s the server gave an empty page that ended where it began. We first taught the checker to ask again, as the specification allows. But matrix-js-sdk takes such a page for the start of the room | The server now goes past the gap, and the checker is as it was. `test_paging_goes_past_a_gap_whose_peer_is_too_slow` |
 | On starved cores, a server's `/state_ids` got no answer in 240 s | Each retry queued behind the same origin's abandoned reads | A read leaves the queue when its asker hangs up. `test_reads_that_were_given_up_never_reach_the_shard` |
 | `KeyError` in a callback when a front stops | Two errands of one user are cancelled, the later first | Harmless: the front is stopping anyway |
+
+## The long run, repeated
+
+The fixes had been tried only on one machine, so the half hour was run again at d3890f1, with the same load, budget and faults in a new order.
+A link at 1 Mbit/s and a second mute minority were added. It passed, and [Faults](../docs/faults.md#runs) has the figures.
+
+| | 09b1a7a | d3890f1 |
+|---|---|---|
+| Deliveries to members that never came | 673,236 | 0 |
+| Furthest that a member fell behind | 626 s | 148 s |
+| `cairn compact` | Never finished after minute 18 | Finished throughout |
+| Outage after five were killed, on SQLite | 29.0 s | 6.4 s |
+
+Each is one run, on other machines of the same kind. The first cached no bytecode, which slowed its restarts, so not all of the gain is the server's.
+
+**The 148 s is not explained.** Our first guess was a lack of CPU, as two clusters shared the machines and one had 5% idle. But the load processes'
+tallies, sampled every 15 s, show no general lag. Five of the six peaked at 58 s after the power loss and were soon back at 20. The sixth had deliveries 96, 116 and 148 s late,
+all of events that fell due while the power was off, with quiet samples in between. No reply took over 45 s, and no filling of a gap over 35 s. So one room's
+inbox or one member's sync was probably held up. The tally does not say which. A round of `cairn compact` took 90 s just then, and a quicker one might have overtaken that member and failed the run.
+
+The nodes' logs had three kinds of noise, none of which a client saw: uvloop's "Fatal error on SSL protocol" for a connection that had already closed, a traceback
+for each log line that a full disk refused, and one `BlobMissing` on an owner that woke from a pause after it had been deposed.
 
 ## Where the checker was wrong
 
@@ -95,4 +117,8 @@ disk's own cache, and the clock jumps reach only Python.
 - A request that ran out of patience while the governor's cuts were being counted ended the run with no audit.
 - A server with fencing planted out passed two of six runs, once fronts turned to a new owner sooner. The first guess was
   that every writer was soon waiting on the paused node, so that no value changed. Hasty writers did not cure it. The
-  test now wakes the workers a second before their etcd, and caught the plant in eight runs of eight.
+  test then woke the workers a second before their etcd, and caught the plant in eight runs of eight.
+- It later missed again, in one run of four. The woken owner heard of its successor through the scribe before it had done any harm, so the verdict was right.
+  Waking it while all others were paused still missed one of six. The plant now also answers a lapsed worker's heartbeats a second late (c16c180), and was caught in six of six, each time
+  with lost writes. That delay alone, with fencing intact, passed one run. A second reader found the assertion, the load and the length of the pause unchanged. The test accepts any of three broken promises, so
+  only the doctored records prove `fresh` by itself.
