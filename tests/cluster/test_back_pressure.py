@@ -163,7 +163,7 @@ async def test_a_turn_starts_few_requests_and_writes_go_ahead_of_reads():
     ("waited_s", "fewest", "most"),
     [(0, 200, 300), (2, 5, 20), (turnstile.LONGEST_DEFERRAL_S + 1, 200, 300)],
 )
-async def test_polls_that_have_waited_give_way_to_writes_but_not_for_ever(
+async def test_polls_give_way_to_writes_that_have_waited_but_not_for_ever(
     monkeypatch, waited_s, fewest, most
 ):
     started, clock = [], SimpleNamespace(monotonic=lambda: 0.0)

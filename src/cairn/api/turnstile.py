@@ -17,8 +17,8 @@ TURN_US = 8000
 REQUEST_US, MOST_US = 150, 10_000
 BYTES_PER_US = 6
 """These estimate a request's cost. A body is mostly events, whose signatures are checked."""
-NEWS_US_PER_S, MOST_NEWS_US = 2000, 3000
-"""A long-poll that has waited has that much more news, which it shares with no other reply, and
+SURCHARGE_US_PER_S = MOST_SURCHARGE_US = 3000
+"""On a front that is behind, a long-poll has much news that it shares with no other reply, and
 often a session to rebuild. Counted as cheap, such polls would take the writes' share as well."""
 LONGEST_DEFERRAL_S = 15.0
 """Past this a poll counts as cheap again, so that it is answered while tails still reach back."""
@@ -53,9 +53,9 @@ class Turnstile:
         lane.waiting.append((request, time.monotonic()))
         self.waiting += 1
 
-    def _pass(self, request: WireRequest, news_us: int = 0) -> int:
+    def _pass(self, request: WireRequest, surcharge_us: int = 0) -> int:
         size = int(request.headers.get(b"content-length", 0))
-        cost_us = min(REQUEST_US + size // BYTES_PER_US + news_us, MOST_US)
+        cost_us = min(REQUEST_US + size // BYTES_PER_US + surcharge_us, MOST_US)
         self._start(request)
         if not self._spent_us:
             self._loop.call_soon(self._next_turn)
@@ -70,9 +70,12 @@ class Turnstile:
             self.waiting -= 1
             # A client that gave up will ask again, so working for it now would be wasted.
             if request.connection.is_open:
-                news_us = _news_us(time.monotonic() - since) if lane is self._polls else 0
-                lane.served += self._pass(request, news_us) / lane.share
+                surcharge_us = self._surcharge_us(since) if lane is self._polls else 0
+                lane.served += self._pass(request, surcharge_us) / lane.share
 
-
-def _news_us(waited_s: float) -> int:
-    return min(int(waited_s * NEWS_US_PER_S), MOST_NEWS_US) if waited_s < LONGEST_DEFERRAL_S else 0
+    def _surcharge_us(self, poll_since: float) -> int:
+        """It follows the writes' wait, so polls give way no more than those need."""
+        now, writes = time.monotonic(), self._writes.waiting
+        if not writes or now > poll_since + LONGEST_DEFERRAL_S:
+            return 0
+        return min(int((now - writes[0][1]) * SURCHARGE_US_PER_S), MOST_SURCHARGE_US)
