@@ -1,4 +1,4 @@
-"""HTTP on this process's own event loop, with no other thread.
+"""HTTP on this process's own event loop. Only `handshakes` has threads.
 
 It takes over listening sockets rather than opening them: nodes share theirs, so that one that is
 paused takes no connections.
