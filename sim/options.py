@@ -48,6 +48,7 @@ _DECORATORS = (
     ),
     click.option("--dir", "directory", type=_PATH, help="Keep the server's data and log here."),
     click.option("--nodes", type=_COUNT, default=1, help="cairn: storage nodes."),
+    click.option("--shards", type=_COUNT, help="cairn: shards, if not the default."),
     click.option("--engine", default="rocksdb", help="cairn: storage engine."),
     click.option("--budget", help="cairn: disk budget."),
     click.option("--set", "settings", multiple=True, metavar="KEY=VALUE", help="cairn: a setting."),
@@ -94,6 +95,7 @@ class Options:
     cores: int | None
     directory: Path | None
     nodes: int
+    shards: int | None
     engine: str
     budget: str | None
     settings: tuple[str, ...]
@@ -179,6 +181,7 @@ class Options:
             directory,
             authority,
             nodes=self.nodes,
+            shards=self.shards,
             engine=self.engine,
             budget=self.budget,
             settings=dict(setting.partition("=")[::2] for setting in self.settings),
