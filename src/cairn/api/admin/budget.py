@@ -1,5 +1,6 @@
 """The disk budget, compaction and verification."""
 
+from itertools import zip_longest
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -56,11 +57,13 @@ async def put_budget(request: Request) -> Reply:
 
 @route("GET", ADMIN + "/rooms")
 async def room_ids(request: Request) -> Reply:
+    """In the best order to visit them: shards take turns, and rooms that share blocks follow on."""
     await require_admin(request)
     cluster = request.front.cluster
     rules = [rule for share in await cluster.call_all(list_rules) for rule in share.items()]
+    shares = await cluster.call_all(rooms_on)
     return {
-        "rooms": [room for share in await cluster.call_all(rooms_on) for room in share],
+        "rooms": [room for turn in zip_longest(*shares) for room in turn if room],
         "exempt": [room for room, rule in rules if rule.is_exempt],
         "shards": cluster.shard_count,
     }

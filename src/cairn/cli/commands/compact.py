@@ -46,4 +46,5 @@ def command(
 
 def _rooms_not_exempt(client: AdminClient) -> list[str]:
     listed = client.persist("GET", f"{ADMIN}/rooms")
-    return sorted(set(listed["rooms"]) - set(listed["exempt"]))
+    exempt = set(listed["exempt"])
+    return [room for room in listed["rooms"] if room not in exempt]

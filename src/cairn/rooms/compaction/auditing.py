@@ -9,7 +9,7 @@ from cairn.cluster.shard import Shard
 from cairn.protocol.errors import forbidden
 from cairn.rooms.compaction.digest import digest_of
 from cairn.rooms.model import Found, Unknown
-from cairn.rooms.registry import open_room, peek_head, require_room, room_ids
+from cairn.rooms.registry import in_storage_order, open_room, peek_head, require_room, room_ids
 from cairn.rooms.remote.servers import shared_room
 from cairn.rooms.schema import RECORDS
 
@@ -50,13 +50,14 @@ def states_at_cut(shard: Shard, room_id: str, server: str) -> list[StateBefore] 
 
 @operation
 def rooms_on(shard: Shard, index: int) -> list[str]:
+    """In the order that they are stored."""
     found = []
     with shard.in_background():
         for room_id in room_ids(shard):
             if (head := peek_head(shard, room_id)) is not None and head.tips:
                 found.append(room_id)
             shard.pause()
-    return found
+        return in_storage_order(shard, found, str)
 
 
 @operation

@@ -112,6 +112,8 @@ class OutboundLog:
         self._cursors = CURSORS.get(shard) or [Cursor() for _ in range(LANES)]
         self._cursors_changed = False
         self._rows: list[tuple[Row, Recipients]] = []
+        self._events: dict[str, deque[tuple[int, Event, Recipients]]] = {}
+        """The rows that are events, by room, so that a cut need not read other rooms'."""
         self._first = self._horizon() + 1
         self._mentions: deque[tuple[float, Recipients, bytes]] = deque(maxlen=MAX_MENTIONS)
         self._mention_count = 0
@@ -140,13 +142,15 @@ class OutboundLog:
             self._wake(recipients.mask, is_urgent=isinstance(row, DurableEdu))
 
     def events_overdue(self, room_id: str) -> Iterator[tuple[Event, set[str]]]:
-        """A room's events, each with the servers that are reported to be behind with it."""
-        behind = [each for cursor in self._cursors for each in cursor.behind.items()]
-        start = max(min((reached for _, reached in behind), default=self.head) + 1, self._first)
-        for number, (row, recipients) in enumerate(self._rows[start - self._first :], start):
-            if isinstance(row, Pdu) and row.event.room_id == room_id:
-                late = {s for s, reached in behind if reached < number and s in recipients}
-                yield row.event, late
+        """A room's events that servers are reported to be behind with, and those servers."""
+        events = list(self._events.get(room_id, ()))
+        behind = [each for c in self._cursors for each in c.behind.items()] if events else []
+        shared, owed = _NOBODY, []
+        for number, event, recipients in events:
+            if recipients is not shared:
+                shared, owed = recipients, [each for each in behind if each[0] in recipients]
+            if late := {server for server, reached in owed if reached < number}:
+                yield event, late
 
     def server_changed(self, change: ServerChange) -> None:
         """Call this in the step that changes the room's servers."""
@@ -199,6 +203,11 @@ class OutboundLog:
             count = min(horizon - self._first + 1, MAX_PULLED_ROWS)
             for number in range(self._first, self._first + count):
                 ROWS.delete(self._shard, number)
+            for row, _ in self._rows[:count]:
+                if isinstance(row, Pdu):
+                    (events := self._events[row.event.room_id]).popleft()
+                    if not events:
+                        del self._events[row.event.room_id]
             del self._rows[:count]
             self._first += count
             self._shard.pause()
@@ -222,14 +231,22 @@ class OutboundLog:
                 rooms[room_id] = in_room.changed(row.server, not row.is_joined)
             self._rows.append((row, _addressed(row, in_room) if isinstance(row, Pdu) else _NOBODY))
         self._rows.reverse()
+        for number, (row, recipients) in enumerate(self._rows, self._first):
+            self._index(number, row, recipients)
         # The operation that is running may be halfway through changing a room's servers.
         self._rooms.clear()
 
     def _write(self, row: Row, recipients: Recipients) -> None:
         self._rows.append((row, recipients))
+        self._index(self.head, row, recipients)
         ROWS.put(self._shard, self.head, value=row)
         if self.head % MAX_PULLED_ROWS == 0:
             self._wake(-1, is_urgent=False)  # Idle lanes must move on too, or nothing is trimmed.
+
+    def _index(self, number: int, row: Row, recipients: Recipients) -> None:
+        if isinstance(row, Pdu):
+            events = self._events.setdefault(row.event.room_id, deque())
+            events.append((number, row.event, recipients))
 
     def _read(self, mask: int, place: Place) -> Pulled:
         lanes = lanes_in(mask)

@@ -50,7 +50,7 @@ def _parents_owed(room: Room, cut: int) -> Iterator[int]:
     """
     descents = Descents(room)
     for event, late in room.shard.local(OutboundLog).events_overdue(room.room_id):
-        child = room.events.find(event.event_id) if late else None
+        child = room.events.find(event.event_id)
         if child and (descent := descents.of(child.number, event)):
             for number in descent.parents:
                 parent = descents.of(number) if number <= cut else None
