@@ -287,3 +287,55 @@ async def test_the_filters_are_fetched_together_by_a_new_owner(local, monkeypatc
     async with asyncio.timeout(20):
         key = next(iter(rows))
         assert await local.on_shard(0, lambda shard: ANCHORS.get(shard, key)) == b"anchor"
+
+
+@pytest.mark.parametrize("spare_share", [upkeep.SPARE_SHARE_OF_BUDGET, 1e-9])
+async def test_rooms_cut_one_by_one_cost_one_rewrite_if_there_is_room(
+    local, monkeypatch, spare_share
+):
+    monkeypatch.setattr(upkeep, "SPARE_SHARE_OF_BUDGET", spare_share)
+    monkeypatch.setattr(upkeep, "LULL_S", 60)
+    rng, rewrites, merge = random.Random(0), [], reclaiming.merge
+    rows = {key_of(room, n): rng.randbytes(50) for room in range(20) for n in range(10)}
+    await local.do(partial(write_all, table=TIMELINE, rows=rows.items()))
+    monkeypatch.setattr(reclaiming, "merge", lambda *what: rewrites.append(1) or merge(*what))
+
+    def cut_all(shard):
+        # Keeps the shard's own job out, which would rewrite as soon as it saw a lull.
+        with shard.lock((TIMELINE.tree(shard), "merging")):
+            for room in range(20):
+                monkeypatch.setattr(upkeep, "LULL_S", 60 if room < 19 else 0)
+                TIMELINE.drop(shard, key_of(room), key_of(room, 9))
+                upkeep.reclaim_dropped(shard)
+            return len(rewrites)
+
+    meanwhile = await local.do(cut_all)
+    if spare_share < 1e-6:
+        assert meanwhile > 5
+    else:
+        async with asyncio.timeout(30):
+            while (await local.do(usage))[TIMELINE.name].sealed_rows > 20:
+                await asyncio.sleep(0.05)
+        assert (meanwhile, len(rewrites)) == (0, 1)
+    left = {key: value for key, value in rows.items() if key[-1] == 9}
+    assert await local.do(partial(everything, TIMELINE)) == left
+
+
+async def test_a_busy_table_keeps_its_dead_rows_until_it_is_quiet(local, monkeypatch):
+    monkeypatch.setattr(upkeep, "LULL_S", 0)
+    monkeypatch.setattr(upkeep, "QUIET_S", 0)
+    await local.do(
+        partial(write_all, table=TIMELINE, rows=[(key_of(0, n), b"x") for n in range(9)])
+    )
+
+    def work(shard):
+        with shard.lock((TIMELINE.tree(shard), "merging")):
+            TIMELINE.drop(shard, key_of(0), key_of(0, 5))
+            for step in (upkeep.free_dropped, upkeep.reclaim_dropped, upkeep.reclaim_dropped):
+                TIMELINE.put(shard, key_of(1, 0), b"new")
+                step(shard)
+                assert usage(shard)[TIMELINE.name].sealed_rows == 9
+            upkeep.reclaim_dropped(shard)
+            assert usage(shard)[TIMELINE.name].sealed_rows == 4
+
+    await local.do(work)

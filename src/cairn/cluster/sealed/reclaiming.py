@@ -21,8 +21,11 @@ class _Damage:
     is_total: bool = False
 
 
-def reclaim(tree: Tree, is_thorough: bool) -> None:
-    """Hold `merging`. If not thorough, a few dead rows may stay until they are a day old."""
+def reclaim(tree: Tree, is_thorough: bool, spare_bytes: int) -> bool:
+    """Hold `merging`. If not thorough, a few dead rows may stay until they are a day old.
+
+    So may any number that take less than `spare_bytes`. Gives whether some stayed only for that.
+    """
     manifest = tree.manifest
     # A part that is being sealed, or is sealed from now on, needs every drop after this.
     horizon = manifest.counter if tree.sealing is None else tree.sealing.gathered
@@ -35,15 +38,20 @@ def reclaim(tree: Tree, is_thorough: bool) -> None:
         elif damage.drops:
             partly_dead.append((part, damage))
         tree.shard.pause()
+    dead_bytes = sum(part.size * damage.dead_rows / part.rows for part, damage in partly_dead)
+    is_put_off = False
     for part, damage in sorted(partly_dead, key=lambda pair: -pair[1].dead_rows):
         is_overdue = min(drop.since_ms for drop in damage.drops) < now_ms() - ERASE_AFTER_MS
-        if is_thorough or is_overdue or damage.dead_rows >= WORTH_REWRITING * part.rows:
+        is_worth_it = is_thorough or damage.dead_rows >= WORTH_REWRITING * part.rows
+        if is_overdue or (is_worth_it and dead_bytes >= spare_bytes):
             merge(tree, [[part]])
         else:
+            is_put_off |= is_worth_it
             unneeded -= damage.drops
     for drop in unneeded:
         manifest.remove_drop(drop)
         tree.shard.pause()
+    return is_put_off
 
 
 def _assess(tree: Tree, part: Part) -> _Damage:

@@ -64,6 +64,8 @@ class Tree:
         self.write_count = 0
         self.is_measured = False
         self.reclaim_at = 0.0
+        """Zero if a range may have been dropped since the last look."""
+        self.writes_at_reclaim = 0
         self.unmerged_runs = min(len(self.manifest.runs), 1)
         """Sealed since the merge policy last had nothing to do."""
         self._cold_filters = self.manifest.parts() if shape.is_filtered else []

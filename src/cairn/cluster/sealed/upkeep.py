@@ -14,6 +14,10 @@ from cairn.cluster.shard import Shard
 
 RECLAIM_INTERVAL_S = 600.0
 """Unless a range has just been dropped."""
+LULL_S = 2.0
+SPARE_SHARE_OF_BUDGET = 1 / 128
+"""For the dead rows of a table that is still being cut or written to. A part that has lost some
+rows will lose more, and one that has lost all is freed without being rewritten."""
 QUIET_S = 20.0
 SNAPSHOT_DELAY_S = 300.0
 """A snapshot costs as much as the shard is large, and a busy one soon takes its own."""
@@ -50,7 +54,7 @@ def settle(shard: Shard, least_bytes: int = 0) -> None:
     for tree in _trees(shard):
         if tree.hot_bytes >= least_bytes or not tree.is_measured:
             seal(tree)
-        _reclaim(tree, is_thorough=True)
+        _reclaim(tree, is_thorough=True, is_patient=False)
         merge_due_runs(tree)
     shard.wants_snapshot = True
 
@@ -58,7 +62,7 @@ def settle(shard: Shard, least_bytes: int = 0) -> None:
 def free_dropped(shard: Shard) -> None:
     """The part of `settle` that a busy shard gains by. Its snapshot follows in a few minutes."""
     for tree in _trees(shard):
-        _reclaim(tree, is_thorough=True)
+        _reclaim(tree, is_thorough=True, is_patient=True)
     activity = shard.local(_Activity)
     activity.snapshot_at = min(activity.snapshot_at, time.monotonic() + SNAPSHOT_DELAY_S)
 
@@ -106,7 +110,9 @@ def merge_runs(shard: Shard) -> None:
 def reclaim_dropped(shard: Shard) -> None:
     """A job of its own, so that space does not wait for a long merge of another table."""
     for tree in _trees(shard):
-        _reclaim(tree, is_thorough=False)
+        if time.monotonic() >= tree.reclaim_at:
+            is_changing = not tree.reclaim_at or tree.write_count != tree.writes_at_reclaim
+            _reclaim(tree, is_thorough=False, is_patient=is_changing)
 
 
 def _trees(shard: Shard) -> list[Tree]:
@@ -121,14 +127,19 @@ def _measure(tree: Tree) -> None:
     tree.is_measured = True
 
 
-def _reclaim(tree: Tree, is_thorough: bool) -> None:
-    if not tree.manifest.drops or not (is_thorough or time.monotonic() >= tree.reclaim_at):
+def _reclaim(tree: Tree, is_thorough: bool, is_patient: bool) -> None:
+    if not tree.manifest.drops:
         return
     tree.shard.pause()
+    host = tree.shard.host
+    spare_bytes = int(host.budget_bytes * SPARE_SHARE_OF_BUDGET) // host.shard_count
     with tree.shard.lock((tree, "merging")):
+        rest_s = QUIET_S if tree.reclaim_at else LULL_S
         tree.reclaim_at = time.monotonic() + RECLAIM_INTERVAL_S
+        tree.writes_at_reclaim = tree.write_count
         try:
-            reclaim(tree, is_thorough)
+            if reclaim(tree, is_thorough, spare_bytes if is_patient else 0):
+                tree.reclaim_at = min(tree.reclaim_at, time.monotonic() + rest_s)
         except Exception:
             tree.reclaim_at = 0.0
             raise
