@@ -58,3 +58,5 @@ One run each, on a busy machine, with a counter in the front.
 
 A short line keeps its order and its fifth, which is what protects live requests from a burst. A lasting flood of handshakes can now take
 half of a front. The choice of curve is left to the machine's own policy.
+
+Handshakes have since [left the loop](a-dead-nodes-clients.md), and with it these shares. The order of the line is unchanged.
