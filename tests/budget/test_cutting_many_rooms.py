@@ -10,8 +10,9 @@ from cairn.cluster.sealed import settle, tree
 from cairn.cluster.sealed.cache import BLOCKS
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.packs import EVENTS
+from cairn.rooms.remote import publishing  # noqa: F401 - It puts what is said in the log.
 from cairn.rooms.remote.lanes import LANES, Recipients
-from cairn.rooms.remote.outbound_log import OutboundLog, Pdu
+from cairn.rooms.remote.outbound_log import OutboundLog
 from cairn.rooms.schema import AUTH_EVENTS
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import new_room, say
@@ -55,8 +56,7 @@ async def test_a_cut_reads_only_its_own_rooms_part_of_the_outbound_log(tmp_path,
         rooms = [new_room(shard, name=name) for name in "ab"]
         start = log.head
         for room in rooms * 3:
-            event, head = say(room).event, log.head
-            log.append(Pdu(event, room.version.identifier))
+            head, event = log.head, say(room).event
             assert log.head == head + 1
             sent.setdefault(room.room_id, []).append((log.head, event.event_id))
         log.acknowledge(every_lane, log.head, {"b.test": start + 2, "c.test": start + 4})
