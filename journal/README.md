@@ -17,6 +17,7 @@ shows how the parts fit.
 | [placing-by-lateness](placing-by-lateness.md) | Moving shards off a busy or slow worker |
 | [slow-links](slow-links.md) | A node that is alive behind a slow link, and why it falls silent |
 | [where-a-failover-goes](where-a-failover-goes.md) | Age, not SQLite, and what else delayed recovery |
+| [a-dead-nodes-clients](a-dead-nodes-clients.md) | Why a kill at peak took so long: its clients, and not its shards |
 | [starting-on-starved-cores](starting-on-starved-cores.md) | Two ways in which a first start never ended |
 | [when-a-disk-may-vote](when-a-disk-may-vote.md) | Stock etcd loses a write when a disk is rolled back. What a returning node does instead |
 | [operations-on-uncommitted-state](operations-on-uncommitted-state.md) | Synchronous state machines on greenlets, with replies held until the commit |
