@@ -63,12 +63,12 @@ disk's own cache, and the clock jumps reach only Python.
 | **After a move, replaced nodes served under the wrong server name.** Tokens were unknown, peers got 401s and our own events forked, while `status` said healthy. Seen 17 minutes into a run on 12 hosts (seed 100), and then every time with `move`, `erase-twice` | A standby's directory has a placeholder name. Having the signing key was taken as proof of having adopted the real one, but a node made from the operator's older copy gets the key first | Fixed in 687f4ae: the charter records the adoption. Kept as `replace-after-a-move`, which fails before that commit and passes on it. Neither fault shows it alone, nor does `cairn up`, whose nodes share one directory |
 | Synced state kept a topic that `/state` and the oracle lacked (seeds 5 and 9) | Two topics conflicted, and their sender had lost power, so resolution removed the key. `/sync` cannot express that | The manual overclaimed, and now says so. The judge allows exactly this: a contested, accepted event whose key the oracle lacks |
 | One cut link between two healthy nodes stalls the requests that need it, until it heals (p99 16 to 18 s with two such links among five nodes) | Both still reach the log, so neither loses its shards, and no call was relayed | Calls now go through a third node (cc8906b). The p99 is 4.2 to 5.6 s |
-| A node on a saturated link stalls its rooms | Its small heartbeats still pass | It now [gives up its shards](slow-links.md) (c74c0f6). On twelve machines, 20 s at 1 Mbit/s stopped sends for 2.4 s |
+| A node on a saturated link stalls its rooms | Its small heartbeats still pass | It now [gives up its shards](slow-links.md) (c74c0f6). On twelve machines, 20 s at 1 Mbit/s stopped sends for 2.4 s and 3.8 s in two runs |
 | **After a second move, a third of the requests got 401s**, for unknown tokens or "another server" | `move start` took the name from the operator's copy of the directory, in which no node had run, and passed the placeholder on | The name comes from the log (af8c4cb). `test_moving_on_from_a_copy_of_the_directory_in_which_no_node_ran` |
 | **Five events never reached any member of `everyday`'s busiest room, while their children did** | One request for missing parents timed out during a fault. Another peer then vouched for the state, and the gap stayed | A gap is crossed only once its origin has failed for a minute (2a18b27). `test_a_passing_fault_of_the_origin_opens_no_gap` |
 | A first sync had none of the user's receipts, in most runs | A newer receipt had replaced the row while the sync was being built, and lay past its position | The sync gives the newer one (7ac5b45). `test_a_sync_that_overlaps_a_new_receipt_still_has_one` |
-| **The 31-minute run on twelve machines failed `everyday`.** Members fell up to 626 s behind, 1.7% of deliveries to members never came, and 209 events came without a parent | By inference from a local copy: members who were behind [read history more slowly than it grew](members-who-fall-behind.md), until compaction overtook them. No run of 8 minutes or less showed it | History is rendered once for all readers (5b460b6). `test_a_gap_is_read_twice_however_many_members_fill_it`. The run [passed when repeated](#the-long-run-repeated) |
-| With five nodes unable to send, some rooms stalled for the whole 15 s. The other direction cost 5 s | Never proved. Probably [where the shards were sent](where-a-failover-goes.md) | When the run was repeated, 4.0 s on RocksDB and 7.2 s on SQLite |
+| **The 31-minute run on twelve machines failed `everyday`.** Members fell up to 626 s behind, 1.7% of deliveries to members never came, and 209 events came without a parent | By inference from a local copy: members who were behind [read history more slowly than it grew](members-who-fall-behind.md), until compaction overtook them. No run of 8 minutes or less showed it | History is rendered once for all readers (5b460b6). `test_a_gap_is_read_twice_however_many_members_fill_it`. The run then [passed once](#the-long-run-repeated), and [failed once](#the-last-run-failed) for three members. **Still open** |
+| With five nodes unable to send, some rooms stalled for the whole 15 s. The other direction cost 5 s | Never proved. Probably [where the shards were sent](where-a-failover-goes.md) | In two more long runs, 4.0 and 7.9 s on RocksDB, and 7.2 and 11.2 s on SQLite |
 | **Paging stopped at a gap**, with no notice, when a fault slowed the search for what was missing | After 15 s the server gave an empty page that ended where it began. We first taught the checker to ask again, as the specification allows. But matrix-js-sdk takes such a page for the start of the room | The server now goes past the gap, and the checker is as it was. `test_paging_goes_past_a_gap_whose_peer_is_too_slow` |
 | On starved cores, a server's `/state_ids` got no answer in 240 s | Each retry queued behind the same origin's abandoned reads | A read leaves the queue when its asker hangs up. `test_reads_that_were_given_up_never_reach_the_shard` |
 | `KeyError` in a callback when a front stops | Two errands of one user are cancelled, the later first | Harmless: the front is stopping anyway |
@@ -90,10 +90,40 @@ Each is one run, on other machines of the same kind. The first cached no bytecod
 **The 148 s is not explained.** Our first guess was a lack of CPU, as two clusters shared the machines and one had 5% idle. But the load processes'
 tallies, sampled every 15 s, show no general lag. Five of the six peaked at 58 s after the power loss and were soon back at 20. The sixth had deliveries 96, 116 and 148 s late,
 all of events that fell due while the power was off, with quiet samples in between. No reply took over 45 s, and no filling of a gap over 35 s. So one room's
-inbox or one member's sync was probably held up. The tally does not say which. A round of `cairn compact` took 90 s just then, and a quicker one might have overtaken that member and failed the run.
+inbox or one member's sync was probably held up. The tally does not say which, but the next run showed single members held up. A round of `cairn compact` took 90 s just then, and a quicker one might have overtaken that member and failed the run.
 
 The nodes' logs had three kinds of noise, none of which a client saw: uvloop's "Fatal error on SSL protocol" for a connection that had already closed, a traceback
 for each log line that a full disk refused, and one `BlobMissing` on an owner that woke from a pause after it had been deposed.
+
+## The last run failed
+
+The same faults were run once more, in a new order, on the final server (1604f12). This time every delivery over 50 s late was written down with its member and room.
+`everyday` failed, and the other twelve promises held. The run was not repeated.
+
+| Time from the power loss during the move | What members saw |
+|---|---|
+| 50 to 180 s, with the cutover at 100 s | Over a hundred were 50 to 150 s behind, most of all in the busiest room. The first run had nothing like it |
+| From 180 s, when the old cluster was stopped | Only three were over 50 s behind, and they stayed so for 5 to 9 minutes. They were in 14, 21 and 38 rooms or more |
+| From 330 s | Compaction overtook those three, and said so |
+
+The workload's reader fills a limited sync's rooms one after another, and only then syncs again. For the member of 38 rooms, four such passes took 189, 127, 103 and 65 s,
+for 30,000 to 67,000 events each. A fault came every 30 to 80 s, so each pass met several, and ended with every room limited again. Some of the cuts were in rooms too quiet for
+compaction by hand, so they were the governor's. With the default `history.min_age` it would have refused writes instead (reasoned).
+
+**Why this run and not the one before is not known.** There are three candidates, and no run separates them:
+
+| Candidate | Evidence |
+|---|---|
+| Slower machines | Before any fault, etcd took 38% of a core against 31%, and the tunnels 25% against 21%. Neither had changed |
+| The old cluster was stopped 78 s after the cutover, not 27 s | The clusters shared cores for that much longer. The delay was ours, and the manual allows 48 hours |
+| fc30226, which keeps reads waiting on a busy worker so that writes go first | It came between the runs, and a pass is a long chain of reads. Only read, never tested |
+
+So rendering history once shrank the failure, from 1.7% of deliveries to 0.13%, and did not end it. The next step is to time such a member's pages, with and without
+fc30226, on one set of machines. Filling rooms side by side would probably pass, but that changes the test and not the server.
+
+On one machine, the 50 seeds passed at 1604f12 at the first try, seven at a time. An earlier try at a70ab36 ran the ten with `--press` at once, at a load average of 300 to 400. Seed 15 passed.
+Seeds 5, 35 and 45 gave no verdict, as `move start` did not return in 300 s, and the rest were not finished. A copy must lag by under 3 s, so starvation is the likely cause, but the logs
+are gone. Seeds 5, 25, 35 and 45 then passed two at a time at c16c180.
 
 ## Where the checker was wrong
 
