@@ -15,7 +15,6 @@ from cairn.api.router import Router
 from cairn.api.server import HttpServer
 from cairn.cluster import lobby
 from cairn.cluster.client import Cluster
-from cairn.cluster.connection import pack
 from cairn.cluster.operations import operation
 from cairn.cluster.rpc import Dialer
 from cairn.cluster.shard import Shard
@@ -95,30 +94,6 @@ async def test_a_long_line_refuses_newcomers_with_a_retry_and_then_recovers(tmp_
         assert (refusals[0].status, refusals[0].extra["retry_after_ms"] > 0) == (429, True)
         await flood
         await local.call(flood_in, 0, BATCH)
-
-
-async def test_reads_that_are_only_queued_on_a_busy_worker_keep_the_rest_outside(monkeypatch):
-    clock, worker = SimpleNamespace(monotonic=lambda: 0.0), SimpleNamespace(has_backlog=True)
-    monkeypatch.setattr(lobby, "time", clock)
-    monkeypatch.setattr(lobby, "pacer", lambda loop: worker)
-    monkeypatch.setitem(lobby.HELD, "read", (lobby.READS, 10.0))
-    door, inside = lobby.Lobby(lobby.READS), []
-    window, caller = lobby.READS.window // lobby.LEAST_WEIGHT, SimpleNamespace(is_open=True)
-    for number in range(3 * window):
-        door.enter("read", 0, lambda *call: inside.append(call), caller, number, pack(number))
-
-    async def inside_at(now):
-        clock.monotonic = lambda: now
-        door._stop_counting_the_stuck()
-        await asyncio.sleep(0)
-        return len(inside)
-
-    assert await inside_at(2 * lobby.STALL_S) == window
-    worker.has_backlog = False
-    assert await inside_at(4 * lobby.STALL_S) == 2 * window
-    worker.has_backlog = True
-    assert await inside_at(6 * lobby.STALL_S) == 2 * window
-    assert await inside_at(2 * lobby.LONGEST_STAY_S) == 3 * window
 
 
 async def test_transactions_past_the_limit_are_held_and_one_origin_cannot_take_it_all():

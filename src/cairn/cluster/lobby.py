@@ -16,7 +16,6 @@ from dataclasses import dataclass
 from msgspec import Raw
 
 from cairn.cluster.connection import Connection
-from cairn.cluster.pacer import pacer
 from cairn.protocol.errors import retry_later
 
 LEAST_WEIGHT = 1024
@@ -37,12 +36,9 @@ Start = Callable[[Connection, int, Raw, Callable[[], None]], None]
 class Kind:
     window: int
     """The weight that may be inside at once."""
-    gives_way: bool
-    """On a busy worker its calls are not taken for stalled. They may just be queued behind others,
-    as on a shard's new owner, and if the whole line followed them, writes would wait for it."""
 
 
-INGEST, READS = Kind(128 << 10, gives_way=False), Kind(32 << 10, gives_way=True)
+INGEST, READS = Kind(128 << 10), Kind(32 << 10)
 
 HELD: dict[str, tuple[Kind, float]] = {}
 """By the name of an operation: its kind, and the wait past which new callers are refused."""
@@ -64,7 +60,6 @@ class Lobby:
 
     def __init__(self, kind: Kind) -> None:
         self._room = kind.window
-        self._gives_way = kind.gives_way
         self._inside: dict[_Visitor, float] = {}
         self._lines: dict[tuple[str, int], deque[_Visitor]] = {}
         self._waiting_weight = self._turn_weight = 0
@@ -131,8 +126,6 @@ class Lobby:
 
     def _stop_counting_the_stuck(self) -> None:
         now, self._is_watching = time.monotonic(), False
-        if self._gives_way and pacer(asyncio.get_running_loop()).has_backlog:
-            self._moved_at = now
         is_stalled = now - self._moved_at > STALL_S
         for visitor, since in list(self._inside.items()):
             if is_stalled or now - since > LONGEST_STAY_S:
