@@ -8,8 +8,9 @@ from cairn.cluster.home import Charter, SetupError
 
 MIN_EMBEDDED_BUDGET_BYTES = 20_000_000
 MIN_ETCD_NODE_BUDGET_BYTES = 400_000_000
-ETCD_RESERVE_BYTES, EMBEDDED_RESERVE_BYTES = 280_000_000, 4_000_000
-"""etcd's write-ahead log alone takes three files of 64 MB, a size that cannot be set."""
+ETCD_RESERVE_BYTES, EMBEDDED_RESERVE_BYTES = 300_000_000, 4_000_000
+"""etcd's write-ahead log takes three files of 64 MB, a size that cannot be set. In a flood its
+database takes up to 107 MB more, and all members peak together."""
 MIN_SNAPSHOT_ENTRIES, MAX_SNAPSHOT_ENTRIES = 50, 1000
 
 
