@@ -38,6 +38,7 @@ shows how the parts fit.
 | [stripes-without-a-catalogue](stripes-without-a-catalogue.md) | Mending blobs with no lock and no record of their layout |
 | [engines-without-a-journal](engines-without-a-journal.md) | Why neither engine has a write-ahead log |
 | [sealed-tables](sealed-tables.md) | One merge tree in the vault for everything that grows |
+| [rewriting-what-was-about-to-die](rewriting-what-was-about-to-die.md) | Why repeated compaction packed each row three times over |
 | [budget-governor](budget-governor.md) | Measuring the disks, and not cutting too much |
 
 ## Rooms and compaction

@@ -19,7 +19,7 @@ stays as it is. Their pauses between tries are at most 0.5 s, and explain little
 |---|---|---|
 | The line for handshakes took 10 s to clear | Each costs about 3 ms, as this machine's OpenSSL is set to prefer P-384. They had a fifth of the loop, and half after 3 s | Two threads do them (`api/handshakes.py`). The line clears in 4 to 8 s |
 | Writes then waited at the heir's turnstile, whose turns lasted 200 ms | A poll was counted as 150 µs. One that is behind shares its reply with nobody, and may rebuild a session | Polls are surcharged as the oldest write waits, for at most 15 s (`api/turnstile.py`) |
-| A new owner's queue held over 1,000 calls for 10 s | Reads that were only queued looked stalled, so the lobby kept letting more in | A busy worker does not take reads for stalled (`cluster/lobby.py`) |
+| A new owner's queue held over 1,000 calls for 10 s | Reads that were only queued looked stalled, so the lobby kept letting more in | A busy worker did not take reads for stalled. [Taken out again](#what-is-left) |
 
 | Option | Verdict |
 |---|---|
@@ -67,6 +67,8 @@ Threads and the first, harsher surcharge gave 1,248/s, 27 s and 39 s. That is on
 
 ## What is left
 
+- **The lobby's change was taken out** (fc30226; it last ran at 1604f12). Its gain was within the noise, and it is a suspect in [the long run that failed](checking-the-promises.md#the-last-run-failed).
+  It was five lines, and is not kept elsewhere. The row "All but the lobby" is the server as it stands.
 - **The heir keeps twice the clients,** even after the node has returned. If it cannot carry them, it stays overloaded. A balancer that spreads a dead node's clients should avoid most of this; we did not try one.
 - **Both shards of a dead worker may have the same standby.** That happened in the runs of 15.0 and 9.8 s. Standbys are spread when first chosen, and not afterwards.
 - **Every reader of a moved shard asks its new owner to catch up,** at about 1 ms each, since a failover empties the fronts' tails.

@@ -64,3 +64,17 @@ Filling a cluster to 6.7 budgets showed another fault. After the budget was rais
 We blamed the busy machine, until we saw it idle with the disks not growing. Writers called the log crowded by the
 allowance that they had started with, while etcd was compacted early only by the new one. So they waited for the
 compaction that comes every 20 s.
+
+## The log outgrew its reserve
+
+A faster flood, on 24 cores at 1604f12, reached 98.8% of the least budget within two budgets of traffic, where earlier ones had stopped at 94%. No sample was over. Sampling each directory showed members' logs at
+up to 299 MB, against a reserve of 280: three write-ahead files, and a database of about 100 MB. All twelve start a new file at the same entry, so they peak together, and reached 3.5 GB.
+With the data at the level where writes are held, that would have been up to 4.9 GB of 4.8.
+
+We first suspected [dead rows that wait](rewriting-what-was-about-to-die.md), but by arithmetic they are at most 1.2% of this budget.
+
+| Option | Verdict |
+|---|---|
+| Reserve the log's present size and a margin | Already done. It misses a peak that comes 64 MB at a time and is gone within a second |
+| Remember each log's recent peak | Reasoned only. The first peak is still unforeseen, and the space for data would move with the load |
+| **Reserve 300 MB** | Chosen. At the least budget it costs a sixth of the space for data, and above about 10 GB a node nothing |

@@ -119,7 +119,7 @@ compaction by hand, so they were the governor's. With the default `history.min_a
 | fc30226, which keeps reads waiting on a busy worker so that writes go first | It came between the runs, and a pass is a long chain of reads. Only read, never tested |
 
 So rendering history once shrank the failure, from 1.7% of deliveries to 0.13%, and did not end it. The next step is to time such a member's pages, with and without
-fc30226, on one set of machines. Filling rooms side by side would probably pass, but that changes the test and not the server.
+fc30226, on one set of machines. That change has been taken out (6aa6311), for its lack of a gain and not on proof of harm. Filling rooms side by side would probably pass, but that changes the test and not the server.
 
 On one machine, the 50 seeds passed at 1604f12 at the first try, seven at a time. An earlier try at a70ab36 ran the ten with `--press` at once, at a load average of 300 to 400. Seed 15 passed.
 Seeds 5, 35 and 45 gave no verdict, as `move start` did not return in 300 s, and the rest were not finished. A copy must lag by under 3 s, so starvation is the likely cause, but the logs
