@@ -78,3 +78,5 @@ We first suspected [dead rows that wait](rewriting-what-was-about-to-die.md), bu
 | Reserve the log's present size and a margin | Already done. It misses a peak that comes 64 MB at a time and is gone within a second |
 | Remember each log's recent peak | Reasoned only. The first peak is still unforeseen, and the space for data would move with the load |
 | **Reserve 300 MB** | Chosen. At the least budget it costs a sixth of the space for data, and above about 10 GB a node nothing |
+
+Two budgets then peaked at 94.6%. That is one run, beside other work, and its flood was about a tenth slower.
