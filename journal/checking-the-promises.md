@@ -110,13 +110,14 @@ The workload's reader fills a limited sync's rooms one after another, and only t
 for 30,000 to 67,000 events each. A fault came every 30 to 80 s, so each pass met several, and ended with every room limited again. Some of the cuts were in rooms too quiet for
 compaction by hand, so they were the governor's. With the default `history.min_age` it would have refused writes instead (reasoned).
 
-**Why this run and not the one before is not known.** There are three candidates, and no run separates them:
+**Why this run and not the one before is not known.** There are four candidates, and no run separates them:
 
 | Candidate | Evidence |
 |---|---|
 | Slower machines | Before any fault, etcd took 38% of a core against 31%, and the tunnels 25% against 21%. Neither had changed |
 | The old cluster was stopped 78 s after the cutover, not 27 s | The clusters shared cores for that much longer. The delay was ours, and the manual allows 48 hours |
 | fc30226, which keeps reads waiting on a busy worker so that writes go first | It came between the runs, and a pass is a long chain of reads. Only read, never tested |
+| 55d98d0 and 8d43af5, by which `/sync` gives way to writes on a front that is behind | They also came between the runs, and are still in. They could start a lag, though not slow the pages of a pass. Never tested |
 
 So rendering history once shrank the failure, from 1.7% of deliveries to 0.13%, and did not end it. The next step is to time such a member's pages, with and without
 fc30226, on one set of machines. That change has been taken out (6aa6311), for its lack of a gain and not on proof of harm. Filling rooms side by side would probably pass, but that changes the test and not the server.
