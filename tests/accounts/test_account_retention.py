@@ -12,9 +12,9 @@ from cairn.accounts.lifecycle import create_account, deactivate
 from cairn.accounts.media import cache, files, writing
 from cairn.accounts.sessions import MAX_DEVICES, list_devices
 from cairn.accounts.users import Account
-from cairn.cluster.blobs import listed_blobs
-from cairn.cluster.shard import now_ms
-from cairn.cluster.tables import TABLES
+from cairn.cluster.shard.blobs import listed_blobs
+from cairn.cluster.shard.shard import now_ms
+from cairn.cluster.shard.tables import TABLES
 from cairn.protocol.errors import MatrixError
 from cairn.services.accounts.to_device import deliver_each
 from tests.rigs.local import LocalCluster

@@ -1,8 +1,8 @@
 """A claim that its front sends again to the next owner uses up one key of each device."""
 
 from cairn.accounts import one_time_keys
-from cairn.cluster.shard import Shard
-from cairn.storage.errors import Unavailable
+from cairn.cluster.shard.shard import Shard
+from cairn.runtime.errors import Unavailable
 from tests.rigs.local import LocalCluster
 
 USER, ALGORITHM = "@ada:local.test", "signed_curve25519"

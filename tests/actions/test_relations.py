@@ -1,6 +1,6 @@
 from urllib.parse import quote
 
-from cairn.cluster.home import Home
+from cairn.cluster.deployment.home import Home
 
 HELLO = {"msgtype": "m.text", "body": "hello"}
 

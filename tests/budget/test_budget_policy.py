@@ -1,7 +1,7 @@
 from types import SimpleNamespace
 
-from cairn.cluster.allowances import MIN_ETCD_NODE_BUDGET_BYTES, snapshot_entries
-from cairn.cluster.directory import Pressure
+from cairn.cluster.deployment.allowances import MIN_ETCD_NODE_BUDGET_BYTES, snapshot_entries
+from cairn.cluster.ownership.directory import Pressure
 from cairn.services.budget.policy import FREE_DOWN_TO, Gauge
 
 SPACE = 1_000_000

@@ -9,10 +9,10 @@ import pytest
 from cairn.api.admin import budget
 from cairn.cli import connect
 from cairn.cluster.sealed import settle, upkeep, usage
-from cairn.rooms import schema
 from cairn.rooms.compaction import cutting
 from cairn.rooms.compaction.auditing import free_space_now, records_written
 from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.store import schema
 from cairn.services.budget.by_hand import ByHand
 from sim.clients import Client
 from sim.target import Target

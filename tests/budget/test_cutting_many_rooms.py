@@ -13,7 +13,7 @@ from cairn.rooms.packs import EVENTS
 from cairn.rooms.remote import publishing  # noqa: F401 - It puts what is said in the log.
 from cairn.rooms.remote.lanes import LANES, Recipients
 from cairn.rooms.remote.outbound_log import OutboundLog
-from cairn.rooms.schema import AUTH_EVENTS
+from cairn.rooms.store.schema import AUTH_EVENTS
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import new_room, say
 

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.cluster.rpc import Dialer, Server
+from cairn.net.rpc.peers import Dialer, Server
 from cairn.services.sync import homes
 from cairn.services.sync.sessions import SyncRequest
 from cairn.services.sync.tokens import ISSUER, parse_token

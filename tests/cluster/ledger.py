@@ -2,12 +2,12 @@
 
 import asyncio
 
-from cairn.cluster.blobs import condemn_blob, publish_blob, store_blob
-from cairn.cluster.operations import command, operation
-from cairn.cluster.outbox import post
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention
-from cairn.cluster.topics import Topic
+from cairn.cluster.shard.blobs import condemn_blob, publish_blob, store_blob
+from cairn.cluster.shard.operations import command, operation, postable
+from cairn.cluster.shard.outbox import post
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.subscriptions.topics import Topic
 
 BALANCES = Records(253, "test balances", int, Retention(Keep.FLOOR, "Only in tests."))
 NOTES = Records(254, "test notes", bytes, Retention(Keep.FLOOR, "Only in tests."))
@@ -19,6 +19,7 @@ def balance(shard: Shard, name: str) -> int:
     return BALANCES.get(shard, name) or 0
 
 
+@postable("ledger.add")
 @command
 def add(shard: Shard, name: str, amount: int) -> int:
     total = balance(shard, name) + amount

@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from cairn.cluster.back_lane import BackLane
+from cairn.runtime.background import BackLane
 
 
 def spin(seconds):
@@ -13,7 +13,7 @@ def spin(seconds):
 
 
 async def test_the_lane_does_not_run_between_the_steps_of_live_work(monkeypatch):
-    monkeypatch.setattr("cairn.cluster.back_lane.LONGEST_SLICE_S", 0.5)
+    monkeypatch.setattr("cairn.runtime.background.LONGEST_SLICE_S", 0.5)
     order = []
     BackLane().join(lambda _: order.append("lane"))
     for _ in range(5):

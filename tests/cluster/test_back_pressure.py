@@ -13,11 +13,11 @@ from cairn.api import tls, turnstile
 from cairn.api.federation import intake
 from cairn.api.router import Router
 from cairn.api.server import HttpServer
-from cairn.cluster import lobby
+from cairn.cluster import admission_queue as lobby
 from cairn.cluster.client import Cluster
-from cairn.cluster.operations import operation
-from cairn.cluster.rpc import Dialer
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.net.rpc.peers import Dialer
 from cairn.protocol.errors import MatrixError
 from tests.rigs.local import LocalCluster
 

@@ -8,9 +8,9 @@ import socket
 import pytest
 import uvloop
 
-from cairn.cluster import rpc
-from cairn.cluster.connection import Connection, pack
-from cairn.storage.errors import Unavailable
+from cairn.net.rpc import peers as rpc
+from cairn.net.rpc.connection import Connection, pack
+from cairn.runtime.errors import Unavailable
 from tests.cluster import ledger
 from tests.rigs.local import LocalCluster
 

@@ -1,7 +1,7 @@
 import asyncio
 
-from cairn.cluster import gathering
-from cairn.cluster.connection import NOTHING, Connection, pack
+from cairn.net.rpc.connection import NOTHING, Connection, pack
+from cairn.runtime import batcher as gathering
 
 
 class Wire:

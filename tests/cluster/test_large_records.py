@@ -1,6 +1,6 @@
 import pytest
 
-from cairn.cluster.records import LargeRecord, decode_record
+from cairn.cluster.commit.records import LargeRecord, decode_record
 
 
 @pytest.mark.parametrize("sizes", [[1], [7, 8], [1000, 3], [40_000, 1, 30_000]])

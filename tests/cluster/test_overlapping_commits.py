@@ -5,9 +5,10 @@ import random
 
 import pytest
 
-from cairn.cluster import committer, directory
-from cairn.cluster.pacer import TURN_S
-from cairn.storage.errors import Unavailable
+from cairn.cluster.commit import committer
+from cairn.cluster.ownership import directory
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.scheduler import TURN_S
 from cairn.storage.log import Change
 from tests.cluster import ledger
 from tests.rigs.local import LocalCluster

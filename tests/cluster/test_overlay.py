@@ -1,7 +1,7 @@
 import random
 
-from cairn.cluster.overlay import Overlay
-from cairn.cluster.tables import key_of, key_of_texts, parts_of
+from cairn.cluster.shard.overlay import Overlay
+from cairn.cluster.shard.tables import key_of, key_of_texts, parts_of
 from cairn.storage.engines import open_engine
 
 

@@ -2,10 +2,10 @@ import asyncio
 import time
 from functools import partial
 
-from cairn.cluster import pacer
-from cairn.cluster.pacer import TURN_S
-from cairn.cluster.shard import SLICE_S
-from cairn.cluster.strain import LATE_S
+from cairn.cluster.ownership.strain import LATE_S
+from cairn.cluster.shard.shard import SLICE_S
+from cairn.runtime import scheduler as pacer
+from cairn.runtime.scheduler import TURN_S
 from tests.rigs.local import LocalCluster
 
 

@@ -3,8 +3,8 @@ from collections import Counter
 
 import pytest
 
-from cairn.cluster.directory import WorkerInfo
-from cairn.cluster.placement import replan
+from cairn.cluster.ownership.directory import WorkerInfo
+from cairn.cluster.ownership.placement import replan
 
 SHARDS = 48
 

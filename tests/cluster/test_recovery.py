@@ -5,12 +5,13 @@ from collections import Counter
 
 import pytest
 
-from cairn.cluster import archiver, directory, heartbeat, replica
-from cairn.cluster.directory import Seat, Strain, WorkerInfo
-from cairn.cluster.placement import replan
-from cairn.cluster.replica import Replica
+from cairn.cluster.commit import archiver, replica
+from cairn.cluster.commit.replica import Replica
+from cairn.cluster.ownership import directory, heartbeat
+from cairn.cluster.ownership.directory import Seat, Strain, WorkerInfo
+from cairn.cluster.ownership.placement import replan
+from cairn.runtime.errors import Unavailable
 from cairn.storage.engines import open_engine
-from cairn.storage.errors import Unavailable
 from cairn.storage.log import Change, single
 from tests.cluster import ledger
 from tests.rigs.local import ALLOWANCE_BYTES, LocalCluster

@@ -5,8 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.cluster import client, receipts
-from cairn.storage.errors import Unavailable
+from cairn.cluster import client
+from cairn.cluster.shard import receipts
+from cairn.runtime.errors import Unavailable
 from tests.cluster import ledger
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually

@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from cairn.cluster.directory import View, WorkerInfo
-from cairn.cluster.rpc import Dialer, Server
-from cairn.cluster.scribe import ScribeRoute, serve_as_scribe
-from cairn.storage.errors import Unavailable
+from cairn.cluster.commit.proxy import ScribeRoute, serve_as_scribe
+from cairn.cluster.ownership.directory import View, WorkerInfo
+from cairn.net.rpc.peers import Dialer, Server
+from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, read_key, single
 from cairn.storage.logs.embedded import EmbeddedLog
 from cairn.storage.logs.grouping import GroupRead

@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from cairn.cluster import heartbeat, links
-from cairn.cluster.links import LinkWatch
-from cairn.cluster.tasks import Tasks
-from cairn.storage.errors import Unavailable
+from cairn.cluster.ownership import heartbeat, links
+from cairn.cluster.ownership.links import LinkWatch
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import Tasks
 from tests.cluster import ledger
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually

@@ -2,10 +2,10 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from cairn.cluster import strain as gauging
-from cairn.cluster.directory import Strain, View, WorkerInfo
-from cairn.cluster.placement import replan
-from cairn.cluster.strain import WINDOWS_TO_RECOVER, WINDOWS_TO_SHED, Quota
+from cairn.cluster.ownership import strain as gauging
+from cairn.cluster.ownership.directory import Strain, View, WorkerInfo
+from cairn.cluster.ownership.placement import replan
+from cairn.cluster.ownership.strain import WINDOWS_TO_RECOVER, WINDOWS_TO_SHED, Quota
 
 CALM = Strain(late_s=0.001, pace_s=1.0)
 LATE = Strain(late_s=0.03, pace_s=1.0)

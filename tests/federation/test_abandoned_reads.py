@@ -8,7 +8,7 @@ from cairn.api.federation import room_history
 from cairn.api.router import Router
 from cairn.api.server import HttpServer
 from cairn.cluster.client import Cluster
-from cairn.cluster.rpc import Dialer
+from cairn.net.rpc.peers import Dialer
 from cairn.services.federation import history
 from tests.rigs.waiting import eventually
 

@@ -6,13 +6,13 @@ from types import SimpleNamespace
 import orjson
 import pytest
 
+from cairn.federation.inbound.edu_barriers import SET_ASIDE, Escort
+from cairn.federation.inbound.edus import EDU_HANDLERS, EduHandler
+from cairn.federation.inbound.fetch_requests import attend
+from cairn.federation.inbound.receiver import Receiver
+from cairn.federation.inbound.receiving import let_through, set_aside
 from cairn.rooms.registry import require_room
-from cairn.rooms.remote.errands import attend
-from cairn.rooms.remote.escorts import SET_ASIDE, Escort
-from cairn.rooms.remote.receiving import let_through, set_aside
-from cairn.services.federation.edus import EDU_HANDLERS, EduHandler
-from cairn.services.federation.receiver import Receiver
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from tests.federation.scenes import Scene as PeerScene
 from tests.federation.test_inbox_trays import Scene
 from tests.rigs.local import LocalCluster

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.services.federation.sender import ACKNOWLEDGE_INTERVAL_S
+from cairn.federation.outbound.sender import ACKNOWLEDGE_INTERVAL_S
 from sim.remote.federation import Federation
 from sim.target import Target
 from sim.wire.client import Response

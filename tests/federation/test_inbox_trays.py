@@ -5,14 +5,15 @@ import asyncio
 import msgspec
 import pytest
 
-from cairn.cluster.connection import pack
+from cairn.federation.inbound import fetch_requests as errands
+from cairn.federation.inbound import inbox, releasing
+from cairn.federation.inbound.fetch_requests import Errand, Errands
+from cairn.federation.inbound.gaps import Step, stash
+from cairn.federation.inbound.inbox import EVENTS, Inbox
+from cairn.federation.inbound.receiving import receive_events
+from cairn.net.rpc.connection import pack
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.registry import require_room
-from cairn.rooms.remote import errands, inbox, releasing
-from cairn.rooms.remote.errands import Errand, Errands
-from cairn.rooms.remote.gaps import Step, stash
-from cairn.rooms.remote.inbox import EVENTS, Inbox
-from cairn.rooms.remote.receiving import receive_events
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import Branch, new_room

@@ -4,9 +4,9 @@ import asyncio
 from functools import partial
 from types import SimpleNamespace
 
+from cairn.federation.outbound.destination import Destination, Parcel
 from cairn.rooms.remote.lanes import LANES, Recipients, lane_of
 from cairn.rooms.remote.outbound_log import IDLE_POLL_S, DurableEdu, OutboundLog, Pdu, Place
-from cairn.services.federation.destination import Destination, Parcel
 from tests.rigs.local import LocalCluster
 
 EVERY_LANE = (1 << LANES) - 1

@@ -2,9 +2,9 @@ import asyncio
 
 import pytest
 
-from cairn.rooms.remote.errands import attend
+from cairn.federation.inbound.fetch_requests import attend
 from cairn.rooms.remote.outbound_log import OutboundLog, Place
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from tests.rigs.local import LocalCluster
 
 

@@ -5,15 +5,15 @@ from types import SimpleNamespace
 
 import pytest
 
+from cairn.federation.inbound import receiver
+from cairn.federation.inbound.receiver import MANY_EVENTS, Receiver
+from cairn.federation.inbound.receiving import version_of
+from cairn.federation.inbound.verifier import Verifier
 from cairn.protocol.canonical import decode_object, encode_canonical
 from cairn.protocol.events import sign_event
 from cairn.protocol.hashes import content_hash
 from cairn.protocol.signing import SigningKey, encode_base64
 from cairn.protocol.versions import ROOM_VERSIONS
-from cairn.rooms.remote.receiving import version_of
-from cairn.services.federation import receiver
-from cairn.services.federation.receiver import MANY_EVENTS, Receiver
-from cairn.services.federation.verifier import Verifier
 
 VERSION, KEY = ROOM_VERSIONS["11"], SigningKey.generate("a.test")
 

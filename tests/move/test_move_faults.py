@@ -17,12 +17,12 @@ from pathlib import Path
 
 import pytest
 
-from cairn.cluster.access import Access
-from cairn.cluster.home import Home
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home
 from cairn.move.cutover import Phase
 from cairn.move.state import read_standing
 from cairn.node.etcd.standing import standing
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from sim.moving.relays import Relays
 from tests.move.moving_rig import chatting, in_thread, move, refusal, start_pair, target_of
 

@@ -10,11 +10,11 @@ from pathlib import Path
 
 import pytest
 
-from cairn.cluster.home import Home
-from cairn.cluster.rpc import Dialer
+from cairn.cluster.deployment.home import Home
 from cairn.move import pairing, source
 from cairn.move.channel import Peer
-from cairn.storage.errors import Unavailable
+from cairn.net.rpc.peers import Dialer
+from cairn.runtime.errors import Unavailable
 from sim.clients import Client
 from sim.moving.chatter import same_device
 from sim.target import Target

@@ -5,13 +5,13 @@ import os
 
 import pytest
 
-from cairn.cluster import directory
-from cairn.cluster.replica import FIRST_KEY, Replica
-from cairn.cluster.shard import now_ms
+from cairn.cluster.commit.replica import FIRST_KEY, Replica
+from cairn.cluster.ownership import directory
+from cairn.cluster.shard.shard import now_ms
 from cairn.move.inspection import Inspector, digest_pages
 from cairn.move.verifier import Mismatch, Verifier
+from cairn.runtime.errors import Unavailable
 from cairn.storage.engines import open_engine
-from cairn.storage.errors import Unavailable
 from cairn.storage.log import Change
 from tests.cluster.ledger import NOTES, put_note
 from tests.rigs.local import ALLOWANCE_BYTES, LocalCluster

@@ -9,9 +9,9 @@ import pytest
 from cairn.api.gate import Gate
 from cairn.api.router import Router
 from cairn.cluster.client import Cluster
-from cairn.cluster.rpc import Dialer
 from cairn.move.tunnel import Exit
 from cairn.move.usher import Stage
+from cairn.net.rpc.peers import Dialer
 
 
 @pytest.mark.parametrize("method", ["GET", "PUT"])

@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from cairn.cluster.certificates import issue
-from cairn.cluster.home import Home, SetupError
+from cairn.cluster.deployment.certificates import issue
+from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.settings import Settings
 from cairn.federation.settings import FederationSettings
 from cairn.node.settings import ProcessSettings

@@ -14,9 +14,9 @@ from cairn.api.http import Response
 from cairn.api.router import Router
 from cairn.api.server import HttpServer
 from cairn.cluster.client import Cluster
-from cairn.cluster.rpc import Dialer
+from cairn.net.rpc.peers import Dialer
 from cairn.protocol.errors import MatrixError, retry_later
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 
 V3 = "/_matrix/client/v3"
 

@@ -8,12 +8,12 @@ import grpc
 import pytest
 from aetcd import rpc
 
-from cairn.cluster.access import Access
-from cairn.cluster.allowances import MIN_ETCD_NODE_BUDGET_BYTES
-from cairn.cluster.home import Home
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.allowances import MIN_ETCD_NODE_BUDGET_BYTES
+from cairn.cluster.deployment.home import Home
 from cairn.node.disk import allocated_bytes
 from cairn.node.etcd.control import Control
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change
 from tests.node.notes import Notes, healthy
 

@@ -5,8 +5,8 @@ import shutil
 
 import pytest
 
-from cairn.cluster.access import Access
-from cairn.cluster.home import Home
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home
 from cairn.node.etcd.control import Control
 from cairn.node.etcd.seats import Remove
 from cairn.storage.logs.etcd import is_leader

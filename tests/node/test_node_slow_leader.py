@@ -11,7 +11,8 @@ SLOW_PROBES = """
     import asyncio, os, pathlib, sys
 
     if "cairn.node.start" in sys.orig_argv:
-        from cairn.cluster import links, rpc
+        from cairn.cluster.ownership import links
+        from cairn.net.rpc import peers as rpc
 
         call, flag = rpc.Dialer.call, pathlib.Path(os.environ["SLOW_NODE_FILE"])
 

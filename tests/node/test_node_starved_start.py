@@ -12,7 +12,7 @@ HASTY_SUPERVISORS = """
 import sys
 
 if "cairn.node.start" in sys.orig_argv:
-    from cairn.cluster import rpc
+    from cairn.net.rpc import peers as rpc
 
     rpc.CONNECT_TIMEOUT_S = 0
 """

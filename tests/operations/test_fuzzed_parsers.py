@@ -13,15 +13,15 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from cairn.cluster import records
-from cairn.cluster.connection import MAX_FRAME_BYTES, Connection, pack
-from cairn.federation.large_transactions import canonical_in_pieces
+from cairn.cluster.commit import records
+from cairn.federation.inbound.large_transactions import canonical_in_pieces
 from cairn.federation.request_signing import authorisation, parse_authorisation, request_bytes
+from cairn.net.rpc.connection import MAX_FRAME_BYTES, Connection, pack
 from cairn.protocol.canonical import decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.signing import SigningKey, verify_signature
+from cairn.runtime.errors import Unavailable
 from cairn.services.sync.tokens import PREFIX, Token, parse_token, to_text
-from cairn.storage.errors import Unavailable
 
 fuzz = settings(max_examples=400, derandomize=True, deadline=None, database=None)
 

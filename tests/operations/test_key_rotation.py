@@ -8,15 +8,15 @@ from urllib.parse import quote
 from signedjson.key import decode_verify_key_base64, get_verify_key, read_signing_keys
 from signedjson.sign import verify_signed_json
 
-from cairn.cluster import directory
 from cairn.cluster.client import Cluster
-from cairn.cluster.rpc import Dialer
+from cairn.cluster.front import Front
+from cairn.cluster.ownership import directory
 from cairn.cluster.settings import Settings
+from cairn.federation import keyring
 from cairn.federation.own_keys import OVERLAP_MS, Rotation
+from cairn.federation.signer import Signer
+from cairn.net.rpc.peers import Dialer
 from cairn.protocol.signing import SigningKey
-from cairn.services.federation import keyring
-from cairn.services.federation.signer import Signer
-from cairn.services.front import Front
 from tests.federation.scenes import same_state, text
 from tests.move.moving_rig import files_holding, in_thread, move
 from tests.operations.watching import ask

@@ -8,7 +8,8 @@ from contextlib import closing
 
 import pytest
 
-from cairn.cluster import home, records
+from cairn.cluster.commit import records
+from cairn.cluster.deployment import home
 from sim.servers.cairn import Cairn
 from sim.servers.ports import free_port
 from tests.operations.keepsake import KEEPSAKES, OPTIONS, Member, observe

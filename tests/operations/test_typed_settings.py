@@ -4,7 +4,7 @@ import pytest
 from click.testing import CliRunner
 
 from cairn.cli.main import main
-from cairn.cluster.home import SetupError
+from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.quantities import parse_seconds, parse_size
 from cairn.node.settings_file import load_settings
 

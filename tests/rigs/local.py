@@ -14,15 +14,15 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from cairn.cluster.client import Cluster
-from cairn.cluster.directory import BUDGET_KEY
-from cairn.cluster.feeds import Feeds
-from cairn.cluster.rpc import Dialer, Server
+from cairn.cluster.ownership.directory import BUDGET_KEY
+from cairn.cluster.ownership.viewing import ViewFollower
 from cairn.cluster.settings import Settings
-from cairn.cluster.tasks import Tasks
-from cairn.cluster.viewing import ViewFollower
+from cairn.cluster.subscriptions.feeds import Feeds
 from cairn.cluster.worker import Identity, Worker
+from cairn.net.rpc.peers import Dialer, Server
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import Tasks
 from cairn.storage.engines import open_engine
-from cairn.storage.errors import Unavailable
 from cairn.storage.log import Change
 from cairn.storage.logs.embedded import EmbeddedLog
 from cairn.storage.vault.fragment_files import FragmentFiles

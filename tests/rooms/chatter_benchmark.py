@@ -16,17 +16,17 @@ from collections import deque
 from contextlib import contextmanager
 from itertools import count
 
-from cairn.cluster.connection import Connection, pack
-from cairn.cluster.topics import Audience
+from cairn.cluster.subscriptions.topics import Audience
+from cairn.federation.inbound.backlog import FIRST_STRIDE
+from cairn.federation.inbound.gaps import Step, stash
+from cairn.federation.inbound.receiving import receive_events
+from cairn.net.rpc.connection import Connection, pack
 from cairn.node.assignment import GC_THRESHOLDS
 from cairn.node.modules import import_everything
 from cairn.rooms.actions.sending import send_message
 from cairn.rooms.client.receipts import add_receipt
 from cairn.rooms.client.typists import set_typing
 from cairn.rooms.client.updates import ROOM, Receipt
-from cairn.rooms.remote.backlog import FIRST_STRIDE
-from cairn.rooms.remote.gaps import Step, stash
-from cairn.rooms.remote.receiving import receive_events
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, Branch, new_room
 

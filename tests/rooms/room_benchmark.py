@@ -25,7 +25,8 @@ import msgspec
 import psutil
 
 from cairn.cluster.sealed import settle, usage
-from cairn.cluster.topics import Audience
+from cairn.cluster.subscriptions.topics import Audience
+from cairn.federation.inbound.receiving import receive_events
 from cairn.node.assignment import GC_THRESHOLDS
 from cairn.node.garbage import collect_garbage
 from cairn.node.modules import import_everything
@@ -36,7 +37,6 @@ from cairn.rooms.client.updates import ROOM, Receipt
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room
-from cairn.rooms.remote.receiving import receive_events
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, Branch, full_resolution, new_room, receive, say, state_ids
 

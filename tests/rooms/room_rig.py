@@ -9,7 +9,7 @@ from cairn.protocol.resolution import EventSource, resolve
 from cairn.protocol.versions import ROOM_VERSIONS, Resolution
 from cairn.rooms.model import END, START, Found
 from cairn.rooms.registry import create_room, room_for_import
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from tests.oracle.graphs import generate, public_key
 
 

@@ -5,13 +5,13 @@ from contextlib import suppress
 
 import pytest
 
-from cairn.cluster import keeper
-from cairn.cluster.operations import JOBS
+from cairn.cluster.ownership import controller as keeper
+from cairn.cluster.shard.operations import JOBS
+from cairn.federation.inbound.receipts import receipts_in
 from cairn.rooms.client import receipts
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.updates import Receipt
 from cairn.rooms.registry import require_room, room_ids
-from cairn.services.federation.receipts import receipts_in
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
 
 USERS = [f"@guest{number}:other.test" for number in range(8)]

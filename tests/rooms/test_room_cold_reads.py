@@ -17,7 +17,7 @@ from cairn.rooms.client.standing import standing_of
 from cairn.rooms.packs import EVENTS
 from cairn.rooms.packs.unpacking import Unpacker
 from cairn.rooms.registry import open_room, room_ids
-from cairn.rooms.schema import AUTH_EVENTS
+from cairn.rooms.store.schema import AUTH_EVENTS
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say, whole_timeline
 
 

@@ -5,10 +5,10 @@ import random
 
 from cairn.cluster.sealed import settle
 from cairn.cluster.sealed.cache import BLOCKS
-from cairn.rooms import event_store, history
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Compacted, Found
 from cairn.rooms.registry import require_room
+from cairn.rooms.store import event_store, history
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_benchmark import churn
 from tests.rooms.room_rig import Branch, new_room, receive, state_ids, whole_timeline

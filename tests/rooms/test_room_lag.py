@@ -4,8 +4,8 @@ from functools import partial
 
 import pytest
 
-from cairn.rooms import history
 from cairn.rooms.resolution import lag
+from cairn.rooms.store import history
 from tests.oracle.graphs import CREATOR, JOIN_RULES, LEVELS, MEMBER, SERVERS, Author
 from tests.rigs.local import LocalCluster
 from tests.rooms import test_room_twin as twin

@@ -5,7 +5,7 @@ from itertools import count
 import pytest
 
 from cairn.cluster.sealed import settle, usage
-from cairn.cluster.shard import now_ms
+from cairn.cluster.shard.shard import now_ms
 from cairn.rooms.compaction import expiry
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
 from cairn.rooms.model import Compacted, Found

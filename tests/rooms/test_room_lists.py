@@ -9,7 +9,6 @@ from cairn.cluster.sealed.cache import BLOCKS
 from cairn.cluster.sealed.rewriting import seal
 from cairn.protocol.client_format import client_json
 from cairn.protocol.events import redact_event
-from cairn.rooms import event_store
 from cairn.rooms.client import listing, state_pages, stretch
 from cairn.rooms.client.catch_up import Question, Want, catch_up
 from cairn.rooms.client.filters import EventFilter
@@ -18,7 +17,8 @@ from cairn.rooms.client.standing import standing_of
 from cairn.rooms.client.state_pages import Selection, read_listed, read_state
 from cairn.rooms.packs.unpacking import Unpacker
 from cairn.rooms.remote import reading
-from cairn.rooms.schema import AUTH_EVENTS
+from cairn.rooms.store import event_store
+from cairn.rooms.store.schema import AUTH_EVENTS
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
 
 MEMBER = "m.room.member"

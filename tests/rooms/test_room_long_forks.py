@@ -6,7 +6,7 @@ from itertools import islice
 
 import pytest
 
-from cairn.cluster import shard as shard_module
+from cairn.cluster.shard import shard as shard_module
 from cairn.rooms import upkeep
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room

@@ -4,8 +4,8 @@ from copy import deepcopy
 
 import pytest
 
-from cairn.rooms import arrival
 from cairn.rooms.model import ACCEPTED, REJECTED, SOFT_FAILED
+from cairn.rooms.write import arrival
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
 
 GUEST = "@guest:other.test"

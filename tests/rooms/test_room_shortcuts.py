@@ -5,7 +5,7 @@ import json
 import pytest
 
 from cairn.protocol.errors import MatrixError
-from cairn.rooms import event_store, schema, upkeep
+from cairn.rooms import upkeep
 from cairn.rooms.client import catch_up, live, receipts
 from cairn.rooms.client.gists import GISTS
 from cairn.rooms.client.news import View, Viewer
@@ -13,9 +13,10 @@ from cairn.rooms.client.standing import standing_of
 from cairn.rooms.client.updates import Line, Receipt
 from cairn.rooms.compaction import cutting
 from cairn.rooms.compaction.operations import compact_room
-from cairn.rooms.history import LAST_TRUNK_VERSION
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room, room_ids
+from cairn.rooms.store import event_store, schema
+from cairn.rooms.store.history import LAST_TRUNK_VERSION
 from tests.rooms.room_rig import (
     ADA,
     BEN,

@@ -5,12 +5,12 @@ import random
 import pytest
 
 from cairn.cluster.sealed import settle
-from cairn.cluster.tables import key_of
-from cairn.rooms import schema
+from cairn.cluster.shard.tables import key_of
 from cairn.rooms.compaction import tally
 from cairn.rooms.compaction.digest import digest_of, stored_id
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.registry import require_room, room_ids
+from cairn.rooms.store import schema
 from tests.rooms.room_rig import Branch, new_room, receive
 
 MEMBERS = 300

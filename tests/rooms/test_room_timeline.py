@@ -18,7 +18,7 @@ from cairn.rooms.client.stretch import Stretch
 from cairn.rooms.compaction import expiry
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.model import END, START, Missing, Unknown
-from cairn.rooms.timeline import between
+from cairn.rooms.store.timeline import between
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import (
     Branch,

@@ -6,12 +6,13 @@ from functools import partial
 import pytest
 
 from cairn.cluster.sealed import settle
-from cairn.rooms import arrival, current, history
 from cairn.rooms.compaction.digest import StateDigest
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Compacted, Missing, Verdict
 from cairn.rooms.resolution import resolver
 from cairn.rooms.resolution.replay import Replay
+from cairn.rooms.store import history
+from cairn.rooms.write import arrival, current
 from tests.oracle.graphs import VERSIONS
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import (

@@ -6,12 +6,13 @@ from itertools import count, islice
 import pytest
 
 from cairn.protocol.errors import MatrixError
-from cairn.rooms import current, observers, upkeep
+from cairn.rooms import upkeep
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import open_room, room_for_import
 from cairn.rooms.resolution.replay import Replay
-from cairn.rooms.schema import STAGED
+from cairn.rooms.store.schema import STAGED
+from cairn.rooms.write import current, observers
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_benchmark import churn, user
 from tests.rooms.room_rig import (

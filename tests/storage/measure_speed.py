@@ -11,7 +11,7 @@ from pathlib import Path
 
 from cairn.cluster.sealed import SealedTable, settle
 from cairn.cluster.sealed.cache import BLOCKS, NEW_BLOBS
-from cairn.cluster.tables import Keep, Retention
+from cairn.cluster.shard.tables import Keep, Retention
 from cairn.storage.engines import ENGINES, open_engine
 from tests.rigs.local import LocalCluster
 

@@ -4,9 +4,10 @@ import sys
 
 import pytest
 
+from cairn.runtime.errors import Unavailable
 from cairn.storage.engines import ENGINES, open_engine
 from cairn.storage.engines.directory import is_condemned
-from cairn.storage.errors import EngineCorrupt, Unavailable
+from cairn.storage.errors import EngineCorrupt
 
 pytestmark = pytest.mark.parametrize("kind", ENGINES)
 ALLOWANCE = 8 << 20

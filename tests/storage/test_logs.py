@@ -7,12 +7,12 @@ from contextlib import contextmanager, suppress
 
 import pytest
 
-from cairn.cluster import certificates
-from cairn.cluster.home import Home
-from cairn.cluster.log_service import RemoteLog, serve_log
-from cairn.cluster.rpc import Dialer, Server
+from cairn.cluster.commit.log_service import RemoteLog, serve_log
+from cairn.cluster.deployment import certificates
+from cairn.cluster.deployment.home import Home
+from cairn.net.rpc.peers import Dialer, Server
 from cairn.node.etcd.program import find_etcd
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from cairn.storage.log import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, Change, Span, read_key
 from cairn.storage.logs.embedded import EmbeddedLog
 from cairn.storage.logs.etcd import REQUIRED_FLAGS, EtcdLog, EtcdTls

@@ -5,7 +5,6 @@ from functools import partial
 
 import pytest
 
-from cairn.cluster.blobs import listed_blobs
 from cairn.cluster.sealed import (
     ColumnCodec,
     SealedTable,
@@ -17,8 +16,9 @@ from cairn.cluster.sealed import (
 )
 from cairn.cluster.sealed.cache import BLOCKS, INDEXES, NEW_BLOBS
 from cairn.cluster.sealed.policy import Limits
-from cairn.cluster.tables import Keep, Retention, key_of
-from cairn.storage.errors import Unavailable
+from cairn.cluster.shard.blobs import listed_blobs
+from cairn.cluster.shard.tables import Keep, Retention, key_of
+from cairn.runtime.errors import Unavailable
 from tests.rigs.local import LocalCluster
 
 RULE = Retention(Keep.COMPACTED, "Only tests write here.")

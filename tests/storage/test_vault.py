@@ -7,9 +7,9 @@ import shutil
 
 import pytest
 
-from cairn.cluster.fragments import connect_vault, serve_fragments
-from cairn.cluster.rpc import Dialer, Server
-from cairn.storage.errors import Unavailable
+from cairn.cluster.deployment.fragments import connect_vault, serve_fragments
+from cairn.net.rpc.peers import Dialer, Server
+from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import BlobMissing, peers
 from cairn.storage.vault.fragment_files import FragmentFiles
 from cairn.storage.vault.fragment_format import parse_file_name

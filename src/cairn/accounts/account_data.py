@@ -4,9 +4,9 @@ from collections.abc import Iterator
 
 from cairn.accounts.quotas import Quota
 from cairn.accounts.stream import announce
-from cairn.cluster.operations import command, operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.operations import command, operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.errors import too_large
 

@@ -6,9 +6,9 @@ import msgspec
 
 from cairn.accounts.purging import purge
 from cairn.accounts.quotas import Quota
-from cairn.cluster.operations import command, job, operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention, key_of, parts_of
+from cairn.cluster.shard.operations import command, job, operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
 from cairn.protocol.errors import MatrixError, invalid_param, not_found
 
 LATEST = 0

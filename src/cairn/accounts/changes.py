@@ -6,8 +6,8 @@ from cairn.accounts.account_data import Entry, entries_since
 from cairn.accounts.device_lists import own_changes_since
 from cairn.accounts.one_time_keys import stock_of
 from cairn.accounts.to_device import read_messages
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 
 
 class Changes(msgspec.Struct, array_like=True):

@@ -13,9 +13,9 @@ from cairn.accounts.device_keys import (
 from cairn.accounts.device_lists import SIGNING_UPDATE, Change, publish_change, tell_own_devices
 from cairn.accounts.quotas import Quota
 from cairn.accounts.sessions import DEVICES
-from cairn.cluster.operations import command, operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.operations import command, operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError, forbidden, invalid_param, not_found, too_large
 from cairn.protocol.signing import (

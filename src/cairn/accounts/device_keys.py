@@ -5,10 +5,10 @@ from typing import ClassVar
 from cairn.accounts.device_lists import device_changed
 from cairn.accounts.one_time_keys import Keys, add_keys
 from cairn.accounts.sessions import DEVICES
-from cairn.cluster.operations import command
 from cairn.cluster.settings import Section
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.operations import command
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.errors import forbidden
 from cairn.protocol.signing import signatures_by, signed_bytes

@@ -19,8 +19,8 @@ from cairn.accounts.sessions import (
 )
 from cairn.accounts.to_device import empty_inbox
 from cairn.accounts.users import require_account
-from cairn.cluster.operations import command, operation
-from cairn.cluster.shard import Shard, now_ms
+from cairn.cluster.shard.operations import command, operation
+from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.protocol.errors import forbidden, not_found
 
 ON_REMOVAL: list[Callable[[Shard, str, str], None]] = [forget_keys, forget_device_keys]

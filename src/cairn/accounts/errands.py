@@ -8,10 +8,10 @@ from itertools import islice
 
 import msgspec
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention
-from cairn.cluster.topics import Topic, key_on_shard
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.subscriptions.topics import Topic, key_on_shard
 
 PAGE = 256
 

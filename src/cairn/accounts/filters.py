@@ -2,9 +2,9 @@
 
 from hashlib import sha256
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 
 MAX_FILTERS = 100
 

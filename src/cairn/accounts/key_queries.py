@@ -6,9 +6,9 @@ from cairn.accounts.cross_signing import SIGNING_KEYS
 from cairn.accounts.device_keys import DEVICE_KEYS
 from cairn.accounts.device_lists import VERSIONS
 from cairn.accounts.sessions import list_devices
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import parts_of
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import parts_of
 
 
 class PublishedKeys(msgspec.Struct, array_like=True):

@@ -12,8 +12,8 @@ from cairn.accounts.purging import purge
 from cairn.accounts.quotas import USED
 from cairn.accounts.sessions import SESSIONS, Sessions
 from cairn.accounts.users import ACCOUNTS, Account, require_account
-from cairn.cluster.operations import command
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import command
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import decode_object
 from cairn.protocol.errors import MatrixError
 

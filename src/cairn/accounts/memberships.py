@@ -8,10 +8,10 @@ from collections.abc import Iterator
 
 import msgspec
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention, parts_of
-from cairn.cluster.topics import Topic
+from cairn.cluster.shard.operations import operation, postable
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.subscriptions.topics import Topic
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.client_format import client_json, stripped_event
 from cairn.protocol.errors import MatrixError
@@ -70,6 +70,7 @@ def membership_in(shard: Shard, user_id: str, room_id: str) -> Membership | None
     return MEMBERSHIPS.get(shard, user_id, room_id)
 
 
+@postable("accounts.memberships.record")
 @operation
 def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> None:
     known = MEMBERSHIPS.get(shard, user_id, room_id)

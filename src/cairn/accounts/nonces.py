@@ -1,8 +1,8 @@
 """Nonces that have been used, remembered until well after they expire."""
 
-from cairn.cluster.operations import command, job
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Retention, Table
+from cairn.cluster.shard.operations import command, job
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Retention, Table
 
 MEMORY_MS = 600_000
 

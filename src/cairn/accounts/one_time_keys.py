@@ -6,9 +6,9 @@ import msgspec
 from xxhash import xxh3_64_digest
 
 from cairn.accounts.stream import announce
-from cairn.cluster.operations import command
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.operations import command
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError, invalid_param, too_large
 
 DEVICES_IN_STEP = 50

@@ -5,9 +5,9 @@ import unicodedata
 from collections.abc import Iterator
 
 from cairn.accounts.errands import Errand, add_errand
-from cairn.cluster.operations import command, operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention, key_of, parts_of
+from cairn.cluster.shard.operations import command, operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
 from cairn.protocol.canonical import JsonObject, decode_json, decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError, not_found
 from cairn.protocol.identifiers import localpart_of

@@ -2,8 +2,8 @@
 
 from typing import Any
 
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Part, Records, key_of
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Part, Records, key_of
 
 
 def purge(shard: Shard, records: Records[Any], *prefix: Part) -> None:

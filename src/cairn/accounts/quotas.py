@@ -2,8 +2,8 @@
 
 from dataclasses import dataclass
 
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import MatrixError
 
 USED = Records(92, "quotas", int, Retention(Keep.FLOOR, "A few rows a user."))

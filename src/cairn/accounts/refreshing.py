@@ -2,9 +2,9 @@
 
 from cairn.accounts.sessions import DEVICES, SESSIONS, Renewal, Sessions
 from cairn.accounts.users import require_account
-from cairn.cluster.operations import command
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import parts_of
+from cairn.cluster.shard.operations import command
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import parts_of
 
 
 @command

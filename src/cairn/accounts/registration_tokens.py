@@ -2,9 +2,9 @@
 
 import msgspec
 
-from cairn.cluster.operations import command, operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.operations import command, operation
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import invalid_param, not_found
 
 HOME = 0

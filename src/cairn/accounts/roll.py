@@ -4,9 +4,9 @@ import msgspec
 
 from cairn.accounts.profiles import PROFILES
 from cairn.accounts.users import ACCOUNTS, Account, require_account
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import parts_of
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import parts_of
 from cairn.protocol.canonical import decode_object
 from cairn.protocol.identifiers import localpart_of
 

@@ -3,10 +3,10 @@
 import msgspec
 
 from cairn.accounts.users import ACCOUNTS
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention, parts_of
-from cairn.cluster.topics import Topic
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.subscriptions.topics import Topic
 from cairn.protocol.canonical import JsonObject
 
 MAX_DEVICES = 500

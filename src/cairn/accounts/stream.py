@@ -2,8 +2,8 @@
 
 import msgspec
 
-from cairn.cluster.shard import Shard
-from cairn.cluster.topics import Topic
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.subscriptions.topics import Topic
 
 EVERY_DEVICE = ""
 

@@ -4,9 +4,9 @@ from itertools import islice
 
 from cairn.accounts.sessions import DEVICES, list_devices
 from cairn.accounts.stream import announce
-from cairn.cluster.operations import job, operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention, Table, key_of, parts_of
+from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention, Table, key_of, parts_of
 from cairn.protocol.errors import too_large
 
 ALL_DEVICES = "*"

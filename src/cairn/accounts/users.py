@@ -2,9 +2,9 @@
 
 import msgspec
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import not_found
 
 

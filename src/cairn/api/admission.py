@@ -5,9 +5,9 @@ import re
 import time
 
 from cairn.api.http import Request
-from cairn.cluster.directory import Pressure
+from cairn.cluster.front import Front
+from cairn.cluster.ownership.directory import Pressure
 from cairn.protocol.errors import retry_later
-from cairn.services.front import Front
 
 POLL_S = 0.1
 HOLD_S = 20.0

@@ -12,7 +12,7 @@ from cairn.api.http import Reply, Request, Response
 from cairn.api.router import Router
 from cairn.monitoring.activity import COUNTS
 from cairn.protocol.errors import MatrixError, retry_later
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 

@@ -18,13 +18,13 @@ from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, Answer, dispatch, refusal
 from cairn.api.http import MAX_JSON_BYTES, Request
 from cairn.api.router import Router
 from cairn.cluster.client import CALL_PATIENCE_S, Moved
-from cairn.cluster.topics import follow
+from cairn.cluster.front import Front
+from cairn.cluster.subscriptions.topics import follow
 from cairn.move import target, tunnel
 from cairn.move.tunnel import Body, Envelope
 from cairn.move.usher import Stage, Usher
 from cairn.protocol.errors import MatrixError, retry_later, too_large
-from cairn.services.front import Front
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 
 RETRY_S = 0.1
 SYNCS_RESUME_S = (1.0, 4.0)

@@ -3,12 +3,12 @@
 These are the calls whose number follows the load that is offered, and not what was accepted.
 """
 
-from cairn.cluster.lobby import HELD, INGEST, READS
+from cairn.cluster.admission_queue import HELD, INGEST, READS
+from cairn.federation.inbound.receiving import receive_events
 from cairn.rooms.actions.sending import send_message, send_state
 from cairn.rooms.client.catch_up import catch_up
 from cairn.rooms.client.pages import read_context, read_messages
 from cairn.rooms.relations.reading import read_relations, read_threads
-from cairn.rooms.remote.receiving import receive_events
 
 CLIENT_PATIENCE_S = 10.0
 """Clients give up at 30 s, and take a 429 well."""

@@ -15,9 +15,9 @@ from urllib.parse import unquote_plus
 
 import msgspec
 
+from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError, bad_json, invalid_param, missing_param
 from cairn.protocol.numbers import parse_count
-from cairn.services.front import Front
 
 T = TypeVar("T")
 

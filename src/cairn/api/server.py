@@ -22,9 +22,9 @@ from cairn.api.router import Router
 from cairn.api.tls import SecureConnection
 from cairn.api.turnstile import LONG_POLL, Turnstile
 from cairn.api.wire import Connection, WireRequest
-from cairn.cluster.tasks import Tasks
+from cairn.cluster.front import Front
 from cairn.protocol.errors import retry_later
-from cairn.services.front import Front
+from cairn.runtime.tasks import Tasks
 
 logger = logging.getLogger(__name__)
 

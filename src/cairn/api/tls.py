@@ -12,7 +12,7 @@ from collections.abc import Callable
 
 from cairn.api.handshakes import handshakes
 from cairn.api.wire import Connection, WireRequest
-from cairn.services.front import Front
+from cairn.cluster.front import Front
 
 RECORD_BYTES = 16 << 10
 MAX_HELLO_BYTES = 64 << 10

@@ -9,8 +9,8 @@ from typing import Any, cast
 import httptools
 
 from cairn.api.http import MAX_JSON_BYTES, Request
+from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError, too_large
-from cairn.services.front import Front
 
 MAX_HEADER_BYTES = 128 << 10
 MAX_UNREAD_BYTES = 512 << 10

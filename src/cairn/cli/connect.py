@@ -11,8 +11,8 @@ from typing import Any, TypeVar
 import click
 import uvloop
 
-from cairn.cluster.access import Access
-from cairn.cluster.home import Home, SetupError
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home, SetupError
 from cairn.node.directories import NodeDirectory
 from cairn.node.ports import is_loopback
 

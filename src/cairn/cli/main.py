@@ -7,8 +7,9 @@ from typing import Any
 import click
 
 from cairn.cli import commands
-from cairn.cluster.home import SetupError
-from cairn.storage.errors import Unavailable, UnknownFormat
+from cairn.cluster.deployment.home import SetupError
+from cairn.runtime.errors import Unavailable
+from cairn.storage.errors import UnknownFormat
 
 
 class _Commands(click.Group):

@@ -10,12 +10,12 @@ from typing import Concatenate, ParamSpec, TypeVar
 
 from msgspec import Raw
 
-from cairn.cluster.clock import elapsed_s
-from cairn.cluster.connection import pack
-from cairn.cluster.directory import View
-from cairn.cluster.operations import Operation, shard_of
-from cairn.cluster.rpc import Dialer
-from cairn.storage.errors import Unavailable
+from cairn.cluster.ownership.directory import View
+from cairn.cluster.shard.operations import Operation, shard_of
+from cairn.net.rpc.connection import pack
+from cairn.net.rpc.peers import Dialer
+from cairn.runtime.clock import elapsed_s
+from cairn.runtime.errors import Unavailable
 
 P = ParamSpec("P")
 R = TypeVar("R")

@@ -8,9 +8,9 @@ import msgspec
 from msgspec import Raw
 
 from cairn.cluster.client import Cluster
-from cairn.cluster.connection import Connection
-from cairn.cluster.tasks import Tasks
-from cairn.storage.errors import Unavailable
+from cairn.net.rpc.connection import Connection
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import Tasks
 
 
 class Relay:

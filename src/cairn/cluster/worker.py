@@ -13,29 +13,29 @@ from typing import Any
 import msgspec
 from msgspec import Raw
 
+from cairn.cluster.admission_queue import HELD, INGEST, READS, Lobby
 from cairn.cluster.client import Cluster
-from cairn.cluster.clock import elapsed_s
-from cairn.cluster.committer import Committer, Holding
-from cairn.cluster.connection import Connection, pack
-from cairn.cluster.directory import WorkerInfo
-from cairn.cluster.heartbeat import BEAT_INTERVAL_S, Heartbeat
-from cairn.cluster.keeper import Keeper
-from cairn.cluster.lobby import HELD, INGEST, READS, Lobby
-from cairn.cluster.operations import OPERATIONS, Operation
-from cairn.cluster.pacer import pacer
-from cairn.cluster.receipts import run_once
+from cairn.cluster.commit.committer import Committer, Holding
+from cairn.cluster.commit.proxy import ScribeRoute
+from cairn.cluster.ownership.controller import Keeper
+from cairn.cluster.ownership.directory import WorkerInfo
+from cairn.cluster.ownership.heartbeat import BEAT_INTERVAL_S, Heartbeat
+from cairn.cluster.ownership.strain import Gauge
+from cairn.cluster.ownership.viewing import Viewpoint, current_view
 from cairn.cluster.relay import Relay
-from cairn.cluster.rpc import RELAY, Dialer, Server
-from cairn.cluster.scribe import ScribeRoute
 from cairn.cluster.settings import Seconds, Section, Settings
-from cairn.cluster.shard import Call, Shard
-from cairn.cluster.strain import Gauge
-from cairn.cluster.tasks import Tasks
-from cairn.cluster.timetable import TICK_S, Timetable
-from cairn.cluster.topics import FRONT_LEASE_S, RENEW, grant_lease
-from cairn.cluster.viewing import Viewpoint, current_view
+from cairn.cluster.shard.operations import OPERATIONS, Operation
+from cairn.cluster.shard.receipts import run_once
+from cairn.cluster.shard.shard import Call, Shard
+from cairn.cluster.shard.timetable import TICK_S, Timetable
+from cairn.cluster.subscriptions.topics import FRONT_LEASE_S, RENEW, grant_lease
+from cairn.net.rpc.connection import Connection, pack
+from cairn.net.rpc.peers import RELAY, Dialer, Server
+from cairn.runtime.clock import elapsed_s
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.scheduler import pacer
+from cairn.runtime.tasks import Tasks
 from cairn.storage.engine import Engine
-from cairn.storage.errors import Unavailable
 from cairn.storage.log import Log
 from cairn.storage.vault import Vault
 

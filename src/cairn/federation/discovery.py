@@ -17,9 +17,9 @@ import msgspec
 from lru import LRU
 
 from cairn.federation.errors import Unreachable
-from cairn.federation.shared_work import SharedWork
 from cairn.federation.web import WebClient
 from cairn.protocol.identifiers import split_server_name
+from cairn.runtime.shared_work import SharedWork
 
 DEFAULT_PORT = 8448
 MAX_CACHED = 20_000

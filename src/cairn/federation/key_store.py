@@ -4,9 +4,9 @@ from typing import Any
 
 import msgspec
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject
 from cairn.protocol.signing import KEY_PREFIX, decode_base64, verify_json
 

@@ -10,7 +10,7 @@ from hashlib import blake2b
 
 import msgspec
 
-from cairn.cluster import directory
+from cairn.cluster.ownership import directory
 from cairn.protocol.canonical import MAX_INTEGER
 from cairn.protocol.signing import SigningKey
 

@@ -5,7 +5,7 @@ import os
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
-from cairn.cluster.shard import now_ms
+from cairn.cluster.shard.shard import now_ms
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 
 MAX_PDUS, MAX_EDUS = 50, 100

@@ -11,12 +11,12 @@ from operator import add
 
 from msgspec import Struct, field
 
-from cairn.cluster.access import Access
-from cairn.cluster.rpc import remote
+from cairn.cluster.deployment.access import Access
+from cairn.federation.outbound.sender import Backlog
+from cairn.net.rpc.peers import remote
 from cairn.rooms.model import Checkpoint, Entry
-from cairn.rooms.observers import on_cut, on_event
 from cairn.rooms.room import Room
-from cairn.services.federation.sender import Backlog
+from cairn.rooms.write.observers import on_cut, on_event
 
 POST_INTERVAL_S = 1.0
 BACKLOG_LIFE_S = 5.0

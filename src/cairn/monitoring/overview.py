@@ -8,18 +8,18 @@ from dataclasses import dataclass
 from humanfriendly import format_timespan
 from msgspec import Struct
 
-from cairn.cluster.access import Access
-from cairn.cluster.health import Health, examine
-from cairn.cluster.roster import NodeEntry
-from cairn.cluster.shard import now_ms
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.health import Health, examine
+from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.front import Front
+from cairn.cluster.shard.shard import now_ms
+from cairn.cluster.site import Site
+from cairn.federation.outbound.sender import Backlog
 from cairn.monitoring.activity import NodeActivity
 from cairn.monitoring.survey import LISTED, Survey, Surveyor
 from cairn.monitoring.traffic import Point, gather_activity, plot
 from cairn.move.operator import Operator, Status
-from cairn.services.federation.sender import Backlog
-from cairn.services.front import Front
-from cairn.services.site import Site
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 
 MOVE_PATIENCE_S = 2.5
 WORRYING_LAG_MS = 300_000

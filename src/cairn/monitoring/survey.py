@@ -6,15 +6,15 @@ import time
 
 from msgspec import Struct
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import parts_of
-from cairn.federation.absences import ABSENCES
+from cairn.cluster.front import Front
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import parts_of
+from cairn.federation.outbound.absences import ABSENCES
 from cairn.rooms.actions.summaries import state_text
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.room import Room
 from cairn.services.budget.report import BudgetReport, budget_report
-from cairn.services.front import Front
 
 LISTED = 10
 MAX_NAME_CHARACTERS = 200

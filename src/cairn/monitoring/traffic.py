@@ -6,8 +6,8 @@ from itertools import accumulate
 
 from msgspec import Struct
 
-from cairn.cluster.access import Access
-from cairn.cluster.reports import ask_every_node
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.reports import ask_every_node
 from cairn.monitoring.activity import BOUNDS_S, KEPT_SLOTS, SLOT_S, NodeActivity, read_activity
 
 _BUCKETS = len(BOUNDS_S) + 1

@@ -4,10 +4,10 @@ import asyncio
 import time
 from collections.abc import Callable, Iterable
 
-from cairn.cluster.blobs import folder_of
+from cairn.cluster.shard.blobs import folder_of
 from cairn.move.channel import Peer
 from cairn.move.source import PIECE_BYTES, read_piece
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import Vault
 
 COPIES_PER_LANE = 4

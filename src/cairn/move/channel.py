@@ -17,10 +17,10 @@ from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from cairn.cluster.certificates import Credentials
-from cairn.cluster.rpc import Dialer, Remote, Server, split_address
-from cairn.cluster.tasks import Tasks
-from cairn.storage.errors import Unavailable
+from cairn.cluster.deployment.certificates import Credentials
+from cairn.net.rpc.peers import Dialer, Remote, Server, split_address
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import Tasks
 
 P = ParamSpec("P")
 R = TypeVar("R")

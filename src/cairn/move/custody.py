@@ -14,7 +14,7 @@ import msgspec
 from nacl.exceptions import CryptoError
 from nacl.secret import SecretBox
 
-from cairn.cluster.home import Home, write_whole
+from cairn.cluster.deployment.home import Home, write_whole
 from cairn.move.cutover import Arrival, Handover, Keys, Refused
 from cairn.move.pairing import Farewell, derive
 from cairn.protocol.signing import SigningKey

@@ -4,14 +4,14 @@ import asyncio
 import contextlib
 import time
 
-from cairn.cluster.access import Access
-from cairn.cluster.directory import ROTATIONS_KEY
-from cairn.cluster.tasks import Tasks
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.front import Front
+from cairn.cluster.ownership.directory import ROTATIONS_KEY
 from cairn.move import custody, cutover, target
 from cairn.move.channel import Peer
 from cairn.move.cutover import Phase, Reply
 from cairn.move.state import HURRIED_POLL_S, Watch, carry_out, read_sighting
-from cairn.services.front import Front
+from cairn.runtime.tasks import Tasks
 from cairn.storage.log import read_key
 
 ALERTING_S = 1.5

@@ -6,9 +6,7 @@ from collections import deque
 
 import msgspec
 
-from cairn.cluster.access import Access
-from cairn.cluster.rpc import Server, remote
-from cairn.cluster.tasks import Tasks
+from cairn.cluster.deployment.access import Access
 from cairn.cluster.worker import Worker
 from cairn.move import inspection
 from cairn.move.blob_copy import Pipe
@@ -16,7 +14,9 @@ from cairn.move.channel import Peer
 from cairn.move.mirror import Mirror, Progress
 from cairn.move.pairing import derive, stored_terms
 from cairn.move.state import ARRIVING, HURRIED_POLL_S, Watch
-from cairn.storage.errors import Unavailable
+from cairn.net.rpc.peers import Server, remote
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import Tasks
 
 TERMS_INTERVAL_S = 0.5
 RATE_SAMPLES = 20

@@ -6,15 +6,15 @@ import time
 import msgspec
 from xxhash import xxh3_128_digest
 
-from cairn.cluster.archiver import Archiver
-from cairn.cluster.blobs import CATALOGUE, Staging
-from cairn.cluster.committer import Holding
-from cairn.cluster.replica import ROWS_PER_SLICE, Replica
-from cairn.cluster.rpc import remote
+from cairn.cluster.commit.archiver import Archiver
+from cairn.cluster.commit.committer import Holding
+from cairn.cluster.commit.replica import ROWS_PER_SLICE, Replica
+from cairn.cluster.shard.blobs import CATALOGUE, Staging
 from cairn.cluster.worker import Worker
 from cairn.move.pairing import Size
+from cairn.net.rpc.peers import remote
+from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import prefix_end
-from cairn.storage.errors import Unavailable
 
 DIGESTING_S = 0.25
 REST_PER_WORK = 4

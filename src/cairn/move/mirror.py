@@ -7,19 +7,19 @@ from collections.abc import Callable
 
 import msgspec
 
-from cairn.cluster.blobs import CATALOGUE
-from cairn.cluster.directory import SEAL_KEY, Manifest
-from cairn.cluster.overlay import Writes
-from cairn.cluster.replica import Replica
-from cairn.cluster.retrying import persist
-from cairn.cluster.tasks import Tasks
+from cairn.cluster.commit.replica import Replica
+from cairn.cluster.ownership.directory import SEAL_KEY, Manifest
+from cairn.cluster.shard.blobs import CATALOGUE
+from cairn.cluster.shard.overlay import Writes
 from cairn.move import source
 from cairn.move.blob_copy import Pipe, Shelf
 from cairn.move.inspection import read_catalogue
 from cairn.move.log_copy import LogCopy
 from cairn.move.state import ARRIVING
 from cairn.move.verifier import Mismatch, Verifier
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.retrying import persist
+from cairn.runtime.tasks import Tasks
 from cairn.storage.log import Log, read_key
 
 logger = logging.getLogger(__name__)

@@ -7,19 +7,19 @@ from typing import TypeVar
 
 import msgspec
 
-from cairn.cluster import directory
-from cairn.cluster.access import Access
 from cairn.cluster.client import Cluster
-from cairn.cluster.directory import Tenure
-from cairn.cluster.retrying import persist
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.ownership import directory
+from cairn.cluster.ownership.directory import Tenure
 from cairn.move import cutover, pairing, source, target
 from cairn.move.channel import Peer
 from cairn.move.cutover import Departure, Phase, Refused, Swap
 from cairn.move.pairing import Farewell, Invitation, Size
 from cairn.move.state import TENURES, carry_out, read_standing
 from cairn.move.target import CopyProgress
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.retrying import persist
 from cairn.storage.engine import Row
-from cairn.storage.errors import Unavailable
 
 T = TypeVar("T")
 

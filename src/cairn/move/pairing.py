@@ -9,14 +9,17 @@ from pathlib import Path
 import msgspec
 from humanfriendly import format_size
 
-from cairn.cluster import directory
-from cairn.cluster.access import Access
-from cairn.cluster.allowances import MIN_EMBEDDED_BUDGET_BYTES, MIN_ETCD_NODE_BUDGET_BYTES
-from cairn.cluster.directory import Tenure
-from cairn.cluster.home import Charter, Home, SetupError
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.allowances import (
+    MIN_EMBEDDED_BUDGET_BYTES,
+    MIN_ETCD_NODE_BUDGET_BYTES,
+)
+from cairn.cluster.deployment.home import Charter, Home, SetupError
+from cairn.cluster.ownership import directory
+from cairn.cluster.ownership.directory import Tenure
 from cairn.move.cutover import Arrival, Handover, Refused, Swap
 from cairn.move.state import carry_out, read_standing
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Log, read_key
 from cairn.storage.vault.placement import spares
 

@@ -7,8 +7,15 @@ from dataclasses import dataclass
 
 import msgspec
 
-from cairn.cluster import directory
-from cairn.cluster.directory import ARRIVAL_KEY, DEPARTURE_KEY, SEAL_KEY, Head, Tenure, View
+from cairn.cluster.ownership import directory
+from cairn.cluster.ownership.directory import (
+    ARRIVAL_KEY,
+    DEPARTURE_KEY,
+    SEAL_KEY,
+    Head,
+    Tenure,
+    View,
+)
 from cairn.move.cutover import Arrival, Departure, Phase, Sighting, State, Swap
 from cairn.storage.engine import Row, prefix_end
 from cairn.storage.log import Change, Log, Span, read_keys, single

@@ -7,19 +7,19 @@ from contextlib import contextmanager
 import msgspec
 from msgspec import Raw
 
-from cairn.cluster.access import Access
 from cairn.cluster.client import Cluster
-from cairn.cluster.directory import ROTATIONS_KEY, VIEW_SPAN, parse_view
-from cairn.cluster.rpc import remote
-from cairn.cluster.shard import now_ms
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.ownership.directory import ROTATIONS_KEY, VIEW_SPAN, parse_view
+from cairn.cluster.shard.shard import now_ms
 from cairn.move import custody, cutover, pairing
 from cairn.move.cutover import Handover, Heads, Prepare, Prove, Refused, Reply, Request, Swap
 from cairn.move.follower import prove_shard, report_progress
 from cairn.move.mirror import Progress
 from cairn.move.source import owner_address
 from cairn.move.state import carry_out, read_standing
+from cairn.net.rpc.peers import remote
 from cairn.protocol.errors import MatrixError
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from cairn.storage.log import read_key
 
 CLOSE_S = 3.0

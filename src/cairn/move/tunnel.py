@@ -7,8 +7,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 
-from cairn.cluster.rpc import Dialer, remote
-from cairn.storage.errors import Unavailable
+from cairn.net.rpc.peers import Dialer, remote
+from cairn.runtime.errors import Unavailable
 
 PIECE_PATIENCE_S = 120.0
 MAX_STREAMS = 4096

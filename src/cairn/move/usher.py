@@ -6,9 +6,9 @@ import enum
 import logging
 from collections.abc import Callable
 
-from cairn.cluster.access import Access
-from cairn.cluster.directory import ROTATIONS_KEY
-from cairn.cluster.tasks import Tasks
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.front import Front
+from cairn.cluster.ownership.directory import ROTATIONS_KEY
 from cairn.move import custody, pairing, source, target, tunnel
 from cairn.move.channel import Gateway, Peer
 from cairn.move.cutover import Arrival, Departure, Phase
@@ -16,8 +16,8 @@ from cairn.move.driver import Driver
 from cairn.move.pairing import ARRIVAL_PORT, DEPARTURE_PORT, Farewell
 from cairn.move.state import HURRIED_POLL_S, Watch
 from cairn.move.waking import wake_peers
-from cairn.services.front import Front
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import Tasks
 from cairn.storage.log import read_key
 
 logger = logging.getLogger(__name__)

@@ -6,7 +6,7 @@ sides apply the same records afterwards, so a page that matched once stays match
 
 import asyncio
 
-from cairn.cluster.replica import FIRST_KEY, Replica
+from cairn.cluster.commit.replica import FIRST_KEY, Replica
 from cairn.move.inspection import Page, digest_page
 
 

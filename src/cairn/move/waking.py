@@ -7,13 +7,13 @@ any signed request from us, whatever the answer, so each gets one question that 
 import asyncio
 import contextlib
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.front import Front
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.federation.client import endpoint
 from cairn.federation.errors import RemoteError
+from cairn.federation.outside import remote
 from cairn.rooms.registry import open_room, room_ids
-from cairn.services.federation.outside import remote
-from cairn.services.front import Front
 
 SETTLING_S = 2.0
 """The requests that the cutover held go first."""

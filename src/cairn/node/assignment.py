@@ -12,8 +12,8 @@ from typing import Any
 import msgspec
 import uvloop
 
-from cairn.cluster.access import Access
-from cairn.cluster.home import Home
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home
 from cairn.cluster.settings import Settings
 from cairn.node.modules import import_everything
 from cairn.node.process_logs import start_logging

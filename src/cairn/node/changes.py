@@ -7,18 +7,18 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from cairn.cluster.access import Access
-from cairn.cluster.allowances import check_budget
-from cairn.cluster.directory import commit_for_certain, decode, encode
-from cairn.cluster.health import Health, examine
-from cairn.cluster.home import Home, SetupError
-from cairn.cluster.reports import gather_reports
-from cairn.cluster.retrying import persist
-from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.allowances import check_budget
+from cairn.cluster.deployment.health import Health, examine
+from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.reports import gather_reports
+from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
+from cairn.cluster.ownership.directory import commit_for_certain, decode, encode
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.standing import ask_each, declare_lost
 from cairn.node.founding import check_roster
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.retrying import persist
 from cairn.storage.log import Change, read_key
 from cairn.storage.vault.placement import spares
 

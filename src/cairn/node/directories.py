@@ -7,7 +7,7 @@ from pathlib import Path
 
 import psutil
 
-from cairn.cluster.home import Home, SetupError
+from cairn.cluster.deployment.home import Home, SetupError
 
 MAX_SOCKET_PATH_BYTES = 100
 LOCK_PATIENCE_S = 1.0

@@ -7,11 +7,11 @@ from typing import Any
 
 import tomli_w
 
-from cairn.cluster.allowances import check_budget
-from cairn.cluster.certificates import create_authority
-from cairn.cluster.home import Charter, Home, SetupError, write_whole
+from cairn.cluster.deployment.allowances import check_budget
+from cairn.cluster.deployment.certificates import create_authority
+from cairn.cluster.deployment.home import Charter, Home, SetupError, write_whole
+from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.cluster.quantities import parse_size
-from cairn.cluster.roster import NodeEntry, Roster
 from cairn.protocol.identifiers import is_server_name
 from cairn.protocol.signing import SigningKey
 

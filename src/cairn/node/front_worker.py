@@ -10,15 +10,18 @@ from cairn.api.gate import Gate
 from cairn.api.http import ROUTES
 from cairn.api.router import Router
 from cairn.api.server import HttpServer
-from cairn.cluster.access import Access
 from cairn.cluster.client import Cluster
-from cairn.cluster.rpc import Server
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.scratch import Scratch
+from cairn.cluster.front import Front
+from cairn.cluster.ownership.viewing import POLL_INTERVAL_S, ViewFollower
 from cairn.cluster.settings import Settings
-from cairn.cluster.tasks import Tasks
-from cairn.cluster.viewing import POLL_INTERVAL_S, ViewFollower
+from cairn.cluster.site import Site
+from cairn.federation.outbound.sender import Sender
 from cairn.monitoring.activity import POST_INTERVAL_S, post_activity
 from cairn.move.pairing import await_pairing
 from cairn.move.usher import Stage, Usher
+from cairn.net.rpc.peers import Server
 from cairn.node.assignment import (
     REFRESH_INTERVAL_S,
     Assignment,
@@ -28,12 +31,9 @@ from cairn.node.assignment import (
 )
 from cairn.node.garbage import collect_garbage
 from cairn.node.ports import bind_address
-from cairn.services.budget.scratch import Scratch
-from cairn.services.federation.sender import Sender
-from cairn.services.front import Front
-from cairn.services.site import Site
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import Tasks
 from cairn.services.sync.homes import Host, abandon, host_address, sync_here
-from cairn.storage.errors import Unavailable
 
 FIRST_VIEW_RETRY_S = 0.05
 DRAIN_PATIENCE_S, STOP_PATIENCE_S = 5.0, 0.5

@@ -18,13 +18,13 @@ from typing import Any
 
 import msgspec
 
-from cairn.cluster.home import Home, SetupError
+from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.settings import Settings
-from cairn.cluster.tasks import Tasks
 from cairn.node.children import Child, Program, python_module
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.ports import Lane
 from cairn.node.settings import MAX_WORKERS, UpSettings
+from cairn.runtime.tasks import Tasks
 
 logger = logging.getLogger(__name__)
 

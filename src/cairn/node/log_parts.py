@@ -3,12 +3,12 @@
 from collections.abc import Callable
 from typing import Protocol
 
-from cairn.cluster.access import Access
-from cairn.cluster.allowances import allowances
-from cairn.cluster.home import SetupError
-from cairn.cluster.links import LinkWatch
-from cairn.cluster.log_service import serve_log
-from cairn.cluster.rpc import Server
+from cairn.cluster.commit.log_service import serve_log
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.allowances import allowances
+from cairn.cluster.deployment.home import SetupError
+from cairn.cluster.ownership.links import LinkWatch
+from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
 from cairn.storage.logs.embedded import EmbeddedLog
 

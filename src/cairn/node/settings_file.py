@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 from msgspec import inspect
 
-from cairn.cluster.home import SetupError
+from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.settings import Section, Settings
 from cairn.node.modules import import_everything
 from cairn.node.settings import TlsSettings

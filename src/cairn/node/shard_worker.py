@@ -5,17 +5,16 @@ import contextlib
 import logging
 from pathlib import Path
 
-from cairn.cluster.access import Access
-from cairn.cluster.allowances import allowances, least_log_reserve
-from cairn.cluster.links import ROUND_S, is_link_slow
-from cairn.cluster.repair import Inspector, whole_shards
-from cairn.cluster.rpc import Server
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.allowances import allowances, least_log_reserve
+from cairn.cluster.deployment.repair import Inspector, whole_shards
+from cairn.cluster.ownership.links import ROUND_S, is_link_slow
 from cairn.cluster.settings import Settings
-from cairn.cluster.tasks import Tasks
 from cairn.cluster.worker import Identity, Worker
 from cairn.monitoring.activity import POST_INTERVAL_S, post_activity
 from cairn.move.follower import Follower
 from cairn.move.pairing import await_pairing
+from cairn.net.rpc.peers import Server
 from cairn.node.assignment import (
     REFRESH_INTERVAL_S,
     Assignment,
@@ -27,6 +26,7 @@ from cairn.node.directories import NodeDirectory
 from cairn.node.garbage import SHARD_SPARE_BLOCKS, collect_garbage
 from cairn.node.ports import bind_address
 from cairn.node.settings import ProcessSettings
+from cairn.runtime.tasks import Tasks
 from cairn.storage.engines import open_engine
 from cairn.storage.engines.directory import is_condemned
 

@@ -6,9 +6,9 @@ import os
 from dataclasses import dataclass
 from pathlib import Path
 
-from cairn.cluster.allowances import allowances
-from cairn.cluster.home import Charter
-from cairn.cluster.roster import NodeEntry
+from cairn.cluster.deployment.allowances import allowances
+from cairn.cluster.deployment.home import Charter
+from cairn.cluster.deployment.roster import NodeEntry
 from cairn.node.settings import ProcessSettings
 
 MAX_DEFAULT_SHARD_WORKERS, MAX_DEFAULT_FRONTS = 8, 12

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import uvloop
 
-from cairn.cluster.home import Home, SetupError
+from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory
 from cairn.node.launcher import Loan, borrow

@@ -8,18 +8,17 @@ import secrets
 import shutil
 import signal
 
-from cairn.cluster.access import Access
-from cairn.cluster.allowances import allowances
-from cairn.cluster.directory import BUDGET_KEY, FORMAT_KEY, check_format, decode, encode
-from cairn.cluster.fragments import serve_fragments
-from cairn.cluster.home import Home, SetupError
-from cairn.cluster.links import ROUND_S, LinkWatch, echo, is_link_slow
-from cairn.cluster.reports import NodeReport, node_report
-from cairn.cluster.roster import ROSTER_KEY, Roster
-from cairn.cluster.rpc import Server
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.allowances import allowances
+from cairn.cluster.deployment.fragments import serve_fragments
+from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.reports import NodeReport, node_report
+from cairn.cluster.deployment.roster import ROSTER_KEY, Roster
+from cairn.cluster.ownership.directory import BUDGET_KEY, FORMAT_KEY, check_format, decode, encode
+from cairn.cluster.ownership.links import ROUND_S, LinkWatch, echo, is_link_slow
 from cairn.cluster.settings import Settings
-from cairn.cluster.tasks import Tasks
 from cairn.monitoring.activity import Board, add_activity, read_activity
+from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
 from cairn.node.disk import DiskMeter
 from cairn.node.launcher import STOP_AT_ONCE, Loan
@@ -29,6 +28,7 @@ from cairn.node.process_logs import NodeLog, start_logging
 from cairn.node.settings import HttpSettings, ProcessSettings
 from cairn.node.sizing import worker_counts
 from cairn.node.workers import Workers
+from cairn.runtime.tasks import Tasks
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.log import Change, single
 from cairn.storage.vault.fragment_files import FragmentFiles

@@ -10,11 +10,10 @@ from typing import Any
 
 import msgspec
 
-from cairn.cluster.access import Access
-from cairn.cluster.certificates import self_signed
-from cairn.cluster.home import write_whole
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.certificates import self_signed
+from cairn.cluster.deployment.home import write_whole
 from cairn.cluster.settings import Settings
-from cairn.cluster.tasks import Tasks
 from cairn.node.assignment import DRAIN_SIGNAL, STOP_SIGNAL, Assignment
 from cairn.node.children import Child, Program, python_module
 from cairn.node.directories import NodeDirectory
@@ -22,6 +21,7 @@ from cairn.node.ports import Lane, share_of
 from cairn.node.settings import ProcessSettings, TlsSettings
 from cairn.node.sizing import WorkerCounts
 from cairn.protocol.identifiers import split_server_name
+from cairn.runtime.tasks import Tasks
 
 EXIT_PATIENCE_S = 6.0
 _NATIVE_CRASHES = (signal.SIGSEGV, signal.SIGBUS, signal.SIGABRT)

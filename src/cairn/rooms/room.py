@@ -12,19 +12,13 @@ what the caller writes next is committed together with the event.
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager
 
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.events import Event, StateLookup
 from cairn.protocol.names import MEMBER, StateKey
 from cairn.protocol.power import PowerLevels
 from cairn.protocol.versions import ROOM_VERSIONS
-from cairn.rooms import checkpoints, importing, ingest, local_events
-from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.compaction import pins
-from cairn.rooms.event_store import EventStore
-from cairn.rooms.ground import GROUND_KEYS, Ground
-from cairn.rooms.head import Head, Tip, head_saver
-from cairn.rooms.history import StateHistory
 from cairn.rooms.model import (
     START,
     ChainLink,
@@ -43,9 +37,16 @@ from cairn.rooms.model import (
 from cairn.rooms.resolution.chains import Chains
 from cairn.rooms.resolution.lag import Lags
 from cairn.rooms.resolution.pool import Resolvers
-from cairn.rooms.roster import Roster
-from cairn.rooms.settling import Writing
-from cairn.rooms.timeline import Timeline
+from cairn.rooms.store import checkpoints
+from cairn.rooms.store.auth_graph import AuthGraph
+from cairn.rooms.store.event_store import EventStore
+from cairn.rooms.store.ground import GROUND_KEYS, Ground
+from cairn.rooms.store.head import Head, Tip, head_saver
+from cairn.rooms.store.history import StateHistory
+from cairn.rooms.store.roster import Roster
+from cairn.rooms.store.timeline import Timeline
+from cairn.rooms.write import importing, ingest, local_events
+from cairn.rooms.write.settling import Writing
 
 _NO_STATES: Mapping[str, StateVersion] = {}
 

@@ -3,15 +3,15 @@
 from contextlib import suppress
 from itertools import islice
 
-from cairn.cluster.operations import job
-from cairn.cluster.shard import Shard, now_ms
+from cairn.cluster.shard.operations import job
+from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.head import save_head
-from cairn.rooms.importing import clear_some_staged
 from cairn.rooms.registry import OpenRooms
 from cairn.rooms.room import Room
-from cairn.rooms.schema import ORIGINALS, PREFIX_BYTES, STAGED
+from cairn.rooms.store.head import save_head
+from cairn.rooms.store.schema import ORIGINALS, PREFIX_BYTES, STAGED
+from cairn.rooms.write.importing import clear_some_staged
 from cairn.storage.engine import prefix_end
 
 MERGE_EVENT = "org.matrix.dummy_event"

@@ -1,8 +1,6 @@
 """Faults of storage."""
 
-
-class Unavailable(Exception):
-    """A part of the cluster did not answer. A write that fails this way may have happened."""
+from cairn.runtime.errors import Unavailable
 
 
 class UnknownFormat(ValueError):

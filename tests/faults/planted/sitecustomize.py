@@ -10,7 +10,8 @@ from types import SimpleNamespace
 
 
 def reply_before_commit():
-    from cairn.cluster import committer, worker
+    from cairn.cluster import worker
+    from cairn.cluster.commit import committer
 
     wants_commit = worker.Worker.wants_commit
 
@@ -27,7 +28,8 @@ def reply_before_commit():
 
 def late_news():
     """No fault: a worker whose lease has lapsed gets each answer to its heartbeat a second late."""
-    from cairn.cluster import clock, heartbeat
+    from cairn.cluster.ownership import heartbeat
+    from cairn.runtime import clock
 
     async def late(beating, ask, request):
         answer = await ask(request)
@@ -47,7 +49,8 @@ def late_news():
 
 def no_fencing():
     """A deposed owner answers, and commits, for as long as it has not heard of its successor."""
-    from cairn.cluster import committer, worker
+    from cairn.cluster import worker
+    from cairn.cluster.commit import committer
 
     change = committer._Attempt.change
     committer._Attempt.change = lambda self: committer.Change([], change(self).put)

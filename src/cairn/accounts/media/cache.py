@@ -4,9 +4,9 @@ import msgspec
 
 from cairn.accounts.media.files import CACHED, media_usage, remove_file
 from cairn.accounts.media.settings import MediaSettings
-from cairn.cluster.operations import job, operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import parts_of
+from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import parts_of
 
 GRACE_MS = 60_000
 """A file this new is probably still being sent to whoever asked for it."""

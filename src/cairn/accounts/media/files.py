@@ -9,10 +9,10 @@ import msgspec
 
 from cairn.accounts.media.settings import MediaSettings
 from cairn.accounts.quotas import Quota
-from cairn.cluster.blobs import condemn_blob
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.blobs import condemn_blob
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 
 ORIGINAL = ""
 """The variant that is the file itself. The others are its thumbnails."""

@@ -10,9 +10,9 @@ from cairn.accounts.media.files import (
     File,
     remove_medium,
 )
-from cairn.cluster.operations import command, operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import parts_of
+from cairn.cluster.shard.operations import command, operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import parts_of
 from cairn.protocol.errors import not_found
 
 

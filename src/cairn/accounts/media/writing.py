@@ -13,10 +13,10 @@ from cairn.accounts.media.files import (
     list_file,
     release,
 )
-from cairn.cluster.blobs import publish_blob, store_blob
-from cairn.cluster.operations import command, job, operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.blobs import publish_blob, store_blob
+from cairn.cluster.shard.operations import command, job, operation
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError, forbidden, not_found, retry_later
 
 DRAFT_LIFETIME_MS = 600_000

@@ -4,8 +4,8 @@ import hmac
 
 from cairn.api.client.auth import access_token, authenticate
 from cairn.api.http import Request
+from cairn.cluster.site import Site
 from cairn.protocol.errors import forbidden
-from cairn.services.site import Site
 
 
 async def require_admin(request: Request) -> str | None:

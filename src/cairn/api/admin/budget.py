@@ -7,10 +7,11 @@ from msgspec import Meta, Struct
 
 from cairn.api.admin.auth import require_admin
 from cairn.api.http import Reply, Request, route
-from cairn.cluster.allowances import check_budget
-from cairn.cluster.directory import BUDGET_KEY
-from cairn.cluster.home import SetupError
-from cairn.cluster.shard import now_ms
+from cairn.cluster.deployment.allowances import check_budget
+from cairn.cluster.deployment.home import SetupError
+from cairn.cluster.ownership.directory import BUDGET_KEY
+from cairn.cluster.shard.shard import now_ms
+from cairn.cluster.site import Site
 from cairn.protocol.errors import invalid_param
 from cairn.rooms.compaction.auditing import rooms_on
 from cairn.rooms.compaction.retention import RoomRule, list_rules, set_rule
@@ -18,7 +19,6 @@ from cairn.rooms.compaction.settings import HistorySettings
 from cairn.services.budget.by_hand import ByHand
 from cairn.services.budget.report import budget_report
 from cairn.services.budget.verifying import check_fragments, check_room
-from cairn.services.site import Site
 from cairn.storage.log import Change
 
 ADMIN = "/_cairn/admin/v1"

@@ -6,11 +6,11 @@ from importlib.resources import files
 
 from cairn.api.admin.auth import require_watcher
 from cairn.api.http import Reply, Request, Response, route
-from cairn.cluster.viewing import FRONT_TIMEOUT_S
+from cairn.cluster.ownership.viewing import FRONT_TIMEOUT_S
+from cairn.cluster.site import Site
 from cairn.monitoring.metrics import exposition
 from cairn.monitoring.overview import observe, read_outlook
 from cairn.protocol.errors import not_found
-from cairn.services.site import Site
 
 HEALTH = "/health"
 

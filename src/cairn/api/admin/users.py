@@ -14,12 +14,12 @@ from cairn.accounts.users import read_account
 from cairn.api.admin.auth import require_admin
 from cairn.api.client.devices import Removal
 from cairn.api.http import Reply, Request, Response, route
+from cairn.cluster.front import Front
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.identifiers import is_user_id, localpart_of
 from cairn.services.accounts.passwords import hash_password
 from cairn.services.accounts.profiles import change_profile
 from cairn.services.accounts.registration import new_user_id, register
-from cairn.services.front import Front
 
 V1, V2 = "/_synapse/admin/v1", "/_synapse/admin/v2"
 MAX_PAGE = 1000

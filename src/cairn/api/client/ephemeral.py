@@ -7,6 +7,7 @@ import msgspec
 from cairn.accounts.account_data import write_account_data
 from cairn.api.client.auth import authenticate, authenticate_as
 from cairn.api.http import Reply, Request, route
+from cairn.cluster.front import Front
 from cairn.protocol.canonical import MAX_INTEGER, encode_plain
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.identifiers import is_event_id
@@ -14,7 +15,6 @@ from cairn.rooms.client.receipts import PUBLIC_RECEIPT, add_receipt
 from cairn.rooms.client.speakers import check_speaker
 from cairn.rooms.client.typists import set_typing
 from cairn.rooms.client.updates import PRIVATE_RECEIPT
-from cairn.services.front import Front
 
 ROOM = "/_matrix/client/v3/rooms/{room_id}"
 FULLY_READ = "m.fully_read"

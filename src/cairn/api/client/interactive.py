@@ -9,10 +9,10 @@ import secrets
 import msgspec
 
 from cairn.api.client.auth import Requester
+from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError, forbidden, invalid_param, missing_param
 from cairn.services.accounts.login import user_id_for
 from cairn.services.accounts.passwords import check_password
-from cairn.services.front import Front
 
 PASSWORD = "m.login.password"
 

@@ -5,6 +5,7 @@ import msgspec
 from cairn.accounts.registration_tokens import HOME, has_valid_token
 from cairn.api.client.interactive import Credentials, Guarded, challenge
 from cairn.api.http import Reply, Request, route
+from cairn.cluster.front import Front
 from cairn.protocol.errors import forbidden, invalid_param, missing_param
 from cairn.services.accounts.limits import LOGIN, LOOKUP, REGISTER, limit_rate
 from cairn.services.accounts.login import DeviceId, DeviceName, Login
@@ -17,7 +18,6 @@ from cairn.services.accounts.registration import (
     spending_token,
 )
 from cairn.services.accounts.seals import Seals
-from cairn.services.front import Front
 
 DUMMY, TOKEN = "m.login.dummy", "m.login.registration_token"
 MAX_BODY_BYTES = 16 << 10

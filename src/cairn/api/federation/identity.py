@@ -5,10 +5,10 @@ from importlib.metadata import version
 import msgspec
 
 from cairn.api.http import Reply, Request, route
+from cairn.federation.keyring import Keyring
 from cairn.federation.settings import FederationSettings
 from cairn.protocol.canonical import encode_canonical
 from cairn.protocol.errors import not_found
-from cairn.services.federation.keyring import Keyring
 
 
 class _KeyQuery(msgspec.Struct):

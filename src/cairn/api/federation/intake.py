@@ -7,8 +7,8 @@ A refusal would make it back off for minutes.
 import asyncio
 from collections import deque
 
+from cairn.cluster.front import Front
 from cairn.protocol.errors import retry_later
-from cairn.services.front import Front
 
 MAX_PARSED_BYTES = 8 << 20
 """Of bodies. Parsed, they take about ten times as much."""

@@ -7,7 +7,7 @@ from cairn.accounts.media.files import File
 from cairn.api.federation.auth import authenticate
 from cairn.api.http import Reply, Request, Response, route
 from cairn.api.media import disposition, requested_file, requested_thumbnail
-from cairn.services.front import Front
+from cairn.cluster.front import Front
 from cairn.services.media.names import medium_named
 from cairn.services.media.transfer import read
 

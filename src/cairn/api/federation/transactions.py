@@ -5,9 +5,9 @@ import orjson
 from cairn.api.federation.auth import check_signature, identify
 from cairn.api.federation.intake import Intake
 from cairn.api.http import MAX_JSON_BYTES, Reply, Request, route
+from cairn.federation.inbound.receiver import Receiver
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS
 from cairn.protocol.parsing import MAX_EVENT_BYTES
-from cairn.services.federation.receiver import Receiver
 
 MAX_TRANSACTION_BYTES = (MAX_PDUS + MAX_EDUS + 50) * MAX_EVENT_BYTES
 

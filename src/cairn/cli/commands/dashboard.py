@@ -6,7 +6,7 @@ import click
 
 from cairn.cli import options
 from cairn.cli.connect import AdminClient
-from cairn.cluster.home import Home
+from cairn.cluster.deployment.home import Home
 
 
 @click.command("dashboard")

@@ -5,8 +5,8 @@ from pathlib import Path
 import click
 
 from cairn.cli import options
-from cairn.cluster.home import Home
-from cairn.cluster.roster import NodeEntry
+from cairn.cluster.deployment.home import Home
+from cairn.cluster.deployment.roster import NodeEntry
 from cairn.node.founding import Founding, found, parse_budget
 from cairn.node.settings_file import load_settings
 

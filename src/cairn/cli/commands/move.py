@@ -13,8 +13,8 @@ from rich.progress import BarColumn, Progress, TextColumn
 
 from cairn.cli import options
 from cairn.cli.connect import with_access
-from cairn.cluster.access import Access
-from cairn.cluster.home import Home, write_whole
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home, write_whole
 from cairn.move import pairing
 from cairn.move.cutover import Phase, Refused
 from cairn.move.operator import Operator, Status, activate

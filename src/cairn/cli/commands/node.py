@@ -10,8 +10,8 @@ import click
 from cairn.cli import options
 from cairn.cli.connect import with_access
 from cairn.cli.progress import show_progress
-from cairn.cluster.home import Home, SetupError
-from cairn.cluster.roster import NodeEntry
+from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.roster import NodeEntry
 from cairn.cluster.settings import Settings
 from cairn.node import changes
 from cairn.node.directories import RunDirectory

@@ -16,18 +16,18 @@ from cairn.cli import options
 from cairn.cli.batches import ADMIN
 from cairn.cli.connect import AdminClient, with_access
 from cairn.cli.quantities import format_time
-from cairn.cluster.access import Access
-from cairn.cluster.directory import View
-from cairn.cluster.health import Health, examine
-from cairn.cluster.home import Home, SetupError
-from cairn.cluster.roster import NodeEntry
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.health import Health, examine
+from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.ownership.directory import View
 from cairn.move.cutover import Phase
 from cairn.move.pairing import adopt_terms
 from cairn.move.state import Standing
 from cairn.node.directories import NodeDirectory
 from cairn.node.disk import measure_parts
 from cairn.node.ports import is_loopback
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 
 PATIENCE_S = 2.5
 FRESH_S = 10.0

@@ -12,12 +12,12 @@ import click
 import uvloop
 
 from cairn.cli import options
-from cairn.cluster.access import Access
-from cairn.cluster.allowances import check_budget
-from cairn.cluster.directory import BUDGET_KEY
-from cairn.cluster.health import examine
-from cairn.cluster.home import Charter, Home, SetupError
-from cairn.cluster.roster import NodeEntry
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.allowances import check_budget
+from cairn.cluster.deployment.health import examine
+from cairn.cluster.deployment.home import Charter, Home, SetupError
+from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.ownership.directory import BUDGET_KEY
 from cairn.cluster.settings import Settings
 from cairn.node.directories import RunDirectory
 from cairn.node.etcd.binary import find_etcd
@@ -27,7 +27,8 @@ from cairn.node.ports import check_ports, local_node, open_lanes
 from cairn.node.settings import HttpSettings, ProcessSettings
 from cairn.node.settings_file import load_settings
 from cairn.node.sizing import worker_counts
-from cairn.storage.errors import Unavailable, UnknownFormat
+from cairn.runtime.errors import Unavailable
+from cairn.storage.errors import UnknownFormat
 from cairn.storage.log import Change
 
 POLL_S = 0.3

@@ -12,9 +12,9 @@ from operator import attrgetter
 import msgspec
 from msgspec.structs import replace
 
-from cairn.cluster.blobs import condemn_blob, publish_blob
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Retention, Table
+from cairn.cluster.shard.blobs import condemn_blob, publish_blob
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Retention, Table
 
 PARTS = Table(10, "sealed parts", Retention(Keep.FLOOR, "A row for each blob of a sealed table."))
 DROPS = Table(

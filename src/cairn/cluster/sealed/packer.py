@@ -16,7 +16,7 @@ from contextlib import suppress
 from queue import LifoQueue
 from typing import IO, TypeVar, cast
 
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 
 T = TypeVar("T")
 

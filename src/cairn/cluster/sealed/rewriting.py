@@ -17,14 +17,14 @@ from operator import attrgetter
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
-from cairn.cluster.blobs import store_blob
 from cairn.cluster.sealed.manifest import Part, Run
 from cairn.cluster.sealed.packer import PACKER
 from cairn.cluster.sealed.packing import Packed, Recipe, Source, merge_sources, pack_pages
 from cairn.cluster.sealed.policy import MAX_PART_ROWS, Limits, runs_to_merge
 from cairn.cluster.sealed.tree import Sealing, Tree
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import PAGE_ROWS
+from cairn.cluster.shard.blobs import store_blob
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import PAGE_ROWS
 
 MAX_SEAL_BYTES = 8 << 20
 MAX_UNMERGED_RUNS = 16

@@ -8,8 +8,8 @@ from cairn.cluster.sealed.packing import RowTest
 from cairn.cluster.sealed.reading import Reading, Window
 from cairn.cluster.sealed.rewriting import merge, seal
 from cairn.cluster.sealed.tree import DELETED, PRESENT, Shape, Tree
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import PAGE_ROWS, Retention, Table
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import PAGE_ROWS, Retention, Table
 from cairn.storage.engine import Row
 
 SEALED_TABLES: list["SealedTable"] = []

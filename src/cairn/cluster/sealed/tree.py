@@ -7,7 +7,6 @@ from functools import partial
 from itertools import count
 from typing import Any
 
-from cairn.cluster.back_lane import back_lane
 from cairn.cluster.sealed.blocks import Block, Codec, ColumnCodec, Decode, Entry, decode_block
 from cairn.cluster.sealed.bloom import PASSES_ALL, sift
 from cairn.cluster.sealed.cache import ABRIDGED_BLOCKS, BLOCKS, INDEXES, NEW_BLOBS, Blob, Cache, T
@@ -15,10 +14,11 @@ from cairn.cluster.sealed.index import Index, decode_index
 from cairn.cluster.sealed.manifest import Manifest, Part, Run
 from cairn.cluster.sealed.packer import UNPACKER
 from cairn.cluster.sealed.packing import RowTest
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import PAGE_ROWS
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import PAGE_ROWS
+from cairn.runtime.background import back_lane
+from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import prefix_end
-from cairn.storage.errors import Unavailable
 from cairn.storage.vault import BlobMissing
 
 PRESENT, DELETED = b"\1", b""

@@ -5,12 +5,12 @@ import time
 
 import msgspec
 
-from cairn.cluster.operations import job
 from cairn.cluster.sealed.reclaiming import reclaim
 from cairn.cluster.sealed.rewriting import limits_of, merge_due_runs, seal
 from cairn.cluster.sealed.table import SEALED_TABLES
 from cairn.cluster.sealed.tree import Tree
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import job
+from cairn.cluster.shard.shard import Shard
 
 RECLAIM_INTERVAL_S = 600.0
 """Unless a range has just been dropped."""

@@ -5,7 +5,7 @@ import shutil
 import sys
 from pathlib import Path
 
-from cairn.cluster.home import SetupError
+from cairn.cluster.deployment.home import SetupError
 
 
 def find_etcd() -> str:

@@ -5,9 +5,9 @@ from typing import Any
 import grpc
 from aetcd import rpc
 
-from cairn.cluster.certificates import MEMBER_NAME, Credentials
+from cairn.cluster.deployment.certificates import MEMBER_NAME, Credentials
 from cairn.node.etcd.seats import Add, Readdress, Remove, Seat, Step
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 
 CALL_TIMEOUT_S = 3.0
 QUICK_TIMEOUT_S = 0.7

@@ -10,13 +10,12 @@ import logging
 import time
 from collections.abc import Callable
 
-from cairn.cluster.access import Access
-from cairn.cluster.allowances import allowances
-from cairn.cluster.links import ROUND_S, LinkWatch
-from cairn.cluster.roster import ROSTER_KEY, NodeEntry
-from cairn.cluster.rpc import Server
-from cairn.cluster.scribe import serve_as_scribe
-from cairn.cluster.tasks import Tasks
+from cairn.cluster.commit.proxy import serve_as_scribe
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.allowances import allowances
+from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry
+from cairn.cluster.ownership.links import ROUND_S, LinkWatch
+from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd import standing as calls
 from cairn.node.etcd.control import Control
@@ -25,7 +24,8 @@ from cairn.node.etcd.recovery import Found, Plan, Reseed, Testimony, Wait, decid
 from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each
 from cairn.node.etcd.upkeep import purge_released_files, shrink_database
 from cairn.node.etcd.warden import Warden
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import Tasks
 from cairn.storage.logs.etcd import is_leader
 
 logger = logging.getLogger(__name__)

@@ -8,8 +8,8 @@ import signal
 import time
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 
-from cairn.cluster.access import Access
-from cairn.cluster.roster import ROSTER_KEY
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.roster import ROSTER_KEY
 from cairn.node.children import Child
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd import wal
@@ -18,7 +18,7 @@ from cairn.node.etcd.control import Control
 from cairn.node.etcd.program import etcd_program
 from cairn.node.etcd.recovery import LogCopy
 from cairn.node.ports import bind_address
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 

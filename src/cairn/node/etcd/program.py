@@ -2,9 +2,9 @@
 
 from collections.abc import Mapping
 
-from cairn.cluster.access import Access
-from cairn.cluster.allowances import allowances, snapshot_entries
-from cairn.cluster.home import write_whole
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.allowances import allowances, snapshot_entries
+from cairn.cluster.deployment.home import write_whole
 from cairn.node.children import Program
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd.binary import find_etcd

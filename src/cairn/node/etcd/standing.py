@@ -7,10 +7,10 @@ from typing import Protocol, TypeVar
 
 import msgspec
 
-from cairn.cluster.roster import NodeEntry, Roster
-from cairn.cluster.rpc import remote
+from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.net.rpc.peers import remote
 from cairn.node.etcd.recovery import Plan, Testimony
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 
 T = TypeVar("T")
 

@@ -6,10 +6,10 @@ import logging
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from cairn.cluster.access import Access
-from cairn.cluster.allowances import allowances
-from cairn.cluster.directory import decode
-from cairn.cluster.roster import ROSTER_KEY, NodeEntry, Roster
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.allowances import allowances
+from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
+from cairn.cluster.ownership.directory import decode
 from cairn.node.etcd.control import Control, has_alarm
 from cairn.node.etcd.seats import (
     Add,
@@ -21,7 +21,7 @@ from cairn.node.etcd.seats import (
     tidying_step,
 )
 from cairn.node.etcd.standing import Admission, Phase, ask_each, standing
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from cairn.storage.logs.etcd import is_leader
 
 logger = logging.getLogger(__name__)

@@ -2,10 +2,10 @@
 
 from msgspec import Struct
 
-from cairn.cluster.operations import command, operation
-from cairn.cluster.outbox import post
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.operations import command, operation, postable
+from cairn.cluster.shard.outbox import post
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.canonical import decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.rooms.actions.founding import CANONICAL_ALIAS
@@ -53,6 +53,7 @@ def swap_alias(shard: Shard, alias: str, expected_room: str | None, new: Alias |
     return True
 
 
+@postable("rooms.actions.aliases.list_alias")
 @operation
 def list_alias(shard: Shard, room_id: str, alias: str, is_listed: bool) -> None:
     if is_listed:

@@ -1,8 +1,8 @@
 """Rooms that the operator has closed to local users."""
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import forbidden
 
 BLOCKED = Records(191, "blocked rooms", str, Retention(Keep.FLOOR, "Until it is unblocked."))

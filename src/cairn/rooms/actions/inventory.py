@@ -4,8 +4,8 @@ from itertools import islice
 
 from msgspec import Struct
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.client_format import client_json
 from cairn.protocol.errors import too_large

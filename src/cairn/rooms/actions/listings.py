@@ -9,15 +9,15 @@ from itertools import count
 
 from msgspec import Struct
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import not_found
 from cairn.rooms.actions.summaries import Summary, federates, summarise
 from cairn.rooms.model import StateChange
-from cairn.rooms.observers import on_state_change
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
+from cairn.rooms.write.observers import on_state_change
 
 MAX_SEARCHED_LENGTH = 1000
 """Of a name, alias or topic. It bounds the memory that one listing takes."""

@@ -4,8 +4,8 @@ from itertools import islice
 
 from msgspec import Struct
 
-from cairn.cluster.operations import command
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import command
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError, forbidden

@@ -1,8 +1,8 @@
 """The room in which the server speaks to one of its users."""
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol import names
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.room import Room

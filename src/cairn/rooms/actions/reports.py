@@ -5,9 +5,9 @@ from itertools import islice
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cairn.cluster.operations import command, operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.operations import command, operation
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention
 
 REPORTS_SHARD = 0
 MAX_REPORTS = 5000

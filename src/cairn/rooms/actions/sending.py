@@ -1,7 +1,7 @@
 """A local user's messages, state events and redactions."""
 
-from cairn.cluster.operations import command, operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import command, operation
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError, forbidden

@@ -2,8 +2,8 @@
 
 from msgspec import Struct
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.acl import server_allowed
 from cairn.protocol.canonical import JsonObject

@@ -3,10 +3,10 @@
 from functools import partial
 from hashlib import blake2b
 
-from cairn.cluster.operations import job
 from cairn.cluster.sealed import SealedTable
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Retention, key_of_texts
+from cairn.cluster.shard.operations import job
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Retention, key_of_texts
 
 HOUR_MS = 3_600_000
 KEPT_HOURS = 24

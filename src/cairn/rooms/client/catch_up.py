@@ -2,8 +2,8 @@
 
 import msgspec
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.rooms.client.companions import device_changes, everyone_tracked
 from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
 from cairn.rooms.client.presence import presence_in

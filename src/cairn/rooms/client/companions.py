@@ -10,18 +10,18 @@ from collections.abc import Callable, Iterator
 from lru import LRU
 
 from cairn.accounts.device_lists import LISTENERS, Change
-from cairn.cluster.operations import job, operation
-from cairn.cluster.outbox import post
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.operations import job, operation, postable
+from cairn.cluster.shard.outbox import post
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol import names
 from cairn.rooms.client.cards import ENCRYPTION_KEY
 from cairn.rooms.client.latest import Latest
 from cairn.rooms.client.updates import DeviceChange
 from cairn.rooms.model import StateChange
-from cairn.rooms.observers import Hook, on_state_change
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
+from cairn.rooms.write.observers import Hook, on_state_change
 
 SMALL_ROOM_MEMBERS = 16
 MAX_CACHED_USERS = MAX_CACHED_CHANGES = 4096
@@ -68,6 +68,7 @@ def shared_rooms_of(shard: Shard, index: int, user_ids: list[str]) -> dict[str, 
     return found
 
 
+@postable("rooms.client.companions.set_shared")
 @operation
 def set_shared(shard: Shard, user_id: str, room_id: str, is_shared: bool) -> None:
     shard.local(_Cache).rooms.pop(user_id, None)
@@ -79,6 +80,7 @@ def set_shared(shard: Shard, user_id: str, room_id: str, is_shared: bool) -> Non
         SHARED.delete(shard, user_id, room_id)
 
 
+@postable("rooms.client.companions.note_device_change")
 @operation
 def note_device_change(shard: Shard, room_id: str, user_id: str) -> None:
     room = open_room(shard, room_id)

@@ -9,8 +9,8 @@ from collections.abc import Callable
 
 import msgspec
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.sight import look_into
 from cairn.rooms.client.spans import SPAN_SLOTS, Span, span_at

@@ -8,12 +8,12 @@ The rows only repeat the bodies: one that is absent or out of date costs a read,
 
 import msgspec
 
-from cairn.cluster.tables import Keep, Retention, Table
+from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.protocol.client_format import Gist, gist_of
 from cairn.protocol.names import MEMBER, StateKey
 from cairn.rooms.model import Entry
-from cairn.rooms.observers import on_redaction
 from cairn.rooms.room import Room
+from cairn.rooms.write.observers import on_redaction
 
 MAX_GIST_BYTES = 2048
 

@@ -9,12 +9,12 @@ from collections.abc import Iterable
 
 import msgspec
 
-from cairn.cluster.tables import Keep, Retention, Table, key_of
+from cairn.cluster.shard.tables import Keep, Retention, Table, key_of
 from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.model import Checkpoint, Cursor
-from cairn.rooms.observers import on_cut
 from cairn.rooms.room import Room
+from cairn.rooms.write.observers import on_cut
 from cairn.storage.engine import prefix_end
 
 MAX_STRETCHES = 64

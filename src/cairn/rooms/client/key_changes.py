@@ -3,8 +3,8 @@
 import msgspec
 
 from cairn.accounts.memberships import Membership
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.rooms.client.companions import device_changes, everyone_tracked, stirred_since
 from cairn.rooms.client.news import News
 from cairn.rooms.client.standing import standing_of

@@ -6,8 +6,8 @@ from typing import Generic, TypeVar
 import msgspec
 from lru import LRU
 
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Retention, Table
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Retention, Table
 from cairn.rooms.client.updates import ROOM, DeviceChange, Receipt
 from cairn.rooms.room import Room
 

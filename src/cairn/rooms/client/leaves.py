@@ -14,14 +14,14 @@ from weakref import WeakKeyDictionary
 from msgspec import Struct
 
 from cairn.protocol.names import MEMBER
-from cairn.rooms.cache import Cache, new_owner
 from cairn.rooms.client.rendering import render_entry
 from cairn.rooms.client.sight import Sight, is_withheld
 from cairn.rooms.model import EMPTY_STATE, START, Cursor, Entry, StateVersion
-from cairn.rooms.observers import on_redaction
 from cairn.rooms.relations.index import bundle_of, on_bundle_change
 from cairn.rooms.room import Room
-from cairn.rooms.schema import NUMBER_BYTES
+from cairn.rooms.store.cache import Cache, new_owner
+from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.rooms.write.observers import on_redaction
 
 LEAF_SLOTS = 64
 MAX_LEAF_ROWS = 2 * LEAF_SLOTS

@@ -15,12 +15,12 @@ import msgspec
 import zstandard
 
 from cairn.cluster.sealed.cache import Cache
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.client_format import client_json, state_fields, state_json
 from cairn.rooms.model import Entry
-from cairn.rooms.observers import on_redaction
 from cairn.rooms.room import Room
+from cairn.rooms.write.observers import on_redaction
 
 SHEET_NUMBERS = 512
 MAX_SHEET_BYTES = 1 << 20

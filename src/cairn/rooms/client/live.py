@@ -4,7 +4,7 @@ An event that follows a gap, may yet move or is hidden from some members, and a 
 state, are pushed as a fresh start instead. That sends each reader to the shard.
 """
 
-from cairn.cluster.shard import now_ms
+from cairn.cluster.shard.shard import now_ms
 from cairn.protocol import names
 from cairn.protocol.client_format import gist_of
 from cairn.protocol.names import StateKey
@@ -24,9 +24,9 @@ from cairn.rooms.client.summary import SUMMARY_TYPES, summary_of
 from cairn.rooms.client.unread import remember_mentions
 from cairn.rooms.client.updates import ROOM, Alert, Correction, Line, Start
 from cairn.rooms.model import ACCEPTED, Entry, StateChange
-from cairn.rooms.observers import on_event, on_gap_hidden, on_state_change
 from cairn.rooms.room import Room
-from cairn.rooms.schema import GAPS
+from cairn.rooms.store.schema import GAPS
+from cairn.rooms.write.observers import on_event, on_gap_hidden, on_state_change
 
 MAX_CORRECTIONS = 64
 _OPEN = ("shared", "world_readable")

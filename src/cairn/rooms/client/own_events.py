@@ -1,8 +1,8 @@
 """Which device sent an event, so that it can match the event with its local echo."""
 
-from cairn.cluster.operations import job
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.operations import job
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room

@@ -5,8 +5,8 @@ from operator import itemgetter
 
 import msgspec
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.rooms.client.cursors import cursor_from, cursor_token
 from cairn.rooms.client.filters import EventFilter

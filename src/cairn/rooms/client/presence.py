@@ -10,11 +10,11 @@ from typing import ClassVar
 import msgspec
 from lru import LRU
 
-from cairn.cluster.operations import job, operation, unhurried
-from cairn.cluster.outbox import post
 from cairn.cluster.settings import Section
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.operations import job, operation, postable, unhurried
+from cairn.cluster.shard.outbox import post
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.companions import on_shared, shared_rooms
@@ -111,6 +111,7 @@ def receive_presence(shard: Shard, index: int, updates: list[Presence]) -> None:
         shard.pause()
 
 
+@postable("rooms.client.presence.note_presence")
 @operation
 def note_presence(shard: Shard, room_id: str, presence: Presence) -> None:
     room, user_id = open_room(shard, room_id), presence.user_id

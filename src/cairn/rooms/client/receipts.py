@@ -4,9 +4,9 @@ from collections import OrderedDict, deque
 from collections.abc import Callable
 from operator import attrgetter
 
-from cairn.cluster.operations import job, operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention, key_of, key_of_texts, parts_of
+from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, key_of_texts, parts_of
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.latest import Latest
@@ -14,10 +14,10 @@ from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.speakers import require_speaker, speakers_among
 from cairn.rooms.client.updates import PRIVATE_RECEIPT, ROOM, Receipt
 from cairn.rooms.model import Found
-from cairn.rooms.observers import Hook
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.remote.outbound import broadcast_edu
 from cairn.rooms.room import Room
+from cairn.rooms.write.observers import Hook
 
 PUBLIC_RECEIPT = "m.read"
 MAX_IN_SNAPSHOT = 200

@@ -6,8 +6,8 @@ from cairn.rooms.client.push_rules import SILENT
 from cairn.rooms.client.sight import is_withheld
 from cairn.rooms.client.updates import Alert
 from cairn.rooms.model import START, Cursor, Verdict
-from cairn.rooms.record import AUTH, DISPLACED, KIND, REDACTED
 from cairn.rooms.room import Room
+from cairn.rooms.store.record import AUTH, DISPLACED, KIND, REDACTED
 
 
 def alerts_after(room: Room, position: int, limit: int) -> list[Alert]:

@@ -5,15 +5,15 @@ from collections.abc import Callable
 import msgspec
 from lru import LRU
 
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.client_format import Gist, client_json, gist_json
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER, StateKey
 from cairn.rooms.client.gists import gist_at
 from cairn.rooms.model import Entry
-from cairn.rooms.observers import Hook, on_redaction
 from cairn.rooms.room import Room
+from cairn.rooms.write.observers import Hook, on_redaction
 
 MAX_CACHED_EVENTS = 4096
 MAX_REPLACED = 4096

@@ -1,6 +1,6 @@
 """What one user may see of one room."""
 
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, forbidden

@@ -10,12 +10,12 @@ from typing import NamedTuple
 
 from lru import LRU
 
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Retention, Table
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.rooms.model import START, Checkpoint, Cursor, Entry
-from cairn.rooms.observers import on_cut, on_event, on_gap_filled
 from cairn.rooms.room import Room
-from cairn.rooms.schema import NUMBER_BYTES
+from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.rooms.write.observers import on_cut, on_event, on_gap_filled
 
 SPAN_SLOTS = 128
 MAX_OPEN_SPANS = 2048

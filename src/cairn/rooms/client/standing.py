@@ -3,8 +3,8 @@
 import msgspec
 
 from cairn.accounts.memberships import PENDING, Membership, record
-from cairn.cluster.outbox import post
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.outbox import post
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol import names
 from cairn.protocol.client_format import gist_of, stripped_event
 from cairn.protocol.events import Event
@@ -12,8 +12,8 @@ from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.gists import keep_gist
 from cairn.rooms.client.successors import carry_over, predecessor
 from cairn.rooms.model import EMPTY_STATE, StateChange, StateVersion
-from cairn.rooms.observers import on_state_change
 from cairn.rooms.room import Room
+from cairn.rooms.write.observers import on_state_change
 
 STRIPPED_TYPES = (
     names.CREATE,

@@ -9,9 +9,9 @@ from itertools import chain, islice
 
 import msgspec
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import PAGE_ROWS
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import PAGE_ROWS
 from cairn.protocol import names
 from cairn.protocol.client_format import client_json
 from cairn.protocol.errors import forbidden
@@ -21,10 +21,10 @@ from cairn.rooms.client.listing import listed_events, listed_profiles
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.rendering import raw_content
 from cairn.rooms.client.sight import Sight, look_into, not_in_room
-from cairn.rooms.history import LAST_TRUNK_VERSION
 from cairn.rooms.model import Checkpoint, StateVersion
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
+from cairn.rooms.store.history import LAST_TRUNK_VERSION
 
 PAGE_EVENTS = 1280
 """Usually under 512 kB, above which every copy is mapped afresh and faulted in page by page."""

@@ -23,8 +23,8 @@ from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.summary import SUMMARY_TYPES, heroes_for
 from cairn.rooms.client.trails import Trail
 from cairn.rooms.client.updates import Summary
-from cairn.rooms.event_store import FEW_EVENTS
 from cairn.rooms.model import EMPTY_STATE, START, Cursor, Entry, StateVersion
+from cairn.rooms.store.event_store import FEW_EVENTS
 
 MAX_SCANNED = 5000
 MAX_TIMELINE_BYTES = 4 << 20

@@ -2,8 +2,8 @@
 
 from cairn.accounts.account_data import GLOBAL, TAGS, read_account_data, write_account_data
 from cairn.accounts.memberships import membership_in
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import operation, postable
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.identifiers import is_room_id
@@ -20,6 +20,7 @@ def predecessor(room: Room) -> str | None:
     return room_id if is_room_id(room_id) else None
 
 
+@postable("rooms.client.successors.carry_over")
 @operation
 def carry_over(shard: Shard, user_id: str, old: str, new: str) -> None:
     """Copy tags, the room's push rules and its place in `m.direct`. Harmless to repeat."""

@@ -3,8 +3,8 @@
 import time
 from dataclasses import dataclass, field
 
-from cairn.cluster.operations import job, operation, unhurried
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import job, operation, unhurried
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.speakers import require_speaker, room_of_speaker
 from cairn.rooms.client.updates import ROOM, Typing

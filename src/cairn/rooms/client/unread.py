@@ -12,9 +12,9 @@ from operator import itemgetter
 import msgspec
 from lru import LRU
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol import names
 from cairn.protocol.client_format import client_event
 from cairn.rooms.client.alerts import has_stock_rules, occasion_of
@@ -26,9 +26,9 @@ from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.summary import NAME, setting
 from cairn.rooms.client.updates import Alert
 from cairn.rooms.model import Entry
-from cairn.rooms.observers import on_redaction
 from cairn.rooms.registry import open_room, peek_head
 from cairn.rooms.room import Room
+from cairn.rooms.write.observers import on_redaction
 
 MAX_SCANNED = 2 * MAX_UNREAD
 MAX_CACHED_ROOMS = 12_288

@@ -6,10 +6,10 @@ and asks the shard for whatever came before it.
 
 import msgspec
 
-from cairn.cluster.shard import Shard
-from cairn.cluster.topics import Topic
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.subscriptions.topics import Topic
 from cairn.rooms.client.cards import current_card
-from cairn.rooms.head import Card
+from cairn.rooms.store.head import Card
 
 PRIVATE_RECEIPT = "m.read.private"
 MAIN_THREAD = "main"

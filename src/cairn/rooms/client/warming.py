@@ -9,14 +9,14 @@ import heapq
 from functools import partial
 from weakref import WeakKeyDictionary
 
-from cairn.cluster.operations import job
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import job
+from cairn.cluster.shard.shard import Shard
 from cairn.rooms.client.catch_up import Question, Want, catch_up
 from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import View, Viewer
 from cairn.rooms.client.standing import standing_of
 from cairn.rooms.registry import open_room, peek_head, room_ids
-from cairn.rooms.schema import RECORDS
+from cairn.rooms.store.schema import RECORDS
 
 MAX_WARMED_ROOMS = 192
 """Over all shards. More would push each other out of the caches."""

@@ -6,9 +6,9 @@ connection, since a reply may be lost, and a request that was given up may still
 
 import msgspec
 
-from cairn.cluster.operations import job, operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention, key_of
+from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention, key_of
 from cairn.rooms.client.news import View
 
 LIFETIME_MS = 7 * 86_400_000

@@ -2,16 +2,16 @@
 
 from msgspec import Struct
 
-from cairn.cluster.operations import operation
 from cairn.cluster.sealed import settle
 from cairn.cluster.sealed.upkeep import LEAST_QUIET_BYTES, free_dropped
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import forbidden
 from cairn.rooms.compaction.digest import digest_of
 from cairn.rooms.model import Found, Unknown
 from cairn.rooms.registry import in_storage_order, open_room, peek_head, require_room, room_ids
 from cairn.rooms.remote.servers import shared_room
-from cairn.rooms.schema import RECORDS
+from cairn.rooms.store.schema import RECORDS
 
 
 class StateBefore(Struct):

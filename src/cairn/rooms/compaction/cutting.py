@@ -9,18 +9,18 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from cairn.cluster.shard import now_ms
-from cairn.cluster.tables import Keep, Retention, Table
-from cairn.rooms import checkpoints, schema
+from cairn.cluster.shard.shard import now_ms
+from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.rooms.compaction import pins
 from cairn.rooms.compaction.tally import digest_at_cut
-from cairn.rooms.head import save_head
 from cairn.rooms.model import END, START, Checkpoint, Cursor
-from cairn.rooms.observers import on_cut
-from cairn.rooms.record import KEPT, KIND, MARK, PLACED, UNSETTLED
 from cairn.rooms.room import Room
-from cairn.rooms.schema import NUMBER_BYTES, unpack_numbers
-from cairn.rooms.timeline import MAX_PAGE
+from cairn.rooms.store import checkpoints, schema
+from cairn.rooms.store.head import save_head
+from cairn.rooms.store.record import KEPT, KIND, MARK, PLACED, UNSETTLED
+from cairn.rooms.store.schema import NUMBER_BYTES, unpack_numbers
+from cairn.rooms.store.timeline import MAX_PAGE
+from cairn.rooms.write.observers import on_cut
 
 UNSWEPT = Table(51, "unfinished cuts", Retention(Keep.QUEUE, "Until the cut's rows are deleted."))
 

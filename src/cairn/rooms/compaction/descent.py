@@ -7,8 +7,8 @@ from msgspec import Struct
 
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.cache import Cache
-from cairn.rooms.record import PLACED
+from cairn.rooms.store.cache import Cache
+from cairn.rooms.store.record import PLACED
 
 if TYPE_CHECKING:
     from cairn.rooms.room import Room

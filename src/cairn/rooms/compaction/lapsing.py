@@ -11,12 +11,12 @@ from itertools import islice
 
 from cairn.protocol import names
 from cairn.protocol.events import redact_event
-from cairn.rooms.history import LAST_TRUNK_VERSION
 from cairn.rooms.model import StateChange, StateVersion
-from cairn.rooms.observers import on_state_change
-from cairn.rooms.record import PLACED, Record, decode_record
 from cairn.rooms.room import Room
-from cairn.rooms.schema import LAPSED, NUMBER_BYTES, OTHER_STATE, PLACES, RECORDS
+from cairn.rooms.store.history import LAST_TRUNK_VERSION
+from cairn.rooms.store.record import PLACED, Record, decode_record
+from cairn.rooms.store.schema import LAPSED, NUMBER_BYTES, OTHER_STATE, PLACES, RECORDS
+from cairn.rooms.write.observers import on_state_change
 
 MAX_CANDIDATES = 200_000
 """The rest wait for the horizon's next move."""

@@ -8,15 +8,15 @@ from itertools import islice
 
 from msgspec import Struct
 
-from cairn.cluster.operations import job, operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import invalid_param, not_found
 from cairn.protocol.names import StateKey
-from cairn.rooms import checkpoints, schema
 from cairn.rooms.compaction import cutting, expiry, verifying
 from cairn.rooms.model import Checkpoint
 from cairn.rooms.registry import OpenRooms, require_room
 from cairn.rooms.room import Room
+from cairn.rooms.store import checkpoints, schema
 
 MAX_ROWS = 1000
 MAX_PROBLEMS = 20

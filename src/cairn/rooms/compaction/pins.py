@@ -8,10 +8,10 @@ generation, the boundary layer, behind everything that stays in the timeline.
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING
 
-from cairn.cluster.shard import now_ms
-from cairn.rooms.admission import NEAR
+from cairn.cluster.shard.shard import now_ms
 from cairn.rooms.compaction.descent import Descents
-from cairn.rooms.schema import FAR_CHILDREN, PINNED, PINS
+from cairn.rooms.store.schema import FAR_CHILDREN, PINNED, PINS
+from cairn.rooms.write.admission import NEAR
 
 if TYPE_CHECKING:
     from cairn.rooms.room import Room

@@ -2,9 +2,9 @@
 
 from msgspec import Struct
 
-from cairn.cluster.operations import job, operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.registry import open_room, require_room
 

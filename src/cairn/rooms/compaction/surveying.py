@@ -5,14 +5,14 @@ from collections.abc import Iterator
 from msgspec import Struct
 
 from cairn.accounts.media.files import media_usage
-from cairn.cluster.operations import operation
 from cairn.cluster.sealed import usage
-from cairn.cluster.shard import Shard
-from cairn.rooms import schema
-from cairn.rooms.cache import Cache
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.rooms.compaction.retention import retention_of
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.room import Room
+from cairn.rooms.store import schema
+from cairn.rooms.store.cache import Cache
 
 MAX_SAMPLES = 64
 EVENTS_PER_SAMPLE = 16

@@ -5,12 +5,12 @@ from collections.abc import Callable, Iterator
 
 from cairn.protocol.events import Event, compute_event_id, load_event
 from cairn.protocol.names import MEMBER
-from cairn.rooms import checkpoints
 from cairn.rooms.compaction.digest import digest_of
-from cairn.rooms.event_store import MissingEventError
 from cairn.rooms.model import END
 from cairn.rooms.room import Room
-from cairn.rooms.timeline import MAX_PAGE
+from cairn.rooms.store import checkpoints
+from cairn.rooms.store.event_store import MissingEventError
+from cairn.rooms.store.timeline import MAX_PAGE
 
 
 def problems(room: Room, every_digest: bool) -> Iterator[str]:

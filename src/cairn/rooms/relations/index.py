@@ -8,14 +8,14 @@ import msgspec
 
 from cairn.cluster.sealed import SealedTable
 from cairn.cluster.sealed.packing import RowTest
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import PAGE_ROWS, Keep, Retention, Table
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Retention, Table
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import fits_identifier, server_of
 from cairn.rooms.model import END, START, Checkpoint, Cursor, Entry, Found
-from cairn.rooms.observers import Hook, on_cut, on_event, on_gap_filled, on_redaction
 from cairn.rooms.room import Room
-from cairn.rooms.schema import PREFIX_BYTES
+from cairn.rooms.store.schema import PREFIX_BYTES
+from cairn.rooms.write.observers import Hook, on_cut, on_event, on_gap_filled, on_redaction
 
 THREAD, REPLACE, REFERENCE, ANNOTATION = "m.thread", "m.replace", "m.reference", "m.annotation"
 MAX_REFERENCES = 50

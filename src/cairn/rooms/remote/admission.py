@@ -5,8 +5,8 @@ from itertools import chain, islice
 
 import msgspec
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, forbidden, not_found

@@ -7,9 +7,9 @@ the reason to keep events that arrive before the room does.
 
 import msgspec
 
-from cairn.cluster.operations import job, operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.events import Event
 
 LIFE_MS = 20_000

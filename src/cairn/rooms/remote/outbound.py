@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.rooms.remote.outbound_log import DurableEdu, OutboundLog
 

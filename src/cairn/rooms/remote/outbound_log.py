@@ -15,15 +15,15 @@ from itertools import islice
 import msgspec
 from lru import LRU
 
-from cairn.cluster.directory import View
-from cairn.cluster.operations import job, operation, unhurried
-from cairn.cluster.outbox import Courier
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.ownership.directory import View
+from cairn.cluster.shard.operations import job, operation, unhurried
+from cairn.cluster.shard.outbox import Courier
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.events import Event
 from cairn.rooms.remote.lanes import LANES, Recipients, lane_of, lanes_in, share_lanes
 from cairn.rooms.remote.servers import joined_servers
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 
 MAX_CACHED_ROOMS = 4096
 MAX_MENTIONS = 10_000

@@ -8,10 +8,10 @@ from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.rooms.compaction import pins
 from cairn.rooms.compaction.descent import Descents
 from cairn.rooms.model import Entry, StateChange
-from cairn.rooms.observers import on_event, on_state_change
 from cairn.rooms.remote.intents import is_being_joined_by
 from cairn.rooms.remote.outbound_log import OutboundLog, Pdu, ServerChange
 from cairn.rooms.room import Room
+from cairn.rooms.write.observers import on_event, on_state_change
 
 
 def publish(room: Room, entry: Entry, skip: str = "") -> None:

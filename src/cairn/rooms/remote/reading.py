@@ -10,8 +10,8 @@ from itertools import chain, islice
 
 import msgspec
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.events import Event, redact_event
 from cairn.protocol.identifiers import server_of

@@ -1,6 +1,6 @@
 """Which servers are in a room, and which may speak to it."""
 
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.acl import server_allowed
 from cairn.protocol.errors import forbidden
 from cairn.protocol.names import SERVER_ACL_KEY

@@ -25,13 +25,13 @@ from msgspec.structs import replace
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
 from cairn.protocol.names import JOIN_RULES_KEY, MEMBER, POWER_LEVELS_KEY, StateKey
-from cairn.rooms.auth_graph import AuthGraph
-from cairn.rooms.event_store import EventStore
-from cairn.rooms.history import Difference, StateHistory
 from cairn.rooms.model import StateVersion
-from cairn.rooms.outline import outline
 from cairn.rooms.resolution.lineage import UNREAD, Lineages, net_changes
 from cairn.rooms.resolution.replay import Replay
+from cairn.rooms.store.auth_graph import AuthGraph
+from cairn.rooms.store.event_store import EventStore
+from cairn.rooms.store.history import Difference, StateHistory
+from cairn.rooms.store.outline import outline
 
 
 class _Bystander(Struct, gc=False):

@@ -8,12 +8,12 @@ from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager
 from itertools import islice
 
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.names import StateKey
-from cairn.rooms.auth_graph import USUAL_COUNT, AuthGraph
-from cairn.rooms.history import Difference, StateHistory
 from cairn.rooms.model import ChainLink, StateVersion
 from cairn.rooms.resolution.fork import Fork
+from cairn.rooms.store.auth_graph import USUAL_COUNT, AuthGraph
+from cairn.rooms.store.history import Difference, StateHistory
 
 MAX_VIEWS = 4
 STRIDE = 256

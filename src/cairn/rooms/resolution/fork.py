@@ -5,9 +5,9 @@ from itertools import chain
 from typing import TypeVar
 
 from cairn.protocol.names import StateKey
-from cairn.rooms.auth_graph import AuthGraph
-from cairn.rooms.history import Difference, StateHistory
 from cairn.rooms.model import StateVersion
+from cairn.rooms.store.auth_graph import AuthGraph
+from cairn.rooms.store.history import Difference, StateHistory
 
 K = TypeVar("K")
 

@@ -19,13 +19,13 @@ from collections.abc import Iterable
 
 from lru import LRU
 
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.names import CREATE_KEY, JOIN_RULES_KEY, POWER_LEVELS_KEY, StateKey
 from cairn.protocol.versions import Resolution, RoomVersion
-from cairn.rooms.auth_graph import AuthGraph
-from cairn.rooms.cache import new_owner
-from cairn.rooms.history import LAST_TRUNK_VERSION, StateHistory
 from cairn.rooms.model import StateVersion
+from cairn.rooms.store.auth_graph import AuthGraph
+from cairn.rooms.store.cache import new_owner
+from cairn.rooms.store.history import LAST_TRUNK_VERSION, StateHistory
 
 MAX_STEPS = 4096
 """A state that is further behind goes to a resolver."""

@@ -13,9 +13,9 @@ from typing import NamedTuple, cast
 from msgspec import Struct
 
 from cairn.protocol.names import MEMBER
-from cairn.rooms.auth_graph import AuthGraph, Node
-from cairn.rooms.history import StateHistory
 from cairn.rooms.model import StateVersion
+from cairn.rooms.store.auth_graph import AuthGraph, Node
+from cairn.rooms.store.history import StateHistory
 
 WINDOW = 1024
 """Nodes are read this many numbers at a time, newest first, so each sealed block is read once."""

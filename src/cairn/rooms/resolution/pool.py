@@ -8,14 +8,14 @@ then has its event judged again from the start, which finds the work done.
 from collections.abc import Callable, Iterable, Mapping
 from typing import TypeVar
 
-from cairn.cluster.shard import Call, Shard
+from cairn.cluster.shard.shard import Call, Shard
 from cairn.protocol.names import StateKey
-from cairn.rooms.auth_graph import AuthGraph
-from cairn.rooms.cache import Cache, new_owner
-from cairn.rooms.event_store import EventStore
-from cairn.rooms.history import Difference, StateHistory
 from cairn.rooms.model import StateVersion
 from cairn.rooms.resolution.resolver import LARGE, Resolver, long_absence
+from cairn.rooms.store.auth_graph import AuthGraph
+from cairn.rooms.store.cache import Cache, new_owner
+from cairn.rooms.store.event_store import EventStore
+from cairn.rooms.store.history import Difference, StateHistory
 
 T = TypeVar("T")
 

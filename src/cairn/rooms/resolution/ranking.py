@@ -16,10 +16,10 @@ from msgspec.structs import replace
 
 from cairn.protocol.names import MEMBER
 from cairn.protocol.resolution import EventSource, power_rank
-from cairn.rooms.auth_graph import AuthGraph
-from cairn.rooms.event_store import EventStore
 from cairn.rooms.resolution.edges import Citers
 from cairn.rooms.resolution.replay import Rank, Replay
+from cairn.rooms.store.auth_graph import AuthGraph
+from cairn.rooms.store.event_store import EventStore
 
 
 class LazyId:

@@ -15,9 +15,9 @@ from msgspec import Struct
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
 from cairn.protocol.names import CREATE_KEY, MEMBER, POWER_LEVELS_KEY, StateKey
-from cairn.rooms.auth_graph import AuthGraph
-from cairn.rooms.event_store import EventStore
-from cairn.rooms.outline import outline, outline_of
+from cairn.rooms.store.auth_graph import AuthGraph
+from cairn.rooms.store.event_store import EventStore
+from cairn.rooms.store.outline import outline, outline_of
 
 Rank = tuple[Any, ...]
 

@@ -10,15 +10,15 @@ from itertools import chain
 from cairn.protocol.names import MEMBER, POWER_LEVELS_KEY, StateKey
 from cairn.protocol.resolution import EventSource, resolve
 from cairn.protocol.versions import Resolution
-from cairn.rooms.auth_graph import AuthGraph
-from cairn.rooms.event_store import EventStore
-from cairn.rooms.history import Difference, StateHistory
 from cairn.rooms.model import StateVersion
 from cairn.rooms.resolution.bystanders import Bystanders
 from cairn.rooms.resolution.fork import Fork, note, rebase
 from cairn.rooms.resolution.ranking import MainlineOrder, PowerOrder
 from cairn.rooms.resolution.replay import AFTER_POWER, FIRST, LAST, Replay
 from cairn.rooms.resolution.subgraph import Subgraph
+from cairn.rooms.store.auth_graph import AuthGraph
+from cairn.rooms.store.event_store import EventStore
+from cairn.rooms.store.history import Difference, StateHistory
 
 LARGE = 200
 MAX_SPARE_FORKS = 2

@@ -10,8 +10,8 @@ import heapq
 from collections.abc import Callable, Iterable
 
 from cairn.protocol.names import StateKey
-from cairn.rooms.auth_graph import AuthGraph
 from cairn.rooms.resolution.edges import Citers
+from cairn.rooms.store.auth_graph import AuthGraph
 
 _NEVER = 1 << 62
 

@@ -10,9 +10,9 @@ from collections import OrderedDict
 from dataclasses import dataclass, field, replace
 
 from cairn.accounts.sessions import SESSIONS, Sessions, note_seen
+from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError
 from cairn.services.accounts.tokens import hash_token, user_named_in
-from cairn.services.front import Front
 
 MAX_USERS = 100_000
 SEEN_INTERVAL_S = 3600.0

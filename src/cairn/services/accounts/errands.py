@@ -10,10 +10,10 @@ from cairn.accounts.errands import (
     finish_errand,
     pending_errands,
 )
-from cairn.cluster.topics import key_on_shard
+from cairn.cluster.front import Front, standing
+from cairn.cluster.subscriptions.topics import key_on_shard
 from cairn.protocol.errors import MatrixError
-from cairn.services.front import Front, standing
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 

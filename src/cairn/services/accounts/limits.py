@@ -7,9 +7,9 @@ from typing import ClassVar
 
 from lru import LRU
 
+from cairn.cluster.front import Front
 from cairn.cluster.settings import Section
 from cairn.protocol.errors import retry_later
-from cairn.services.front import Front
 
 MAX_TRACKED = 100_000
 

@@ -1,9 +1,9 @@
 """Tokens with which a user proves who they are to a third party, and which grant nothing else."""
 
 from cairn.accounts.users import read_account
+from cairn.cluster.front import Front
 from cairn.services.accounts.authenticator import unknown_token
 from cairn.services.accounts.seals import Seals
-from cairn.services.front import Front
 
 LIFETIME_S = 3600
 

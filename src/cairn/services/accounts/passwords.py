@@ -6,10 +6,10 @@ from argon2 import PasswordHasher
 from argon2.exceptions import VerificationError
 
 from cairn.accounts.users import read_account
+from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError, invalid_param
 from cairn.services.accounts.limits import WRONG_PASSWORD, Limiter
 from cairn.services.accounts.threads import Threads
-from cairn.services.front import Front
 
 MAX_PASSWORD_LENGTH = 512
 

@@ -4,12 +4,12 @@ import re
 from typing import Any
 
 from cairn.accounts.profiles import MEMBER_FIELDS, read_profile, set_profile_field
+from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
+from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject, decode_object, encode_checked
 from cairn.protocol.errors import MatrixError, invalid_param, not_found
 from cairn.protocol.identifiers import fits_identifier, is_user_id, server_of
-from cairn.services.federation.outside import remote
-from cairn.services.front import Front
 
 MAX_LENGTHS = {"displayname": 256, "avatar_url": 1000, "m.tz": 64}
 """The fields that must be text."""

@@ -3,8 +3,8 @@
 from cairn.accounts.errands import Errand
 from cairn.accounts.lifecycle import LEAVE_ROOMS
 from cairn.accounts.profiles import SPREAD_PROFILE
+from cairn.cluster.front import Front
 from cairn.services.accounts.errands import errand
-from cairn.services.front import Front
 from cairn.services.rooms.membership import leave_everywhere, refresh_profile
 
 

@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Iterable
 from typing import TypeVar
 
-from cairn.cluster.operations import Operation
-from cairn.services.front import Front
+from cairn.cluster.front import Front
+from cairn.cluster.shard.operations import Operation
 
 R = TypeVar("R")
 

@@ -4,9 +4,9 @@ from hashlib import blake2b
 
 from cryptography.fernet import Fernet, InvalidToken
 
+from cairn.cluster.front import Front
+from cairn.federation.signer import Signer
 from cairn.protocol.signing import encode_base64
-from cairn.services.federation.signer import Signer
-from cairn.services.front import Front
 
 
 class Seals:

@@ -8,17 +8,17 @@ from hashlib import blake2b
 import msgspec
 
 from cairn.accounts.to_device import MAX_MESSAGE_BYTES, deliver_messages, is_repeat, remember
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.front import Front
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.federation.inbound.edus import edu_handler
+from cairn.federation.inbound.releasing import is_passing
 from cairn.protocol.canonical import JsonObject, encode_checked
 from cairn.protocol.errors import MatrixError, invalid_param, too_large
 from cairn.protocol.identifiers import fits_identifier, is_user_id, server_of
 from cairn.protocol.signing import encode_base64
 from cairn.rooms.remote.outbound import queue_edu
-from cairn.rooms.remote.releasing import is_passing
 from cairn.services.accounts.authenticator import Requester
-from cairn.services.federation.edus import edu_handler
-from cairn.services.front import Front
 
 EDU_TYPE = "m.direct_to_device"
 MAX_RECIPIENTS = 2000

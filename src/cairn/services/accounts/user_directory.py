@@ -22,8 +22,9 @@ from cairn.accounts.profiles import (
     users_with_word,
     words_in,
 )
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.front import Front
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.identifiers import localpart_of, server_of
 from cairn.protocol.names import JOIN_RULES
@@ -32,7 +33,6 @@ from cairn.rooms.client.summary import setting
 from cairn.rooms.registry import open_room, peek_head, require_room
 from cairn.rooms.room import Room
 from cairn.services.accounts.scatter import scatter
-from cairn.services.front import Front
 
 MAX_RESULTS = 100
 MAX_SCANNED = 2000

@@ -6,9 +6,9 @@ Either call may be cancelled. A shard then finishes what it has begun, and begin
 import asyncio
 from weakref import WeakValueDictionary
 
+from cairn.cluster.front import Front
 from cairn.rooms.compaction.auditing import free_space_now, records_written
 from cairn.rooms.compaction.operations import Compaction, compact_room
-from cairn.services.front import Front
 
 LONGEST_TURN_S = 1.0
 """A large room's cut is mostly a background read, and other rooms need not wait for its end."""

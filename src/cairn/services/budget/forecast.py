@@ -1,8 +1,8 @@
 """Remembering the floor's size, to say when it will reach the budget."""
 
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard, now_ms
-from cairn.cluster.tables import Keep, Records, Retention
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.tables import Keep, Records, Retention
 
 HOME_SHARD = 0
 HOUR_MS, DAY_MS = 3_600_000, 86_400_000

@@ -7,13 +7,13 @@ from collections.abc import Awaitable, Callable
 from humanfriendly import format_size
 
 from cairn.accounts.media.cache import evict_media
-from cairn.cluster.shard import now_ms
+from cairn.cluster.front import Front
+from cairn.cluster.shard.shard import now_ms
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, reclaim_anchors
 from cairn.rooms.compaction.settings import HistorySettings
 from cairn.rooms.compaction.surveying import Ages
 from cairn.services.budget.meter import Meter
 from cairn.services.budget.policy import choose_cut, choose_horizon, share_to_cut
-from cairn.services.front import Front
 
 logger = logging.getLogger(__name__)
 

@@ -3,14 +3,14 @@
 import asyncio
 import logging
 
-from cairn.cluster.directory import PRESSURE_KEY, Pressure
+from cairn.cluster.front import Front, standing
+from cairn.cluster.ownership.directory import PRESSURE_KEY, Pressure
+from cairn.cluster.site import Site
 from cairn.services.budget import forecast
 from cairn.services.budget.freeing import free_anchors, free_space
 from cairn.services.budget.meter import Meter, floor_of
 from cairn.services.budget.policy import ANCHOR_SHARE, Gauge
 from cairn.services.budget.report import budget_report
-from cairn.services.front import Front, standing
-from cairn.services.site import Site
 from cairn.storage.log import Change
 
 logger = logging.getLogger(__name__)

@@ -3,12 +3,12 @@
 import time
 from collections import Counter, deque
 
-from cairn.cluster.allowances import allowances, log_reserve
-from cairn.cluster.reports import gather_reports
+from cairn.cluster.deployment.allowances import allowances, log_reserve
+from cairn.cluster.deployment.reports import gather_reports
+from cairn.cluster.front import Front
+from cairn.cluster.site import Site
 from cairn.rooms.compaction.surveying import Ages, message_ages, stored_layers
 from cairn.services.budget.policy import Gauge
-from cairn.services.front import Front
-from cairn.services.site import Site
 from cairn.storage.vault.placement import spares
 
 GROWTH_WINDOW_S = 5.0

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from cairn.cluster.directory import Pressure
+from cairn.cluster.ownership.directory import Pressure
 from cairn.rooms.compaction.surveying import Ages
 
 # Shares of the space for data. What is above them is kept for repair, merges and snapshots.

@@ -3,13 +3,13 @@
 from humanfriendly import format_size
 from msgspec import Struct
 
-from cairn.cluster.directory import Pressure
+from cairn.cluster.front import Front
+from cairn.cluster.ownership.directory import Pressure
 from cairn.rooms.compaction.retention import RoomRule, list_rules
 from cairn.rooms.compaction.surveying import newest_cut_ms
 from cairn.services.budget import forecast
 from cairn.services.budget.meter import Meter, floor_of
 from cairn.services.budget.policy import FREE_ABOVE
-from cairn.services.front import Front
 
 WARNING_DAYS = 90
 _ADVICE = "Raise the budget with cairn budget set, or lower history.min_age."

@@ -2,21 +2,21 @@
 
 from msgspec import Struct
 
-from cairn.cluster import directory
-from cairn.cluster.blobs import listed_blobs
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.front import Front
+from cairn.cluster.ownership import directory
+from cairn.cluster.shard.blobs import listed_blobs
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.site import Site
 from cairn.federation.client import endpoint
 from cairn.federation.errors import RemoteError
+from cairn.federation.outside import remote
+from cairn.federation.signer import Signer
 from cairn.protocol.signing import verify_json
 from cairn.rooms.compaction.auditing import StateBefore, states_at_cut
 from cairn.rooms.compaction.digest import StateDigest
 from cairn.rooms.compaction.operations import Verification, verify_room
-from cairn.services.federation.outside import remote
-from cairn.services.federation.signer import Signer
-from cairn.services.front import Front
 from cairn.services.history.checkpoints import signed_checkpoints
-from cairn.services.site import Site
 from cairn.storage.log import single
 from cairn.storage.vault import BlobMissing
 

@@ -8,6 +8,9 @@ import orjson
 
 from cairn.accounts.memberships import record_remote
 from cairn.accounts.users import read_account
+from cairn.cluster.front import Front
+from cairn.federation.inbound.verifier import Verifier
+from cairn.federation.signer import Signer
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, bad_json, forbidden, invalid_param
 from cairn.protocol.events import Event, sign_event
@@ -19,9 +22,6 @@ from cairn.rooms.remote.admission import Door
 from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.federation.history import History, stream_object
 from cairn.services.federation.previews import stripped_state
-from cairn.services.federation.signer import Signer
-from cairn.services.federation.verifier import Verifier
-from cairn.services.front import Front
 
 INVITES_FROM_SERVER = Rate(2, 200)
 

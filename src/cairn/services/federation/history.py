@@ -11,8 +11,9 @@ import msgspec
 import orjson
 from lru import LRU
 
-from cairn.cluster.shard import now_ms
-from cairn.federation.shared_work import SharedWork
+from cairn.cluster.front import Front
+from cairn.cluster.shard.shard import now_ms
+from cairn.federation.signer import Signer
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, not_found
 from cairn.protocol.events import Event, load_event
@@ -22,9 +23,8 @@ from cairn.rooms.answers import compacted_answer
 from cairn.rooms.model import StateVersion, Unknown
 from cairn.rooms.remote import reading
 from cairn.rooms.remote.reading import PAGE_EVENTS, Body, Reading
+from cairn.runtime.shared_work import SharedWork
 from cairn.services.federation.read_line import ReadLine
-from cairn.services.federation.signer import Signer
-from cairn.services.front import Front
 
 T = TypeVar("T")
 

@@ -11,11 +11,21 @@ from typing import Any
 import msgspec
 
 from cairn.accounts.memberships import membership_in, record_remote, reject_remote
-from cairn.cluster.shard import now_ms
-from cairn.cluster.tasks import Tasks
+from cairn.cluster.front import Front
+from cairn.cluster.shard.shard import now_ms
 from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, RemoteError, Unreachable
-from cairn.federation.shared_work import SharedWork
+from cairn.federation.inbound import joining
+from cairn.federation.inbound.large_answers import (
+    StateAnswer,
+    fetch_state,
+    proves_version,
+    store_state,
+)
+from cairn.federation.inbound.left_out import keep_unimported
+from cairn.federation.inbound.verifier import Verifier
+from cairn.federation.outside import remote
+from cairn.federation.signer import Signer
 from cairn.protocol.building import finish_event
 from cairn.protocol.canonical import JsonObject, decode_json, decode_object
 from cairn.protocol.errors import MatrixError, not_found
@@ -25,21 +35,11 @@ from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
 from cairn.protocol.signing import signatures_by
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion, room_version
-from cairn.rooms.remote import joining
 from cairn.rooms.remote.admission import complete_invite, prepare_invite
 from cairn.rooms.remote.intents import LIFE_MS, end_join, intend, intend_join
-from cairn.services.federation.large_answers import (
-    StateAnswer,
-    fetch_state,
-    proves_version,
-    store_state,
-)
-from cairn.services.federation.left_out import keep_unimported
-from cairn.services.federation.outside import remote
+from cairn.runtime.shared_work import SharedWork
+from cairn.runtime.tasks import Tasks
 from cairn.services.federation.previews import stripped_state
-from cairn.services.federation.signer import Signer
-from cairn.services.federation.verifier import Verifier
-from cairn.services.front import Front
 
 logger = logging.getLogger(__name__)
 

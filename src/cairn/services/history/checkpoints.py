@@ -1,13 +1,13 @@
 """Checkpoints, and the state that each one digests, for members and for peers."""
 
+from cairn.cluster.front import Front
+from cairn.federation.signer import Signer
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.names import StateKey
 from cairn.protocol.numbers import parse_count
 from cairn.rooms.compaction.auditing import require_present
 from cairn.rooms.compaction.operations import MAX_ROWS, checkpoint_state, list_checkpoints
-from cairn.services.federation.signer import Signer
-from cairn.services.front import Front
 
 NAMESPACE = "coop.kettleworth.compaction"
 

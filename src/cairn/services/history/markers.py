@@ -2,12 +2,12 @@
 
 from hashlib import sha256
 
+from cairn.cluster.front import Front
+from cairn.federation.signer import Signer
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, not_found
 from cairn.rooms.answers import compacted_answer
 from cairn.rooms.model import Checkpoint, Compacted, Gap, Unknown
-from cairn.services.federation.signer import Signer
-from cairn.services.front import Front
 
 GAPS_KEY = "coop.kettleworth.gaps"
 NOTICE_KEY = "coop.kettleworth.gap"

@@ -6,7 +6,9 @@ import logging
 from msgspec import Raw
 from msgspec.structs import replace
 
-from cairn.cluster.shard import now_ms
+from cairn.cluster.front import Front
+from cairn.cluster.shard.shard import now_ms
+from cairn.federation.inbound.backfill import backfill
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, not_found
 from cairn.rooms.client.cursors import cursor_token, position_token
@@ -15,8 +17,6 @@ from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.pages import Chunk, Walk, read_context, read_event, read_messages
 from cairn.rooms.model import Gap, Unknown
-from cairn.services.federation.backfill import backfill
-from cairn.services.front import Front
 from cairn.services.history import markers
 from cairn.services.sync.tokens import PREFIX, parse_token
 

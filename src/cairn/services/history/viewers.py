@@ -4,11 +4,11 @@ import asyncio
 
 from cairn.accounts.account_data import GLOBAL, read_account_data
 from cairn.accounts.memberships import membership_in
+from cairn.cluster.front import Front
 from cairn.protocol.canonical import decode_object
 from cairn.rooms.client.default_rules import PUSH_RULES
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.sight import not_in_room
-from cairn.services.front import Front
 
 
 async def read_ignored(front: Front, user_id: str) -> frozenset[str]:

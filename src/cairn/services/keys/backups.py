@@ -6,10 +6,10 @@ from typing import Annotated
 import msgspec
 
 from cairn.accounts.backups import Backup, RoomKey, add_room_keys, room_keys_page
+from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject, encode_checked
 from cairn.protocol.errors import invalid_param, too_large
 from cairn.protocol.identifiers import fits_identifier
-from cairn.services.front import Front
 
 MAX_KEY_BYTES = 16 << 10
 KEYS_PER_CALL = 100

@@ -7,9 +7,9 @@ import msgspec
 
 from cairn.accounts.one_time_keys import claim_keys
 from cairn.accounts.sessions import MAX_DEVICES
+from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import too_large
-from cairn.services.front import Front
 from cairn.services.keys.peers import ask_peers, by_server
 
 Claims = dict[str, dict[str, str]]

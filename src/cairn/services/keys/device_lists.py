@@ -16,16 +16,16 @@ from cairn.accounts.device_lists import (
 from cairn.accounts.errands import Errand, add_errand, finish_errand
 from cairn.accounts.memberships import memberships_of, rooms_of
 from cairn.accounts.sessions import list_devices
-from cairn.cluster.operations import operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.front import Front
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.federation.inbound.edus import edu_handler
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import is_user_id, server_of
 from cairn.rooms.remote.outbound import queue_edu
 from cairn.rooms.remote.servers import joined_servers
 from cairn.services.accounts.errands import errand
 from cairn.services.accounts.scatter import scatter
-from cairn.services.federation.edus import edu_handler
-from cairn.services.front import Front
 
 ANNOUNCE_KEYS = "announce keys"
 

@@ -5,13 +5,13 @@ from collections import defaultdict
 from collections.abc import Mapping
 from typing import TypeVar
 
+from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, RemoteError
+from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param, too_large
 from cairn.protocol.identifiers import is_user_id, server_of
-from cairn.services.federation.outside import remote
-from cairn.services.front import Front
 
 T = TypeVar("T")
 

@@ -12,10 +12,10 @@ from msgspec import Raw
 from cairn.accounts.cross_signing import MASTER, SELF_SIGNING, USER_SIGNING, trusted_keys
 from cairn.accounts.device_keys import DeviceSettings
 from cairn.accounts.key_queries import PublishedKeys, published_keys
+from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.signing import signatures_by, signed_bytes, with_signature
 from cairn.services.accounts.scatter import scatter
-from cairn.services.front import Front
 from cairn.services.keys.peers import ask_peers, by_server
 
 Wanted = dict[str, list[str]]

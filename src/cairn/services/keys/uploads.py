@@ -7,11 +7,11 @@ import msgspec
 from cairn.accounts.cross_signing import set_signing_keys, sign_own_key, sign_user
 from cairn.accounts.device_keys import MAX_KEY_BYTES, MAX_SIGNED_KEY_BYTES, upload_keys
 from cairn.accounts.one_time_keys import MAX_KEYS
+from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject, encode_canonical, encode_checked
 from cairn.protocol.errors import MatrixError, bad_json, invalid_param, not_found, too_large
 from cairn.protocol.identifiers import fits_identifier
 from cairn.services.accounts.authenticator import Requester
-from cairn.services.front import Front
 from cairn.services.keys.peers import DEFAULT_TIMEOUT_MS
 from cairn.services.keys.queries import query_keys
 

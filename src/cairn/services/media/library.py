@@ -5,11 +5,11 @@ import time
 
 from cairn.accounts.media.files import ORIGINAL, Absent, File, find_file
 from cairn.accounts.media.settings import MediaSettings
-from cairn.federation.shared_work import SharedWork
+from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError, not_found
+from cairn.runtime.shared_work import SharedWork
 from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.accounts.threads import Threads
-from cairn.services.front import Front
 from cairn.services.media.names import Medium
 from cairn.services.media.remote import fetch
 from cairn.services.media.thumbnails import Shape, make_thumbnail, not_an_image

@@ -8,9 +8,9 @@ import re
 import secrets
 from dataclasses import dataclass
 
+from cairn.cluster.front import Front
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.identifiers import is_server_name
-from cairn.services.front import Front
 
 _MEDIA_ID = re.compile(r"[A-Za-z0-9_-]{1,255}")
 _SHARD_PREFIX = re.compile(r"[0-9a-f]{2}")

@@ -9,14 +9,14 @@ from lru import LRU
 from yarl import URL
 
 from cairn.accounts.media.files import ORIGINAL, File
+from cairn.cluster.front import Front
 from cairn.federation.errors import Unreachable
-from cairn.federation.shared_work import SharedWork
+from cairn.federation.outside import web
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, invalid_param, retry_later
+from cairn.runtime.shared_work import SharedWork
 from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.accounts.threads import Threads
-from cairn.services.federation.outside import web
-from cairn.services.front import Front
 from cairn.services.media.names import new_medium
 from cairn.services.media.open_graph import properties_of
 from cairn.services.media.thumbnails import identify

@@ -11,11 +11,11 @@ from aiohttp.multipart import content_disposition_filename, parse_content_dispos
 from multidict import CIMultiDictProxy
 
 from cairn.accounts.media.files import ORIGINAL, File
+from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, Unreachable
+from cairn.federation.outside import remote, web
 from cairn.protocol.errors import MatrixError, not_found
-from cairn.services.federation.outside import remote, web
-from cairn.services.front import Front
 from cairn.services.media.names import Medium
 from cairn.services.media.transfer import described, store
 

@@ -8,10 +8,10 @@ from typing import cast
 from cairn.accounts.media.files import File
 from cairn.accounts.media.settings import MediaSettings
 from cairn.accounts.media.writing import Draft, abandon_draft, write_chunk
+from cairn.cluster.front import Front
+from cairn.cluster.site import Site
 from cairn.protocol.errors import too_large
-from cairn.services.front import Front
 from cairn.services.media.names import Medium
-from cairn.services.site import Site
 
 CHUNK_BYTES = 2 << 20
 UNKNOWN_TYPE = "application/octet-stream"

@@ -6,12 +6,12 @@ from dataclasses import dataclass
 
 import msgspec
 
+from cairn.cluster.front import Front
+from cairn.federation.outside import web
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.push_rules import Actions, tweaks_of
 from cairn.rooms.client.unread import Notification
-from cairn.services.federation.outside import web
-from cairn.services.front import Front
 from cairn.services.push.pushers import Pusher, read_pushers, remove_pusher
 
 logger = logging.getLogger(__name__)

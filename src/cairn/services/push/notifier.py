@@ -9,7 +9,8 @@ import logging
 import time
 
 from cairn.accounts.memberships import Membership, all_memberships
-from cairn.cluster.topics import key_on_shard
+from cairn.cluster.front import Front, standing
+from cairn.cluster.subscriptions.topics import key_on_shard
 from cairn.protocol.canonical import decode_json
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.catch_up import current_position
@@ -17,14 +18,13 @@ from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import View
 from cairn.rooms.client.push_rules import SILENT, Actions, Occasion, level_of, rules_of
 from cairn.rooms.client.unread import read_notifications
-from cairn.services.front import Front, standing
+from cairn.runtime.errors import Unavailable
 from cairn.services.push import gateway
 from cairn.services.push.pushers import PUSHED_USERS, read_progress, save_progress
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.rooms import Harvest, RoomReader, Scope
 from cairn.services.sync.tokens import Token, parse_token
 from cairn.services.sync.watcher import Watcher
-from cairn.storage.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 

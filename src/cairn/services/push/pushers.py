@@ -3,11 +3,11 @@
 import msgspec
 
 from cairn.accounts.devices import ON_REMOVAL
-from cairn.cluster.operations import command, operation
-from cairn.cluster.outbox import post
-from cairn.cluster.shard import Shard
-from cairn.cluster.tables import Keep, Records, Retention, parts_of
-from cairn.cluster.topics import Topic, key_on_shard
+from cairn.cluster.shard.operations import command, operation, postable
+from cairn.cluster.shard.outbox import post
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.subscriptions.topics import Topic, key_on_shard
 from cairn.protocol.errors import too_large
 
 MAX_PUSHERS = 20
@@ -54,6 +54,7 @@ def add_pusher(shard: Shard, user_id: str, pusher: Pusher, progress: str) -> Non
     _store(shard, user_id, [*others, pusher])
 
 
+@postable("services.push.pushers.remove_pusher")
 @command
 def remove_pusher(shard: Shard, user_id: str, app_id: str, pushkey: str) -> None:
     pushers = read_pushers(shard, user_id)
@@ -70,6 +71,7 @@ def claim_pushkey(shard: Shard, pushkey: str, app_id: str, user_id: str, is_shar
         post(shard, remove_pusher, other, app_id, pushkey)
 
 
+@postable("services.push.pushers.release_pushkey")
 @operation
 def release_pushkey(shard: Shard, pushkey: str, app_id: str, user_id: str) -> None:
     if others := [user for user in OWNERS.get(shard, pushkey, app_id) or [] if user != user_id]:

@@ -5,8 +5,8 @@ from typing import Annotated
 import msgspec
 
 from cairn.accounts.account_data import GLOBAL, read_account_data, write_account_data
-from cairn.cluster.operations import command, operation
-from cairn.cluster.shard import Shard
+from cairn.cluster.shard.operations import command, operation
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject, decode_object, encode_checked
 from cairn.protocol.errors import MatrixError, bad_json, invalid_param, not_found, too_large
 from cairn.rooms.client.default_rules import KINDS, MASTER, PUSH_RULES, RuleSet

@@ -4,8 +4,10 @@ from typing import Any
 
 from msgspec import Struct
 
+from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import RemoteError
+from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError, forbidden, invalid_param, not_found
 from cairn.protocol.identifiers import is_room_alias, server_of
@@ -14,8 +16,6 @@ from cairn.rooms.actions.aliases import Alias
 from cairn.rooms.actions.founding import CANONICAL_ALIAS
 from cairn.rooms.actions.sending import state_content
 from cairn.services.accounts.authenticator import Requester
-from cairn.services.federation.outside import remote
-from cairn.services.front import Front
 
 MAX_NEW_CANONICAL_ALIASES = 100
 

@@ -3,8 +3,10 @@
 import msgspec
 from msgspec import Struct
 
+from cairn.cluster.front import Front
 from cairn.cluster.settings import Section
 from cairn.federation.client import endpoint
+from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden, invalid_param, not_found
 from cairn.protocol.numbers import parse_count
@@ -12,8 +14,6 @@ from cairn.rooms.actions.aliases import standing_in
 from cairn.rooms.actions.listings import Search, rank_published, set_published, summarise_published
 from cairn.services.accounts.authenticator import Requester
 from cairn.services.accounts.scatter import scatter
-from cairn.services.federation.outside import remote
-from cairn.services.front import Front
 
 MAX_PAGE = 500
 

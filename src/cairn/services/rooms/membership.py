@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from cairn.accounts.memberships import PENDING, membership_in, rooms_of
 from cairn.accounts.users import read_account
+from cairn.cluster.front import Front
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, encode_checked
 from cairn.protocol.errors import MatrixError, bad_json, forbidden, invalid_param, not_found
@@ -14,7 +15,6 @@ from cairn.rooms.actions import members
 from cairn.rooms.actions.members import Elsewhere, NeedsRooms
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.federation import membership as handshakes
-from cairn.services.front import Front
 from cairn.services.keys.device_lists import introduce_devices
 
 logger = logging.getLogger(__name__)

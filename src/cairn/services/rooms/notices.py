@@ -2,12 +2,12 @@
 
 from cairn.accounts.account_data import write_tag
 from cairn.accounts.users import read_account
+from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject, encode_checked
 from cairn.protocol.errors import not_found
 from cairn.rooms.actions.aliases import standing_in
 from cairn.rooms.actions.notices import adopt_notice_room, notice_room, notices_user
 from cairn.rooms.actions.sending import send_message
-from cairn.services.front import Front
 from cairn.services.rooms.creation import NewRoom, create_room
 from cairn.services.rooms.membership import change_membership
 

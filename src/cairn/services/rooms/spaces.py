@@ -9,14 +9,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from cairn.accounts.memberships import is_in_any
+from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import RemoteError
+from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden, not_found
 from cairn.protocol.identifiers import is_room_id, is_server_name
 from cairn.rooms.actions.summaries import Summary, describe_room
-from cairn.services.federation.outside import remote
-from cairn.services.front import Front
 
 MAX_ROOMS_WALKED = 5000
 MAX_CHILDREN_FOR_PEER = 50

@@ -1,5 +1,6 @@
 """Replacing a room with one of another version."""
 
+from cairn.cluster.front import Front
 from cairn.protocol import names
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject, decode_object, encode_canonical
 from cairn.protocol.identifiers import is_user_id
@@ -8,7 +9,6 @@ from cairn.rooms.actions import founding
 from cairn.rooms.actions.aliases import Alias, aliases_of, read_alias, swap_alias
 from cairn.rooms.actions.founding import Legacy, Setting
 from cairn.rooms.actions.listings import is_published, set_published
-from cairn.services.front import Front
 from cairn.services.rooms.creation import start_room
 
 _TABLES = ("events", "notifications", "users")

@@ -6,11 +6,11 @@ from dataclasses import dataclass, field
 
 from cairn.accounts.changes import account_changes
 from cairn.accounts.memberships import Membership, all_memberships
+from cairn.cluster.front import Front
 from cairn.rooms.client.companions import shared_rooms_of
 from cairn.rooms.client.key_changes import rooms_since, tracked_changes
 from cairn.rooms.client.news import News
 from cairn.services.accounts.scatter import scatter
-from cairn.services.front import Front
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.tokens import ACCOUNT_STREAM, Token
 

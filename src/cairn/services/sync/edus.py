@@ -7,15 +7,15 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from cairn.cluster.operations import Operation
-from cairn.cluster.shard import now_ms
+from cairn.cluster.front import Front
+from cairn.cluster.shard.operations import Operation
+from cairn.cluster.shard.shard import now_ms
+from cairn.federation.inbound.edus import edu_handler
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject
 from cairn.protocol.identifiers import is_room_id, is_user_of
 from cairn.rooms.client.presence import MAX_STATUS_CHARS, PresenceSettings, receive_presence
 from cairn.rooms.client.typists import receive_typing
 from cairn.rooms.client.updates import Presence
-from cairn.services.federation.edus import edu_handler
-from cairn.services.front import Front
 
 GATHER_S = 0.2
 MAX_UNDER_WAY = 2000

@@ -15,15 +15,15 @@ from dataclasses import replace
 
 from lru import LRU
 
-from cairn.cluster.connection import pack
-from cairn.cluster.roster import NodeEntry
-from cairn.cluster.rpc import Dialer, remote
-from cairn.services.front import Front
-from cairn.services.site import Site
+from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.front import Front
+from cairn.cluster.site import Site
+from cairn.net.rpc.connection import pack
+from cairn.net.rpc.peers import Dialer, remote
+from cairn.runtime.errors import Unavailable
 from cairn.services.sync.reply import next_batch_in
 from cairn.services.sync.sessions import SyncRequest, Syncs, mark_of
 from cairn.services.sync.tokens import ISSUER, parse_token
-from cairn.storage.errors import Unavailable
 
 LAST_PORT, MAX_HOSTS = 99, 26
 """A node's fronts listen downwards from its last internal port, above the shard workers'."""

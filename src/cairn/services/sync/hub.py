@@ -7,12 +7,12 @@ from typing import TYPE_CHECKING
 
 from cairn.accounts.memberships import ROOMS_OF_USER, Membership
 from cairn.accounts.stream import ACCOUNT, EVERY_DEVICE, Announcement
-from cairn.cluster.connection import NOTHING
-from cairn.cluster.topics import FRONT_LEASE_S, RENEW
+from cairn.cluster.front import Front
+from cairn.cluster.site import Site
+from cairn.cluster.subscriptions.topics import FRONT_LEASE_S, RENEW
+from cairn.net.rpc.connection import NOTHING
 from cairn.rooms.client.updates import ROOM, Line, Update
-from cairn.services.front import Front
 from cairn.services.history.viewers import read_preferences
-from cairn.services.site import Site
 from cairn.services.sync.pacer import Pacer, SyncSettings
 from cairn.services.sync.tail import UNKNOWN, Tail
 

@@ -10,7 +10,7 @@ from collections import deque
 from typing import ClassVar
 
 from cairn.cluster.settings import Seconds, Section
-from cairn.services.credit import Credit
+from cairn.runtime.token_bucket import Credit
 
 TICK_S = 0.02
 MOST_IN_A_TURN = 32

@@ -4,6 +4,7 @@ import time
 
 import msgspec
 
+from cairn.cluster.front import Front
 from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.presence import (
     OFFLINE,
@@ -13,7 +14,6 @@ from cairn.rooms.client.presence import (
     presence_content,
 )
 from cairn.rooms.client.updates import Presence
-from cairn.services.front import Front
 
 LINGER_S = 2.0
 """Presence alone ends a long-poll only after this long. It usually leaves with other news."""

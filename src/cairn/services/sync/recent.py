@@ -8,6 +8,7 @@ import re
 
 from msgspec import Raw
 
+from cairn.cluster.front import Front
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject
 from cairn.rooms.client.cursors import position_token
@@ -15,7 +16,6 @@ from cairn.rooms.client.filters import EVERYTHING
 from cairn.rooms.client.pages import Walk
 from cairn.rooms.client.rendering import with_room_id, with_transaction_id
 from cairn.rooms.client.updates import Correction, Line
-from cairn.services.front import Front
 from cairn.services.history.timeline import room_token
 from cairn.services.sync.hub import Hub, Reader
 

@@ -4,13 +4,13 @@ import msgspec
 from msgspec import Raw
 
 from cairn.accounts.memberships import Membership
+from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
 from cairn.rooms.client.filters import EventFilter, Filter
 from cairn.rooms.client.news import News, Unread
 from cairn.rooms.client.receipts import receipt_content
 from cairn.rooms.client.summary import heroes_for
 from cairn.rooms.client.updates import MAIN_THREAD, Presence, Summary
-from cairn.services.front import Front
 from cairn.services.history.markers import compacted_key
 from cairn.services.sync.device_lists import DeviceLists
 from cairn.services.sync.tail import Excerpt

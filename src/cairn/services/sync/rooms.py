@@ -14,11 +14,11 @@ from cairn.cluster.client import CALL_PATIENCE_S
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.catch_up import Answer, Question, Want, catch_up
 from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
+from cairn.runtime.errors import Unavailable
 from cairn.services.sync.counting import catch_up_count
 from cairn.services.sync.tail import Excerpt, Tail
 from cairn.services.sync.tokens import Token
 from cairn.services.sync.watcher import Watcher
-from cairn.storage.errors import Unavailable
 
 GRACE_S = 0.25
 """How long a long-poll that has other news waits for a shard."""

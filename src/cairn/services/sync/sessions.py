@@ -8,10 +8,10 @@ from lru import LRU
 from xxhash import xxh32_intdigest
 
 from cairn.accounts.filters import read_filter
+from cairn.cluster.front import Front
 from cairn.protocol.errors import invalid_param
 from cairn.rooms.client.filters import Filter, parse_filter
 from cairn.rooms.client.news import QUIET, View
-from cairn.services.front import Front
 from cairn.services.sync.account import AccountStream
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.presence import LINGER_S, Attendance

@@ -6,7 +6,7 @@ from collections import OrderedDict
 from collections.abc import Hashable
 from typing import Generic, Protocol, TypeVar
 
-from cairn.services.front import Front
+from cairn.cluster.front import Front
 
 IDLE_S = 120.0
 MAX_RESTING = 100_000

@@ -25,7 +25,7 @@ from cairn.rooms.client.updates import (
     Typing,
     Update,
 )
-from cairn.rooms.head import Card
+from cairn.rooms.store.head import Card
 
 if TYPE_CHECKING:
     from cairn.services.sync.watcher import Watcher

@@ -6,7 +6,8 @@ import shutil
 from contextlib import suppress
 from pathlib import Path
 
-from cairn.storage.errors import EngineCorrupt, Unavailable
+from cairn.runtime.errors import Unavailable
+from cairn.storage.errors import EngineCorrupt
 
 _STAMP = "format"
 

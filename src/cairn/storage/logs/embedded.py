@@ -11,8 +11,9 @@ from typing import Any, TypeVar
 
 import apsw
 
+from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Row
-from cairn.storage.errors import Unavailable, UnknownFormat
+from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
 from cairn.storage.log import Change, Span
 from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit

@@ -14,8 +14,8 @@ from typing import Any
 import grpc
 from aetcd import rpc
 
+from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Row
-from cairn.storage.errors import Unavailable
 from cairn.storage.log import Change, Span
 from cairn.storage.logs.etcd_requests import commit_request, read_request
 from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit

@@ -6,8 +6,8 @@ from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Row
-from cairn.storage.errors import Unavailable
 from cairn.storage.log import MAX_COMMIT_OPERATIONS, Change, Log, Span
 from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
 

@@ -15,7 +15,7 @@ from typing import TypeVar, TypeVarTuple
 
 from lru import LRU
 
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from cairn.storage.files import sync_directory
 from cairn.storage.vault import fragment_format
 from cairn.storage.vault.fragment import Fragment, Stripe, checked_part, split_name

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 from lru import LRU
 
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import BlobMissing
 from cairn.storage.vault.fragment import Fragment, Holdings
 from cairn.storage.vault.peers import Peers

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from lru import LRU
 from xxhash import xxh3_64_intdigest
 
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import BlobMissing, coding
 from cairn.storage.vault.fragment import Fragment, Holdings, Stripe
 from cairn.storage.vault.peers import Peers

@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from cairn.storage.vault.fragment import FragmentStore, checked_part, split_name
 from cairn.storage.vault.mender import Mender
 from cairn.storage.vault.peers import NodeList, Peers

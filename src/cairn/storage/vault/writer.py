@@ -4,7 +4,7 @@ import asyncio
 
 from xxhash import xxh3_64_intdigest
 
-from cairn.storage.errors import Unavailable
+from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import coding
 from cairn.storage.vault.fragment import Fragment, Holdings, Stripe
 from cairn.storage.vault.peers import Peers

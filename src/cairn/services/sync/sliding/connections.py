@@ -11,12 +11,12 @@ from dataclasses import dataclass
 
 import msgspec
 
+from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.news import QUIET, View
 from cairn.rooms.client.state_pages import space_children
 from cairn.rooms.client.windows import Window, load_window, store_window
-from cairn.services.front import Front
 from cairn.services.sync.device_lists import DeviceLists
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.rooms import GRACE_S, Harvest, RoomReader, Scope

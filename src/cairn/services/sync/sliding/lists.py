@@ -9,7 +9,7 @@ from cairn.protocol import names
 from cairn.protocol.canonical import decode_json
 from cairn.rooms.client.cards import ENCRYPTION_KEY
 from cairn.rooms.client.news import View
-from cairn.rooms.head import Card
+from cairn.rooms.store.head import Card
 from cairn.services.sync.hub import Reader
 from cairn.services.sync.sliding.request import Body, Config, ListFilters, view_for
 

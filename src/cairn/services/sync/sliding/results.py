@@ -3,12 +3,12 @@
 from msgspec import Raw
 
 from cairn.accounts.memberships import PENDING, Membership
+from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
 from cairn.rooms.client.news import News
 from cairn.rooms.client.receipts import receipt_content
 from cairn.rooms.client.summary import heroes_for
 from cairn.rooms.client.updates import Summary
-from cairn.services.front import Front
 from cairn.services.history.markers import compacted_key
 from cairn.services.sync.sliding.request import Extensions
 

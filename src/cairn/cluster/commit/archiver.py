@@ -1,0 +1,196 @@
+"""Moves an owned shard's records from the log to the vault, and tends the shard's blobs.
+
+A record leaves the log in the same fenced commit that lists the segment holding it.
+"""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from msgspec.structs import replace
+
+from cairn.cluster.commit.committer import Holding
+from cairn.cluster.commit.records import LargeRecord, encode_segment
+from cairn.cluster.commit.replica import RECORDS_PER_READ
+from cairn.cluster.ownership import directory
+from cairn.cluster.ownership.directory import Manifest, Segment
+from cairn.cluster.shard.blobs import Condemned, Staging, epoch_of, folder_of, listed_blobs
+from cairn.cluster.shard.shard import now_ms
+from cairn.cluster.shard.timetable import Timetable
+from cairn.runtime.errors import Unavailable
+from cairn.storage.log import Change, Log, read_key
+
+TICK_S = 0.5
+STANDBY_GRACE_TICKS = 3
+"""Records stay in the log this long, so that the standby seldom has to read the vault."""
+SEGMENT_MAX_AGE_S = 60.0
+SEGMENT_MAX_RECORDS = 1024
+"""Deleting records holds up every other commit, for a time that follows their number."""
+MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES = 32 << 10, 2 << 20
+LOG_SHARE_OF_BUDGET = 1 / 2000
+"""For one copy of all shards' untrimmed records. Every storage node keeps a few copies."""
+MAX_SEGMENTS = 256
+SPARE_SHARE_OF_BUDGET = 1 / 500
+"""For segments that are kept only to put off a snapshot."""
+SNAPSHOT_BLOB_BYTES = 2 << 20
+SNAPSHOT_MAX_AGE_MS = 24 * 3600 * 1000
+"""Deleted and overwritten rows linger in segments for no longer than this."""
+PINNED_GROWTH, MIN_PINNED_BYTES = 3, 16 << 20
+"""A pin is ignored once the segments outgrow both this multiple of the snapshot and this size."""
+UPKEEP_INTERVAL_S = 10.0
+
+
+class Archiver:
+    def __init__(self, holding: Holding, log: Log, manifest: bytes | None) -> None:
+        self.manifest = directory.decode(manifest, type=Manifest) if manifest else Manifest()
+        self._holding = holding
+        self._shard = holding.shard
+        self._vault = holding.shard.host.vault
+        self._log = log
+        self._stored_manifest = manifest
+        self._manifest_lock = asyncio.Lock()
+        self._recent_heads = deque([holding.sequence], STANDBY_GRACE_TICKS + 1)
+        self._segment_due = 0.0
+
+    def start(self) -> None:
+        timetable, condemned = self._shard.local(Timetable), self._shard.local(Condemned)
+        timetable.add(self._trim_if_due, TICK_S, self._has_untrimmed)
+        timetable.add(
+            self._snapshot_if_due, TICK_S, lambda: bool(condemned.names) or self._is_snapshot_due()
+        )
+        timetable.add(self._sweep_and_mend, UPKEEP_INTERVAL_S)
+
+    def _has_untrimmed(self) -> bool:
+        return self._holding.sequence > self.manifest.trimmed
+
+    async def _trim_if_due(self) -> None:
+        host, holding = self._shard.host, self._holding
+        self._recent_heads.append(holding.sequence)
+        share = int(host.budget_bytes * LOG_SHARE_OF_BUDGET) // host.shard_count
+        is_due = (
+            holding.logged_bytes > min(max(share, MIN_SEGMENT_BYTES), MAX_SEGMENT_BYTES)
+            or holding.sequence - self.manifest.trimmed > SEGMENT_MAX_RECORDS
+            or time.monotonic() > self._segment_due
+            or self.manifest.trimmed < self.manifest.snapshot_sequence
+            or self._log.is_crowded()
+        )
+        if is_due:
+            through = holding.sequence if self._log.is_crowded() else self._recent_heads[0]
+            while self.manifest.trimmed < through:
+                await self._trim(through)
+            self._segment_due = time.monotonic() + SEGMENT_MAX_AGE_S
+
+    async def _trim(self, through: int) -> None:
+        index, first = self._shard.index, self.manifest.trimmed + 1
+        records: list[bytes] = []
+        size = 0
+        while size < 2 * MAX_SEGMENT_BYTES and (left := through - first + 1 - len(records)):
+            after = first + len(records) - 1
+            span = directory.records_after(index, after, min(left, RECORDS_PER_READ))
+            (rows,) = await self._log.read([span])
+            if not rows or directory.sequence_of(rows[0][0]) != after + 1:
+                raise Unavailable("A newer owner has trimmed the log")
+            records += [record for _, record in rows]
+            size += sum(len(record) for _, record in rows)
+        last = first + len(records) - 1
+        with self._staged() as names:
+            segments = []
+            if last > self.manifest.snapshot_sequence:
+                await self._put(names, encode_segment(records))
+                segments.append(Segment(names[0], first, last, size))
+            async with self._manifest_lock:
+                # A snapshot may have overtaken this segment. Listing it then would leave a hole.
+                covered = self.manifest.snapshot_sequence
+                segments = [s for s in self.manifest.segments + segments if s.last > covered]
+                await self._publish(replace(self.manifest, segments=segments, trimmed=last))
+        self._holding.logged_bytes = max(0, self._holding.logged_bytes - size)
+
+    async def _snapshot_if_due(self) -> None:
+        condemned = self._shard.local(Condemned)
+        if condemned.names:
+            names, condemned.names = condemned.names, []
+            await self._vault.delete(names)
+        if self._is_snapshot_due() and not await self._is_pinned():
+            self._shard.wants_snapshot = False
+            await self._snapshot()
+
+    def _is_snapshot_due(self) -> bool:
+        """When the segments outgrow the snapshot, or later where disk is plentiful."""
+        host, manifest = self._shard.host, self.manifest
+        affordable = int(host.budget_bytes * SPARE_SHARE_OF_BUDGET) // host.shard_count
+        spare = min(manifest.snapshot_bytes + MAX_SEGMENT_BYTES, affordable)
+        return self._holding.sequence > manifest.snapshot_sequence and (
+            self._shard.wants_snapshot
+            or manifest.segment_bytes() > manifest.snapshot_bytes + spare
+            or len(manifest.segments) > MAX_SEGMENTS
+            or now_ms() - manifest.snapshot_ms > SNAPSHOT_MAX_AGE_MS
+        )
+
+    async def _is_pinned(self) -> bool:
+        """A new snapshot would make a cluster that is copying the present one start again."""
+        most = max(PINNED_GROWTH * self.manifest.snapshot_bytes, MIN_PINNED_BYTES)
+        if self.manifest.segment_bytes() > most:
+            return False
+        return int(await read_key(self._log, directory.pin_key(self._shard.index)) or 0) > now_ms()
+
+    async def _snapshot(self) -> None:
+        sequence, digest, stored = self._holding.sequence, self._holding.replica.digest, 0
+        with self._staged() as names:
+            record = LargeRecord()
+            async for page in self._holding.replica.pages():
+                record.add(page)
+                if record.size > SNAPSHOT_BLOB_BYTES:
+                    stored += await self._put(names, await record.finish())
+                    record = LargeRecord()
+            if record.size:
+                stored += await self._put(names, await record.finish())
+            async with self._manifest_lock:
+                later = [segment for segment in self.manifest.segments if segment.last > sequence]
+                await self._publish(
+                    Manifest(
+                        names, sequence, stored, now_ms(), later, self.manifest.trimmed, digest
+                    )
+                )
+
+    async def _publish(self, manifest: Manifest) -> None:
+        index, value = self._shard.index, directory.encode(manifest)
+        key = directory.manifest_key(index)
+        trimmed = (
+            directory.record_key(index, self.manifest.trimmed),
+            directory.record_key(index, manifest.trimmed + 1),
+        )
+        guards = [(directory.tenure_key(index), self._holding.tenure), (key, self._stored_manifest)]
+        change = Change(guards, [(key, value)], [trimmed])
+        if not await directory.commit_for_certain(self._log, change):
+            deposed = Unavailable("The shard has a new owner")
+            self._shard.host.give_up(self._shard, deposed)
+            raise deposed
+        self._shard.local(Condemned).names += self.manifest.blobs() - manifest.blobs()
+        self.manifest, self._stored_manifest = manifest, value
+
+    @contextmanager
+    def _staged(self) -> Iterator[list[str]]:
+        names: list[str] = []
+        try:
+            yield names
+        finally:
+            self._shard.local(Staging).names.difference_update(names)
+
+    async def _put(self, names: list[str], data: bytes) -> int:
+        names.append(self._shard.local(Staging).reserve())
+        await self._vault.put(names[-1], data)
+        return len(data)
+
+    async def _sweep_and_mend(self) -> None:
+        shard, folder = self._shard, folder_of(self._shard.index)
+        stored = await self._vault.names(folder)
+        # Noted before the catalogue is read, so that a blob published meanwhile is in one of them.
+        protected = shard.local(Staging).names | self.manifest.blobs()
+        listed = (await shard.run(lambda: listed_blobs(shard))).keys()
+        unlisted = stored - protected - listed
+        if garbage := [name for name in unlisted if epoch_of(name) <= shard.epoch]:
+            await self._vault.delete(garbage)
+        if live := sorted(self.manifest.blobs() | listed):
+            await self._vault.mend(folder, live)

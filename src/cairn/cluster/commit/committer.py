@@ -1,0 +1,272 @@
+"""Commits what all of a worker's shards have written, in one log transaction for each round.
+
+As a rule a round starts when the last has landed. A pressing caller does not wait for that. A batch
+may then be sent before the one that it was built on has landed, but it is guarded by the head that
+this one writes. So the log takes a shard's batches in order or not at all, and rounds are settled
+here in the order in which they started.
+"""
+
+import asyncio
+import time
+from collections import deque
+from dataclasses import dataclass, field
+from math import inf
+
+from cairn.cluster.commit.proxy import ScribeRoute
+from cairn.cluster.commit.records import encode_record
+from cairn.cluster.commit.replica import Replica, extend_digest
+from cairn.cluster.ownership import directory
+from cairn.cluster.ownership.directory import Head
+from cairn.cluster.shard.shard import Batch, Shard
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import Tasks
+from cairn.storage.log import Change, Log, read_keys
+from cairn.storage.logs.grouping import SPACING_S as GROUP_SPACING_S
+
+FULL_ROUND_BYTES = 512 << 10
+"""Small, as etcd keeps its last 5,000 transactions in memory. One more batch of any size fits."""
+BUSY_CALLERS = 5
+"""With this many callers in and behind a round, rounds are spaced as widely as they get."""
+LEAST_SPACING_S = 0.001
+BUSY_SPACING_S, BUSY_SPACING_PER_WORKER_S = 0.006, 0.001
+MAX_SPACING_S, MAX_SPACING_WITHOUT_SCRIBE_S = 0.02, 0.04
+MAX_ROUNDS_IN_FLIGHT = 3
+LINGER_S = 0.04
+"""How long the writes of unfinished operations wait for a round that some reply needs."""
+
+
+@dataclass(slots=True)
+class Holding:
+    """An owned shard and its place in the log."""
+
+    shard: Shard
+    replica: Replica
+    tenure: bytes
+    head: bytes | None
+    sequence: int
+    logged_bytes: int = 0
+    """Written to the log since the archiver last emptied it."""
+    opened_at: float = field(default_factory=time.monotonic)
+    in_flight: deque["_Attempt"] = field(default_factory=deque)
+
+
+@dataclass(slots=True, eq=False)
+class _Attempt:
+    holding: Holding
+    batch: Batch
+    sequence: int
+    previous_head: bytes | None
+    head: bytes
+    record: bytes
+    digest: int
+
+    def change(self) -> Change:
+        holding, index = self.holding, self.holding.shard.index
+        return Change(
+            expect=[
+                (directory.tenure_key(index), holding.tenure),
+                (directory.head_key(index), self.previous_head),
+                (directory.SEAL_KEY, None),
+            ],
+            put=[
+                (directory.head_key(index), self.head),
+                (directory.record_key(index, self.sequence), self.record),
+            ],
+        )
+
+
+class Committer:
+    def __init__(self, log: Log, scribe: ScribeRoute) -> None:
+        self.worker_count = 1
+        self._log = log
+        self._scribe = scribe
+        self._waiting: dict[int, Holding] = {}
+        self._wake = asyncio.Event()
+        self._last_start = self._next_round = 0.0
+        self._wanted_at = inf
+        self._is_pressed = False
+        self._is_retrying = False
+        """Whatever was sent behind such a round would be refused, and have to retry in turn."""
+        self._rounds: list[asyncio.Task[None]] = []
+        self._tasks = Tasks()
+
+    def add(self, holding: Holding) -> None:
+        shard = holding.shard
+        self._waiting[shard.index] = holding
+        if shard.batch.is_pressing and not self._is_pressed:
+            self._is_pressed = True
+            self._wake.set()
+        if self._wanted_at:
+            is_needed = shard.batch.replies or shard.store.pending_bytes > FULL_ROUND_BYTES
+            if is_needed or self._wanted_at == inf:
+                self._wanted_at = 0.0 if is_needed else time.monotonic() + LINGER_S
+                self._wake.set()
+
+    async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        try:
+            while True:
+                self._wake.clear()
+                early_s = self._next_start() - time.monotonic()
+                if early_s <= 0:
+                    self._start_round()
+                    await asyncio.sleep(0)
+                elif early_s == inf:
+                    await self._wake.wait()
+                else:
+                    timer = loop.call_later(max(early_s, LEAST_SPACING_S), self._wake.set)
+                    await self._wake.wait()
+                    timer.cancel()
+        except asyncio.CancelledError:
+            self._tasks.cancel()
+            raise
+
+    def _next_start(self) -> float:
+        """The scribe takes one batch of a shard for each group, so a second may as well grow."""
+        if self._is_pressed and not self._is_retrying and len(self._rounds) < MAX_ROUNDS_IN_FLIGHT:
+            is_queueing = self._rounds and self._scribe.is_open
+            return self._last_start + GROUP_SPACING_S if is_queueing else 0.0
+        return inf if self._rounds else max(self._wanted_at, self._next_round)
+
+    def _start_round(self) -> None:
+        started = time.monotonic()
+        if attempts := self._gather():
+            self._last_start = started
+            self._rounds.append(self._tasks.spawn(self._run_round(attempts, started)))
+
+    async def _run_round(self, attempts: list[_Attempt], started: float) -> None:
+        try:
+            await self._commit(attempts)
+            self._next_round = started + self._spacing_s([each.batch for each in attempts])
+        finally:
+            self._rounds = [each for each in self._rounds if each is not asyncio.current_task()]
+            self._is_retrying &= bool(self._rounds)
+            self._wake.set()
+
+    def _spacing_s(self, landed: list[Batch]) -> float:
+        """A round costs much the same whatever it holds, here and in the log.
+
+        So rounds are spaced out while several callers share them. A lone caller would gain
+        nothing by that, and neither would rounds that are large already.
+        """
+        waiting = [holding.shard.batch for holding in self._waiting.values()]
+        callers = sum(len(batch.replies) for batch in landed + waiting)
+        if callers < 2 or sum(batch.size for batch in landed) > FULL_ROUND_BYTES:
+            return LEAST_SPACING_S
+        most_s = MAX_SPACING_S if self._scribe.is_open else MAX_SPACING_WITHOUT_SCRIBE_S
+        busy_s = min(BUSY_SPACING_S + BUSY_SPACING_PER_WORKER_S * self.worker_count, most_s)
+        return busy_s * min((callers - 1) / (BUSY_CALLERS - 1), 1)
+
+    def _gather(self) -> list[_Attempt]:
+        attempts: list[_Attempt] = []
+        size = 0
+        waiting, self._waiting = self._waiting, {}
+        self._wanted_at, self._is_pressed = inf, False
+        for index, holding in waiting.items():
+            shard = holding.shard
+            if not shard.is_open:
+                continue
+            if size > FULL_ROUND_BYTES or (holding.in_flight and not shard.store.pending):
+                self._waiting[index], self._wanted_at = holding, 0.0
+            elif (batch := shard.cut()) is None:
+                continue
+            elif not batch.writes:
+                _land(holding, batch, None)
+            elif attempt := _prepare(holding, batch):
+                attempts.append(attempt)
+                size += len(attempt.record)
+        return attempts
+
+    async def _commit(self, attempts: list[_Attempt]) -> None:
+        """A batch lands or its shard closes, since later batches are built on what it wrote."""
+        try:
+            outcomes = await self._send(attempts)
+            while self._rounds[0] is not asyncio.current_task():
+                await asyncio.wait([self._rounds[0]])
+            while attempts := await self._settle(attempts, outcomes):
+                self._is_retrying = True
+                await asyncio.sleep(directory.RETRY_S)
+                outcomes = await self._send(attempts)
+        except Exception as error:
+            for attempt in attempts:
+                attempt.holding.shard.host.give_up(attempt.holding.shard, error)
+
+    async def _send(self, attempts: list[_Attempt]) -> dict[_Attempt, bool]:
+        """Whether each was applied. One that is left out may yet be, or may have been."""
+        attempts = [attempt for attempt in attempts if attempt.holding.shard.is_open]
+        if not attempts or self._log.is_crowded():
+            return {}
+        try:
+            outcomes = await self._scribe.commit([attempt.change() for attempt in attempts])
+        except Unavailable:
+            return {}
+        return dict(zip(attempts, outcomes, strict=True))
+
+    async def _settle(
+        self, attempts: list[_Attempt], outcomes: dict[_Attempt, bool]
+    ) -> list[_Attempt]:
+        """Land what was applied, and return the attempts whose outcome is still open."""
+        refused = []
+        for attempt, is_applied in outcomes.items():
+            if is_applied:
+                _land(attempt.holding, attempt.batch, attempt)
+            else:
+                refused.append(attempt)
+        unknown = [each for each in attempts if each not in outcomes and each.holding.shard.is_open]
+        return unknown + await self._explain(refused) if refused else unknown
+
+    async def _explain(self, refused: list[_Attempt]) -> list[_Attempt]:
+        """A refusal means that an earlier try landed, that we are deposed, a seal, or that the
+        batch overtook the one before it."""
+        keys = (directory.tenure_key, directory.head_key)
+        try:
+            values = await read_keys(
+                self._log, *[key(each.holding.shard.index) for each in refused for key in keys]
+            )
+        except Unavailable:
+            return refused
+        held_back = []
+        for attempt, tenure, head in zip(refused, values[::2], values[1::2], strict=True):
+            holding = attempt.holding
+            # It is the oldest in flight, so each of these heads is its own or was built on that.
+            if tenure == holding.tenure and any(head == each.head for each in holding.in_flight):
+                _land(holding, attempt.batch, attempt)
+            elif tenure == holding.tenure and head == attempt.previous_head:
+                held_back.append(attempt)
+            else:
+                holding.shard.host.give_up(holding.shard, Unavailable("The shard has a new owner"))
+        return held_back
+
+
+def _prepare(holding: Holding, batch: Batch) -> _Attempt | None:
+    try:
+        record = encode_record(batch.writes)
+    except Exception as error:
+        holding.shard.host.give_up(holding.shard, error)
+        return None
+    sequence, previous_head, digest = holding.sequence, holding.head, holding.replica.digest
+    if holding.in_flight:
+        last = holding.in_flight[-1]
+        sequence, previous_head, digest = last.sequence, last.head, last.digest
+    digest = extend_digest(digest, record)
+    head = directory.encode(Head(holding.shard.epoch, sequence + 1, digest))
+    holding.in_flight.append(
+        _Attempt(holding, batch, sequence + 1, previous_head, head, record, digest)
+    )
+    return holding.in_flight[-1]
+
+
+def _land(holding: Holding, batch: Batch, attempt: _Attempt | None) -> None:
+    shard = holding.shard
+    if not shard.is_open:
+        return
+    try:
+        if attempt is not None:
+            if holding.in_flight.popleft() is not attempt:
+                raise RuntimeError("A record landed out of turn")
+            holding.head, holding.sequence = attempt.head, attempt.sequence
+            holding.logged_bytes += len(attempt.record)
+            holding.replica.apply(holding.sequence, attempt.digest, batch.writes)
+        shard.committed(batch)
+    except Exception as error:
+        shard.host.give_up(shard, error)

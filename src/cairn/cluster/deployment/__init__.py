@@ -1,0 +1,1 @@
+"""A cluster's nodes, directories, certificates and health."""

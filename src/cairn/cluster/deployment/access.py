@@ -1,0 +1,83 @@
+"""A process's way into a cluster, given the cluster's directory."""
+
+import asyncio
+import contextlib
+from functools import cached_property
+
+from cairn.cluster.commit.log_service import RemoteLog
+from cairn.cluster.deployment.allowances import allowances
+from cairn.cluster.deployment.certificates import MEMBER_NAME, issue
+from cairn.cluster.deployment.fragments import connect_vault
+from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.net.rpc.peers import Dialer
+from cairn.storage.log import Log
+from cairn.storage.vault.striped import StripedVault
+
+
+class Access:
+    """Connects only to what is used. The later arguments are for a node's own processes."""
+
+    def __init__(self, home: Home, node: str = "", supervisor_socket: str = "") -> None:
+        self.home = home
+        self.charter = home.read_charter()
+        self.node = node
+        entry = self.charter.roster.find(node)
+        self.credentials = issue(home, *([entry.host] if entry else []))
+        self.dialer = Dialer(self.credentials.context(is_server=False))
+        self._supervisor_socket = supervisor_socket
+
+    async def refresh(self) -> None:
+        """Take up the roster and budget that the supervisor last heard of."""
+        self.charter = self.home.read_charter()
+
+    async def remember(self, roster: Roster, budget_bytes: int) -> None:
+        """Bring this machine's copy up to date, unless another process is doing so."""
+        with contextlib.suppress(BlockingIOError):
+            await asyncio.to_thread(self.home.remember, roster, budget_bytes)
+        await self.refresh()
+
+    def entry(self) -> NodeEntry:
+        entry = self.charter.roster.find(self.node)
+        if entry is None:
+            raise SetupError(f"{self.node} is not a node of the cluster in {self.home.path}.")
+        return entry
+
+    def address_of(self, node: NodeEntry) -> str:
+        """Where a node's supervisor answers."""
+        is_own = node.name == self.node and self._supervisor_socket
+        return self._supervisor_socket if is_own else node.address()
+
+    def supervisor_of(self, name: str) -> str:
+        node = self.charter.roster.find(name)
+        return self.address_of(node) if node else ""
+
+    @cached_property
+    def log(self) -> Log:
+        if not self.charter.has_etcd:
+            return RemoteLog(self.dialer, self.address_of(self.charter.roster.storage()[0]))
+        # gRPC is slow to import, and a server of one node never needs it.
+        from cairn.storage.logs.etcd import EtcdLog, EtcdTls
+
+        own = self.credentials
+        tls = EtcdTls(own.authority, own.certificate, own.key, MEMBER_NAME)
+        return EtcdLog(self._log_addresses, tls, allowances(self.charter).log)
+
+    @cached_property
+    def vault(self) -> StripedVault:
+        return connect_vault(
+            self.dialer,
+            lambda: self.charter.roster.staying(),
+            lambda: self.charter.roster.leaving(),
+        )
+
+    async def close(self) -> None:
+        if "vault" in vars(self):
+            self.vault.close()
+        if "log" in vars(self):
+            await self.log.close()
+        self.dialer.close()
+
+    def _log_addresses(self) -> list[str]:
+        nodes = sorted(self.charter.roster.storage(), key=lambda node: node.name != self.node)
+        return [node.log_address for node in nodes]

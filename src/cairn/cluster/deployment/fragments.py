@@ -1,0 +1,83 @@
+"""The vault over RPC: each storage node's supervisor serves the fragments on its disk."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import partial
+
+from cairn.net.rpc.peers import Dialer, Server, remote
+from cairn.storage.vault.fragment import Fragment, FragmentStore, Stripe
+from cairn.storage.vault.peers import NodeList
+from cairn.storage.vault.striped import StripedVault
+
+
+@remote
+async def store(files: FragmentStore, name: str, fragment: Fragment, payload: bytes) -> Fragment:
+    return await files.store(name, fragment, payload)
+
+
+@remote
+async def fetch(
+    files: FragmentStore, name: str, fragment: Fragment, start: int, end: int
+) -> bytes | None:
+    return await files.fetch(name, fragment, start, end)
+
+
+@remote
+async def describe(files: FragmentStore, names: Sequence[str]) -> list[list[Fragment]]:
+    return await files.describe(names)
+
+
+@remote
+async def remove(files: FragmentStore, names: Sequence[str], below: Stripe | None) -> None:
+    await files.remove(names, below)
+
+
+@remote
+async def list_names(files: FragmentStore, folder: str) -> list[str]:
+    return await files.names(folder)
+
+
+@remote
+async def check_writable(files: FragmentStore) -> None:
+    await files.check_writable()
+
+
+@remote
+async def loss_mark(files: FragmentStore) -> int:
+    return await files.loss_mark()
+
+
+def serve_fragments(server: Server, files: FragmentStore) -> None:
+    server.provide(files, store, fetch, describe, remove, list_names, check_writable, loss_mark)
+
+
+def connect_vault(dialer: Dialer, nodes: NodeList, leaving: NodeList = tuple) -> StripedVault:
+    """The lists give the RPC addresses of storage nodes."""
+    return StripedVault(nodes, partial(RemoteFragments, dialer), leaving)
+
+
+@dataclass(frozen=True, slots=True)
+class RemoteFragments:
+    dialer: Dialer
+    address: str
+
+    async def store(self, name: str, fragment: Fragment, payload: bytes) -> Fragment:
+        return await self.dialer.call(self.address, store, name, fragment, payload)
+
+    async def fetch(self, name: str, fragment: Fragment, start: int, end: int) -> bytes | None:
+        return await self.dialer.call(self.address, fetch, name, fragment, start, end)
+
+    async def describe(self, names: Sequence[str]) -> list[list[Fragment]]:
+        return await self.dialer.call(self.address, describe, list(names))
+
+    async def remove(self, names: Sequence[str], below: Stripe | None) -> None:
+        await self.dialer.call(self.address, remove, list(names), below)
+
+    async def names(self, folder: str) -> list[str]:
+        return await self.dialer.call(self.address, list_names, folder)
+
+    async def check_writable(self) -> None:
+        await self.dialer.call(self.address, check_writable)
+
+    async def loss_mark(self) -> int:
+        return await self.dialer.call(self.address, loss_mark)

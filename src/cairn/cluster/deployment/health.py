@@ -1,0 +1,125 @@
+"""Judging a cluster's health from its nodes' reports and the view in its log."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass, replace
+
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.repair import count_unrepaired
+from cairn.cluster.deployment.reports import NodeReport, gather_reports
+from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.cluster.ownership.directory import VIEW_SPAN, View, parse_view
+from cairn.runtime.errors import Unavailable
+
+VIEW_ATTEMPTS = 3
+VIEW_PATIENCE_S = 4.0
+LOW_FREE_BYTES = 500_000_000
+
+
+@dataclass(frozen=True, slots=True)
+class Health:
+    roster: Roster
+    reports: dict[str, NodeReport | None]
+    view: View | None
+    """None if the log did not answer."""
+    unrepaired: int = 0
+    """Shards whose blobs lack spare fragments. Counted only when every storage node is up."""
+    is_standby: bool = False
+
+    def is_ready(self) -> bool:
+        """Whether every shard is served, and the nodes that are up have finished joining."""
+        return not self.obstacles()
+
+    def is_healthy(self) -> bool:
+        return self.is_ready() and not self.down()
+
+    def shards_on(self, node: str) -> int:
+        workers = self.view.workers.values() if self.view and self.reports[node] else []
+        return sum(len(worker.serving) for worker in workers if worker.node == node)
+
+    def problems(self) -> list[str]:
+        """The obstacles, and what to do about each node that is down, slow or short of disk."""
+        found, down = self.obstacles(), self.down()
+        if len(down) == len(self.reports):
+            return found
+        # Replacing a node takes a commit, so without a log it has to be declared lost first.
+        remedy = "replace" if self.view else "lost"
+        found += [
+            f"{name} is down. Start it there with: cairn node run --name {name}. "
+            f"If it is gone for good: cairn node {remedy} {name}"
+            for name in down
+        ]
+        found += [
+            f"The link of {name} is slow. Other nodes hold its shards until it is quick again."
+            for name, report in self.reports.items()
+            if report and report.is_link_slow
+        ]
+        return found + [
+            f"The disk of {name} is nearly full. Make room there, or lower the budget."
+            for name, report in self.reports.items()
+            if report and report.free_bytes < LOW_FREE_BYTES
+        ]
+
+    def down(self) -> list[str]:
+        return [name for name, report in self.reports.items() if report is None]
+
+    def absent(self) -> list[NodeEntry]:
+        """Storage nodes that are down, and are not on their way out."""
+        return [n for n in self.roster.storage() if not (self.reports[n.name] or n.is_leaving)]
+
+    def spare_nodes(self) -> int:
+        """How many more storage nodes can fail. None is promised while a repair is under way."""
+        voting = sum(1 for report in self.reports.values() if report and report.is_voting)
+        return 0 if self.unrepaired else max(0, voting - len(self.roster.storage()) // 2 - 1)
+
+    def obstacles(self) -> list[str]:
+        """What keeps the cluster from being ready, in words."""
+        up = {name: report for name, report in self.reports.items() if report}
+        if not up:
+            return ["No node is running."]
+        found = [
+            f"{node.name} is not voting: {up[node.name].log_state}."
+            for node in self.roster.storage()
+            if node.name in up and not up[node.name].is_voting and not node.is_leaving
+        ]
+        if self.view is None:
+            return [*found, "The log does not answer. It needs a majority of the storage nodes."]
+        if self.is_standby and self.view.arrival is None:
+            # Its workers wait, since it has no shards until it is told those of the old cluster.
+            return found + [f"{name} is starting." for name in up if not up[name].is_serving]
+        listed = {*self.view.workers, *self.view.fronts()}
+        for name, report in up.items():
+            if not (report.is_serving and listed >= {*report.shard_workers, *report.fronts}):
+                found.append(f"The workers of {name} are starting or stopping.")
+        is_stale = any(worker.node not in up for worker in self.view.workers.values())
+        if is_stale or not self.view.is_settled():
+            found.append("Shards are being handed over.")
+        if self.unrepaired:
+            found.append(f"The fragments of {self.unrepaired} shards are being checked or rebuilt.")
+        return found
+
+
+async def examine(access: Access) -> Health:
+    await access.refresh()
+    roster, reports = access.charter.roster, await gather_reports(access)
+    has_voter = any(report and report.is_voting for report in reports.values())
+    view = None
+    if has_voter:
+        with contextlib.suppress(TimeoutError):
+            view = await asyncio.wait_for(_read_view(access), VIEW_PATIENCE_S)
+    health = Health(roster, reports, view, is_standby=access.charter.is_standby)
+    if view and view.is_settled() and not view.seal and health.is_ready() and not health.absent():
+        runs = [report.run_id for report in reports.values() if report]
+        unrepaired = await count_unrepaired(access, view, f"{roster.version} {runs}")
+        return replace(health, unrepaired=unrepaired)
+    return health
+
+
+async def _read_view(access: Access) -> View | None:
+    for _ in range(VIEW_ATTEMPTS):
+        try:
+            return parse_view((await access.log.read([VIEW_SPAN]))[0])
+        except Unavailable:
+            # The first member that is tried may be down. By now another has been chosen.
+            await asyncio.sleep(0.15)
+    return None

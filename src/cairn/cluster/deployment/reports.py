@@ -1,0 +1,63 @@
+"""What a node's supervisor says about itself, and asking them all."""
+
+import asyncio
+from typing import Any, ParamSpec, Protocol, TypeVar
+
+import msgspec
+
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.roster import NodeEntry
+from cairn.net.rpc.peers import Remote, remote
+from cairn.runtime.errors import Unavailable
+
+P = ParamSpec("P")
+R = TypeVar("R")
+
+REPORT_TIMEOUT_S = 1.5
+
+
+class NodeReport(msgspec.Struct, frozen=True):
+    pid: int
+    run_id: str
+    """New at every start."""
+    directory: str
+    disk: dict[str, int]
+    """Allocated bytes, by part: log, engines, vault, process-logs and other."""
+    free_bytes: int
+    is_voting: bool
+    log_state: str
+    """What the node's member of the log is doing or waiting for, in words."""
+    shard_workers: list[str]
+    fronts: list[str]
+    is_serving: bool
+    """Every one of its workers has started."""
+    is_link_slow: bool = False
+
+
+class Reporter(Protocol):
+    async def report(self) -> NodeReport: ...
+
+
+@remote
+async def node_report(reporter: Reporter) -> NodeReport:
+    return await reporter.report()
+
+
+async def gather_reports(access: Access) -> dict[str, NodeReport | None]:
+    """A report from each node of the roster, or None if it did not answer."""
+    return await ask_every_node(access, node_report)
+
+
+async def ask_every_node(
+    access: Access, function: Remote[Any, P, R], /, *args: P.args, **kwargs: P.kwargs
+) -> dict[str, R | None]:
+    async def ask(node: NodeEntry) -> R | None:
+        try:
+            async with asyncio.timeout(REPORT_TIMEOUT_S):
+                return await access.dialer.call(access.address_of(node), function, *args, **kwargs)
+        except (Unavailable, TimeoutError):
+            return None
+
+    nodes = access.charter.roster.nodes
+    reports = await asyncio.gather(*map(ask, nodes))
+    return {node.name: report for node, report in zip(nodes, reports, strict=True)}

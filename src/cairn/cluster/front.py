@@ -1,0 +1,63 @@
+"""What a front worker's services share."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+from cairn.cluster.client import Cluster
+from cairn.cluster.settings import Settings
+from cairn.cluster.subscriptions.feeds import Feeds
+from cairn.protocol.identifiers import server_of
+from cairn.runtime.tasks import Tasks
+
+T = TypeVar("T")
+
+_STANDING: list[Callable[["Front"], Any]] = []
+
+
+def standing(service: type[T]) -> type[T]:
+    """Mark a service with background work, so that it starts with the front."""
+    _STANDING.append(service)
+    return service
+
+
+class Front:
+    def __init__(
+        self, name: str, server_name: str, key_file: Path, settings: Settings, cluster: Cluster
+    ) -> None:
+        self.name = name
+        """Unique in the cluster, and listed in `cluster.view.fronts()` while this front lives."""
+        self.server_name = server_name
+        self.key_file = key_file
+        """The server's signing key. Only fronts read it, and they see only committed events."""
+        self.settings = settings
+        self.cluster = cluster
+        self.feeds = Feeds(cluster)
+        self.tasks = Tasks()
+        self._services: dict[Callable[[Front], Any], Any] = {}
+        self._fronts_in, self._fronts = cluster.view, cluster.view.fronts()
+
+    def service(self, factory: Callable[["Front"], T]) -> T:
+        """This front's one instance of a class whose constructor takes the front."""
+        if factory not in self._services:
+            self._services[factory] = factory(self)
+        return cast(T, self._services[factory])
+
+    def start(self) -> None:
+        for service in _STANDING:
+            self.service(service)
+
+    def stop(self) -> None:
+        self.tasks.cancel()
+        self.feeds.tasks.cancel()
+
+    def is_in_charge(self, duty: int = 0) -> bool:
+        """Numbered duties go round the live fronts. While views differ, two may claim one."""
+        if self._fronts_in is not (view := self.cluster.view):
+            self._fronts_in, self._fronts = view, view.fronts()
+        fronts = self._fronts
+        return bool(fronts) and fronts[duty % len(fronts)] == self.name
+
+    def is_local(self, identifier: str) -> bool:
+        """Whether a user ID or room alias belongs to this server."""
+        return server_of(identifier) == self.server_name

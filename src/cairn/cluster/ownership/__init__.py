@@ -1,0 +1,1 @@
+"""Which worker owns each shard, and for how long."""

@@ -1,0 +1,205 @@
+"""Keeps one worker's part in one shard in line with the plan: owner, standby or neither."""
+
+import asyncio
+import logging
+import time
+from functools import partial
+from math import inf
+
+from cairn.cluster.client import Cluster
+from cairn.cluster.commit.archiver import Archiver
+from cairn.cluster.commit.committer import Holding
+from cairn.cluster.commit.replica import Replica
+from cairn.cluster.ownership import directory
+from cairn.cluster.ownership.directory import Head, Seat, Tenure
+from cairn.cluster.ownership.heartbeat import Heartbeat
+from cairn.cluster.shard.operations import JOBS
+from cairn.cluster.shard.outbox import Courier
+from cairn.cluster.shard.overlay import Overlay
+from cairn.cluster.shard.shard import Host, Shard
+from cairn.cluster.shard.timetable import Timetable
+from cairn.cluster.subscriptions.topics import Audience
+from cairn.storage.engine import Engine
+from cairn.storage.log import Change, Log, read_keys, single
+
+logger = logging.getLogger(__name__)
+
+SPARE_COPY_S = 10.0
+"""An unassigned copy is kept this long, as a restarted worker often gets its shards back."""
+STANDBY_REST_S = 0.7
+"""Between a standby's reads, each of which every member of the log pays for."""
+WARM_LAG_S = 2.0
+"""A standby that has been trying to catch up for longer is not given a shard that has an owner."""
+SLOW_OPENING_S = 1.0
+
+
+class Keeper:
+    def __init__(
+        self,
+        index: int,
+        name: str,
+        host: Host,
+        cluster: Cluster,
+        heartbeat: Heartbeat,
+        engine: Engine,
+        log: Log,
+    ) -> None:
+        self.index = index
+        self.replica = Replica(index, engine, log, host.vault)
+        self.holding: Holding | None = None
+        self.archiver: Archiver | None = None
+        self._name = name
+        self._host = host
+        self._cluster = cluster
+        self._heartbeat = heartbeat
+        self._engine = engine
+        self._log = log
+        self._claim: Tenure | None = None
+        """Our entry in the log, which outlasts the open shard until it is released."""
+        self._dismissal: asyncio.Future[list[None]] | None = None
+        self._needed_at = time.monotonic()
+        self._behind_since = -inf
+        """Infinite while the copy is as new as the last look at the log."""
+
+    @property
+    def is_warm(self) -> bool:
+        return time.monotonic() < self._behind_since + WARM_LAG_S
+
+    def note_absence(self) -> None:
+        """The worker was out of the cluster, which went on without it."""
+        self.close()
+        self._behind_since = -inf
+
+    def has_work(self) -> bool:
+        seat = self._seat()
+        self.replica.is_awaited = seat.owner == self._name
+        if self._dismissal is not None:
+            return True
+        if self._should_serve():
+            return self.holding is None
+        if self._claim is not None:
+            return True
+        if seat.owner == self._name:
+            self._needed_at = time.monotonic()
+            return False
+        if seat.standby == self._name:
+            return self._lags(seat) if self.is_warm else not self._must_wait_to_copy(seat)
+        return self.replica.sequence is not None
+
+    async def tend(self) -> None:
+        if self._should_serve():
+            await self.dismiss_fronts()
+            await self._take()
+            return
+        await self._release()
+        if self._seat().owner == self._name:
+            return
+        if self._seat().standby == self._name:
+            await self._follow()
+            return
+        self._behind_since = -inf
+        if time.monotonic() > self._needed_at + SPARE_COPY_S:
+            self.replica.erase()
+
+    def close(self) -> None:
+        """Stop serving at once. Whatever was not committed is dropped."""
+        if self.holding is not None:
+            shard, self.holding, self.archiver = self.holding.shard, None, None
+            self._needed_at = time.monotonic()
+            shard.close()
+            # Now, so that the word travels ahead of any lease that this worker grants later.
+            self._dismissal = shard.local(Audience).dismiss()
+
+    async def dismiss_fronts(self) -> None:
+        if self._dismissal is not None:
+            await asyncio.shield(self._dismissal)
+            self._dismissal = None
+
+    def _seat(self) -> Seat:
+        plan = self._cluster.view.plan
+        return plan[self.index] if plan else Seat()
+
+    def _should_serve(self) -> bool:
+        """Under a seal the planned owner keeps its copy, and runs no operation or job."""
+        return self._seat().owner == self._name and self._cluster.view.seal is None
+
+    def _must_wait_to_copy(self, seat: Seat) -> bool:
+        """After a loss, the vault and the workers' time go first to shards that have no owner."""
+        is_failing_over = self._heartbeat.has_lately_lost_workers() and not seat.is_moving
+        return is_failing_over and not self._cluster.view.is_served()
+
+    async def _follow(self) -> None:
+        self._behind_since = min(self._behind_since, time.monotonic())
+        await self.replica.catch_up()
+        self._behind_since, self._needed_at = inf, time.monotonic()
+
+    def _lags(self, seat: Seat) -> bool:
+        if not seat.is_moving and time.monotonic() < self._needed_at + STANDBY_REST_S:
+            return False
+        if self._cluster.view.seal is not None:
+            return True
+        owner = self._cluster.view.workers.get(seat.owner)
+        return owner is not None and owner.serving.get(self.index, 0) > (self.replica.sequence or 0)
+
+    async def _release(self) -> None:
+        self.close()
+        await self.dismiss_fronts()
+        if self._claim is not None:
+            key, free = directory.tenure_key(self.index), Tenure(self._claim.epoch)
+            guard = (key, directory.encode(self._claim))
+            await self._log.commit([Change([guard], [(key, directory.encode(free))])])
+            self._claim = None
+
+    async def _take(self) -> None:
+        began, was_warm = time.monotonic(), self.is_warm
+        if not was_warm:
+            await self.replica.catch_up()
+        while self._should_serve() and self._heartbeat.is_member:
+            if claim := await self._stake_claim():
+                await self._open(claim)
+                break
+            await asyncio.sleep(directory.RETRY_S)
+        if self.holding and (took_s := time.monotonic() - began) > SLOW_OPENING_S:
+            source = "a warm copy" if was_warm else "the vault"
+            logger.info("Shard %d took %.1f s to open from %s", self.index, took_s, source)
+
+    async def _stake_claim(self) -> Tenure | None:
+        key = directory.tenure_key(self.index)
+        found, members = await self._log.read([single(key), directory.INCARNATION_SPAN])
+        stored = found[0][1] if found else None
+        last = directory.decode(stored, type=Tenure) if stored else Tenure()
+        claim = Tenure(last.epoch + 1, self._heartbeat.incarnation)
+        if last.incarnation in {value.decode() for _, value in members} - {claim.incarnation}:
+            return None
+        guards = [(key, stored), self._heartbeat.guard(), (directory.SEAL_KEY, None)]
+        change = Change(guards, [(key, directory.encode(claim))])
+        if not await directory.commit_for_certain(self._log, change):
+            return None
+        self._claim = claim
+        return claim
+
+    async def _open(self, claim: Tenure) -> None:
+        keys = (directory.head_key(self.index), directory.manifest_key(self.index))
+        # The claim has fenced every other writer, so the two can share one call to the log.
+        reading = asyncio.ensure_future(read_keys(self._log, *keys))
+        reading.add_done_callback(lambda task: task.cancelled() or task.exception())
+        await self.replica.catch_up()
+        head, manifest = await reading
+        if not self._heartbeat.is_member or self._heartbeat.incarnation != claim.incarnation:
+            return
+        last = directory.decode(head, type=Head) if head else Head()
+        if (last.sequence, last.digest) != (self.replica.sequence, self.replica.digest):
+            logger.error("The copy of shard %d does not match the log. Rebuilding it.", self.index)
+            self.replica.erase()
+            return
+        store = Overlay(self._engine, self.replica.prefix)
+        shard = Shard(self._host, self.index, claim.epoch, store)
+        self.holding = Holding(shard, self.replica, directory.encode(claim), head, last.sequence)
+        self._behind_since = inf
+        shard.local(Courier).resume(self._cluster)
+        self.archiver = Archiver(self.holding, self._log, manifest)
+        self.archiver.start()
+        timetable = shard.local(Timetable)
+        for job in JOBS:
+            is_wanted = timetable.has_new_writes() if job.follows_writes else None
+            timetable.add(partial(shard.run, partial(job.step, shard)), job.interval_s, is_wanted)

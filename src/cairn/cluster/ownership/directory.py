@@ -1,0 +1,230 @@
+"""What the cluster keeps in the log, under which keys, and how to change it for certain."""
+
+import enum
+
+import msgspec
+
+from cairn.runtime.retrying import persist
+from cairn.storage.engine import Row, prefix_end
+from cairn.storage.errors import UnknownFormat
+from cairn.storage.log import Change, Log, Span, read_key
+
+FORMAT_VERSION = 1
+"""Covers every value named here, log records, segments, snapshots and the rows inside them."""
+MAX_SHARDS = 250
+RETRY_S = 0.05
+
+FORMAT_KEY = b"c/format"
+PLAN_KEY = b"c/plan"
+BUDGET_KEY = b"c/budget"
+PRESSURE_KEY = b"c/pressure"
+ROTATIONS_KEY = b"c/rotations"
+"""What makes each signing key after the first."""
+SEAL_KEY = b"c/seal"
+"""While this key exists, no shard can commit or gain an owner, and owners let go of theirs."""
+DEPARTURE_KEY, ARRIVAL_KEY = b"c/departure", b"c/arrival"
+"""The state of a move out of this cluster, and of the one into it."""
+WORKER_PREFIX = b"c/w/"
+INCARNATION_SPAN = Span(b"i/", prefix_end(b"i/"))
+VIEW_SPAN = Span(b"c/", prefix_end(b"c/"))
+
+encode = msgspec.msgpack.encode
+decode = msgspec.msgpack.decode
+
+
+class Pressure(enum.IntEnum):
+    """What the budget governor has the fronts turn away."""
+
+    NONE = 0
+    NO_UPLOADS = 1
+    NO_WRITES = 2
+
+
+class Strain(msgspec.Struct, array_like=True, frozen=True):
+    """How a worker has coped in the last seconds."""
+
+    late_s: float = 0.0
+    """The usual delay of its event loop."""
+    pace_s: float = 0.0
+    """The CPU time that a fixed sum takes on its machine."""
+    quota: int | None = None
+    """The most shards that it should own, if that is below an equal share."""
+
+
+class WorkerInfo(msgspec.Struct, frozen=True):
+    """A shard worker's heartbeat."""
+
+    name: str
+    node: str
+    address: str
+    local_address: str
+    """A cheaper address, for processes on the same node."""
+    incarnation: str
+    beat: int
+    """Counted from the start of this incarnation."""
+    timeout_s: float
+    """How long this value must be seen unchanged before anyone may declare the worker dead."""
+    is_draining: bool
+    warm: list[int]
+    """Shards of which it has a copy that is nearly up to date."""
+    serving: dict[int, int]
+    """The shards that it owns, the least busy first, and the last record of each."""
+    fronts: list[str]
+    """Front workers that have been in touch with it lately."""
+    is_beside_leader: bool = False
+    """The log's leader is on its node."""
+    strain: Strain = Strain()
+
+
+class Seat(msgspec.Struct, array_like=True, frozen=True):
+    """The workers that should hold a shard."""
+
+    owner: str = ""
+    standby: str = ""
+    is_moving: bool = False
+    """The standby is to take over once it is warm."""
+
+
+class Tenure(msgspec.Struct, array_like=True, frozen=True):
+    """The worker that does hold a shard. Every commit for the shard is guarded by this value."""
+
+    epoch: int = 0
+    incarnation: str = ""
+
+
+class Head(msgspec.Struct, array_like=True, frozen=True):
+    """A shard's last record. The epoch lets a writer tell its own record from a successor's."""
+
+    epoch: int = 0
+    sequence: int = 0
+    digest: int = 0
+    """The running digest of every record so far."""
+
+
+class Segment(msgspec.Struct, array_like=True, frozen=True):
+    blob: str
+    first: int
+    last: int
+    size: int
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """The part of a shard's history that has left the log for the vault."""
+
+    snapshot: list[str] = []
+    snapshot_sequence: int = 0
+    """The snapshot is exact once every later record has been applied to it."""
+    snapshot_bytes: int = 0
+    snapshot_ms: int = 0
+    segments: list[Segment] = []
+    trimmed: int = 0
+    """The last record that is no longer in the log."""
+    snapshot_digest: int = 0
+
+    def segment_bytes(self) -> int:
+        return sum(segment.size for segment in self.segments)
+
+    def blobs(self) -> set[str]:
+        return {*self.snapshot, *(segment.blob for segment in self.segments)}
+
+
+class View(msgspec.Struct, frozen=True):
+    """The cluster at one instant."""
+
+    workers: dict[str, WorkerInfo] = {}
+    plan: list[Seat] = []
+    budget_bytes: int = 0
+    seal: bytes | None = None
+    departure: bytes | None = None
+    arrival: bytes | None = None
+    pressure: Pressure = Pressure.NONE
+    rotations: bytes | None = None
+
+    def fronts(self) -> list[str]:
+        return sorted({front for worker in self.workers.values() for front in worker.fronts})
+
+    def is_settled(self) -> bool:
+        """Whether every shard is being served by the worker that is going to keep it."""
+        return self.is_served() and not any(seat.is_moving for seat in self.plan)
+
+    def is_served(self) -> bool:
+        return bool(self.plan) and all(
+            seat.owner in self.workers
+            and (index in self.workers[seat.owner].serving or self.seal is not None)
+            for index, seat in enumerate(self.plan)
+        )
+
+
+def check_format(stamp: bytes | None) -> None:
+    if stamp is not None and int(stamp) != FORMAT_VERSION:
+        raise UnknownFormat("The server's data", int(stamp), FORMAT_VERSION)
+
+
+def parse_view(rows: list[Row]) -> View:
+    values = dict(rows)
+    check_format(values.get(FORMAT_KEY))
+    workers = [decode(v, type=WorkerInfo) for k, v in rows if k.startswith(WORKER_PREFIX)]
+    return View(
+        workers={worker.name: worker for worker in workers},
+        plan=decode(values[PLAN_KEY], type=list[Seat]) if PLAN_KEY in values else [],
+        budget_bytes=int(values.get(BUDGET_KEY, 0)),
+        seal=values.get(SEAL_KEY),
+        departure=values.get(DEPARTURE_KEY),
+        arrival=values.get(ARRIVAL_KEY),
+        pressure=Pressure(int(values.get(PRESSURE_KEY, 0))),
+        rotations=values.get(ROTATIONS_KEY),
+    )
+
+
+def parse_manifest(rows: list[Row]) -> Manifest:
+    return decode(rows[0][1], type=Manifest) if rows else Manifest()
+
+
+def worker_key(name: str) -> bytes:
+    return WORKER_PREFIX + name.encode()
+
+
+def incarnation_key(name: str) -> bytes:
+    return b"i/" + name.encode()
+
+
+def tenure_key(shard: int) -> bytes:
+    return b"o/%03d" % shard
+
+
+def head_key(shard: int) -> bytes:
+    return b"h/%03d" % shard
+
+
+def manifest_key(shard: int) -> bytes:
+    return b"m/%03d" % shard
+
+
+def pin_key(shard: int) -> bytes:
+    """Holds the time until which another cluster is copying the shard's snapshot."""
+    return b"p/%03d" % shard
+
+
+def record_key(shard: int, sequence: int) -> bytes:
+    return b"r/%03d/%016d" % (shard, sequence)
+
+
+def sequence_of(key: bytes) -> int:
+    return int(key[-16:])
+
+
+def records_after(shard: int, sequence: int, limit: int) -> Span:
+    return Span(record_key(shard, sequence + 1), prefix_end(b"r/%03d/" % shard), limit)
+
+
+async def commit_for_certain(log: Log, change: Change) -> bool:
+    """Retry until the outcome is known, so that no attempt can still apply afterwards.
+
+    The change's first put must write a value of its own to a key that it guards.
+    """
+    key, value = change.put[0]
+
+    async def attempt() -> bool:
+        return (await log.commit([change]))[0] or await read_key(log, key) == value
+
+    return await persist(attempt, RETRY_S)

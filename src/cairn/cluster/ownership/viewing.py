@@ -1,0 +1,78 @@
+"""How a front learns the state of the cluster from a shard worker, and is counted as alive."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable, Sequence
+
+from cairn.cluster.client import Cluster
+from cairn.cluster.ownership.directory import View
+from cairn.net.rpc.peers import remote
+from cairn.runtime.errors import Unavailable
+
+POLL_INTERVAL_S, HURRIED_POLL_S = 0.3, 0.06
+ANSWER_TIMEOUT_S = 1.0
+FRONT_TIMEOUT_S = 3.0
+
+
+class Viewpoint:
+    """The worker's side."""
+
+    def __init__(self, cluster: Cluster, has_lease: Callable[[], bool]) -> None:
+        self.cluster = cluster
+        self.has_lease = has_lease
+        self.last_heard: dict[str, float] = {}
+
+    def recent_fronts(self) -> list[str]:
+        cutoff = time.monotonic() - FRONT_TIMEOUT_S
+        self.last_heard = {name: at for name, at in self.last_heard.items() if at > cutoff}
+        return sorted(self.last_heard)
+
+
+@remote
+async def current_view(viewpoint: Viewpoint, front: str) -> View:
+    if not viewpoint.has_lease():
+        raise Unavailable("This worker is out of touch with the log")
+    if front:
+        viewpoint.last_heard[front] = time.monotonic()
+    return viewpoint.cluster.view
+
+
+class ViewFollower:
+    """The front's side. Repeat `keep_up` every `POLL_INTERVAL_S`.
+
+    `seeds` are shard workers' addresses, nearest first. With an empty `name`, the caller looks
+    without being listed as a front.
+    """
+
+    def __init__(self, cluster: Cluster, name: str, seeds: Sequence[str]) -> None:
+        self._cluster = cluster
+        self._name = name
+        self._seeds = list(seeds)
+        self._home = self._seeds[0]
+
+    async def refresh(self) -> None:
+        try:
+            await self._ask(self._home)
+        except (Unavailable, TimeoutError):
+            known = {*self._seeds, *(w.address for w in self._cluster.view.workers.values())}
+            await self._find_home(random.sample(sorted(known), len(known)))
+
+    async def keep_up(self) -> None:
+        """Refresh, and go on doing so quickly for as long as calls wait for a new owner."""
+        await self.refresh()
+        while self._cluster.expects_failover():
+            await asyncio.sleep(HURRIED_POLL_S)
+            await self.refresh()
+
+    async def _ask(self, address: str) -> str:
+        async with asyncio.timeout(ANSWER_TIMEOUT_S):
+            self._cluster.adopt(await self._cluster.dialer.call(address, current_view, self._name))
+        return address
+
+    async def _find_home(self, addresses: list[str]) -> None:
+        answers = await asyncio.gather(*map(self._ask, addresses), return_exceptions=True)
+        answered = [answer for answer in answers if isinstance(answer, str)]
+        if not answered:
+            raise Unavailable("No shard worker answers")
+        self._home = self._seeds[0] if self._seeds[0] in answered else answered[0]

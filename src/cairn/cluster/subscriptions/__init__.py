@@ -1,0 +1,1 @@
+"""Pushing a shard's changes to the fronts that follow them."""

@@ -1,0 +1,1 @@
+"""Taking in what other servers send, and fetching what it lacks."""

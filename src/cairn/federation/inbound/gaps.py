@@ -1,0 +1,171 @@
+"""The shard's side of fetching what a room lacks: missing parents, auth events and old state."""
+
+from collections.abc import Mapping
+
+import msgspec
+
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.federation.inbound.edu_barriers import Escorted
+from cairn.federation.inbound.inbox import Inbox
+from cairn.federation.inbound.releasing import (
+    absent_parents,
+    arrival_in,
+    judge,
+    release,
+    release_later,
+)
+from cairn.protocol.events import Event
+from cairn.rooms.model import START, Missing, StateVersion, Verdict
+from cairn.rooms.registry import require_room
+from cairn.rooms.remote.servers import is_allowed
+from cairn.rooms.room import Room
+
+MAX_SOURCES = 5
+MAX_EARLIEST = 20
+PULLED_SHARE = 0.75
+"""How much of a tray may be filled by walking back. The rest is for what its origin pushes."""
+
+
+class Survey(msgspec.Struct):
+    """What a front needs in order to ask others about a room."""
+
+    version: str
+    extremities: list[str]
+    min_depth: int
+    sources: list[str]
+
+
+class Step(msgspec.Struct, array_like=True, frozen=True):
+    """How to ask for what lies before these events."""
+
+    stride: int
+    is_stock: bool
+
+
+@operation
+def stash(
+    shard: Shard, room_id: str, origin: str, events: list[Event], wanted: list[str], step: Step
+) -> bool:
+    """Take the wanted events, and their ancestors among `events`. Whether that was any help."""
+    room, inbox = require_room(shard, room_id), shard.local(Inbox)
+    aside = shard.local(Escorted).event_ids
+    offered = {event.event_id: event for event in events if event.event_id not in inbox.refused}
+    if offered.keys().isdisjoint(wanted) or not inbox.has_space(room_id, origin, PULLED_SHARE):
+        return False
+    needed = _needed(room, {k: event for k, event in offered.items() if k not in aside}, wanted)
+    ready = []
+    try:
+        # Oldest first, so that the next step of the walk sets out while these are being stored.
+        for event, lacks in sorted(needed, key=lambda new: new[0].depth):
+            waiter = inbox.add(origin, event)
+            for hole in inbox.backlogs[room_id].note(waiter, lacks, origin):
+                hole.stride, hole.is_stock = step.stride, step.is_stock
+            if not lacks:
+                ready.append(waiter)
+            shard.pause()
+    finally:
+        release_later(shard, room_id, ready)
+    return True
+
+
+@operation
+def cross(
+    shard: Shard,
+    room_id: str,
+    event_id: str,
+    parent_states: dict[str, StateVersion],
+    is_bypass: bool = False,
+) -> bool:
+    """Judge an event on the word of a peer about the state after its missing parents.
+
+    With `is_bypass` those may be waiting themselves, and are left in the gap.
+    Whether it has stopped waiting for that, in this way or another.
+    """
+    room, inbox = require_room(shard, room_id), shard.local(Inbox)
+    with room.writing():
+        backlog = inbox.backlogs.get(room_id)
+        waiter = backlog.waiters.get(event_id) if backlog else None
+        if backlog is None or waiter is None or not (is_bypass or backlog.is_first(waiter)):
+            return True
+        release(room, judge(room, waiter, parent_states))
+    return not waiter.copies
+
+
+@operation
+def unknown_events(shard: Shard, room_id: str, event_ids: list[str]) -> list[str]:
+    return require_room(shard, room_id).unknown_among(event_ids)
+
+
+@operation
+def add_outliers(shard: Shard, room_id: str, events: list[Event]) -> list[str]:
+    """Gives the events that could not be stored, for want of their auth events."""
+    room = require_room(shard, room_id)
+    with room.writing():
+        return unplaced(room.add_outliers(events))
+
+
+@operation
+def name_state(shard: Shard, room_id: str, event_ids: list[str]) -> StateVersion:
+    room = require_room(shard, room_id)
+    with room.writing():
+        return room.state_from_ids(event_ids)
+
+
+@operation
+def plan_backfill(shard: Shard, room_id: str) -> tuple[Survey, list[str]]:
+    """Whom to ask, and the parents of the oldest event that we have."""
+    room = require_room(shard, room_id)
+    gaps = room.timeline(START, 1, backwards=False).gaps
+    return survey_of(room), gaps[0].missing if gaps else []
+
+
+@operation
+def missing_for(shard: Shard, room_id: str, events: list[Event]) -> Missing:
+    return require_room(shard, room_id).missing_for(events)
+
+
+@operation
+def add_history(
+    shard: Shard, room_id: str, events: list[Event], parent_states: dict[str, StateVersion]
+) -> int:
+    """Gives the number of events that the timeline has gained."""
+    room = require_room(shard, room_id)
+    with room.writing():
+        outcomes = room.backfill(events, parent_states).values()
+    stored = [outcome for outcome in outcomes if not isinstance(outcome, Missing)]
+    return sum(new.verdict is Verdict.ACCEPTED and not new.is_duplicate for new in stored)
+
+
+def unplaced(outcomes: Mapping[str, object]) -> list[str]:
+    return [event_id for event_id, outcome in outcomes.items() if isinstance(outcome, Missing)]
+
+
+def _needed(
+    room: Room, offered: dict[str, Event], wanted: list[str]
+) -> list[tuple[Event, list[str]]]:
+    """The new events that lead to the wanted ones, each with its parents that the room lacks."""
+    backlog = room.shard.local(Inbox).backlogs.get(room.room_id)
+    if backlog is None:
+        return []
+    unknown = set(room.unknown_among(offered))
+    needed, pending = [], list(wanted)
+    while pending:
+        event = offered.pop(pending.pop(), None)
+        if event is not None and event.event_id not in backlog.waiters:
+            is_inner = unknown.issuperset(event.prev_events)
+            lacks = list(event.prev_events) if is_inner else absent_parents(room, event)
+            needed.append((event, lacks))
+            pending += lacks
+            room.shard.pause()
+    return needed
+
+
+def survey_of(room: Room) -> Survey:
+    arrival = arrival_in(room)
+    counts = room.joined_servers
+    others = [server for server in counts if server != room.shard.server_name]
+    largest = sorted(others, key=counts.__getitem__, reverse=True)[: MAX_SOURCES * 2]
+    sources = [server for server in largest if is_allowed(room, server)][:MAX_SOURCES]
+    tips = room.extremities[-MAX_EARLIEST:]
+    return Survey(room.version.identifier, tips, arrival.depth, sources)

@@ -1,0 +1,74 @@
+"""The shard's side of our user's join through another server."""
+
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.federation.inbound.gaps import unplaced
+from cairn.federation.inbound.inbox import Inbox
+from cairn.federation.inbound.left_out_store import forget_left_out
+from cairn.federation.inbound.receiving import hold
+from cairn.federation.inbound.releasing import ARRIVALS, Arrival, release_children
+from cairn.protocol.errors import forbidden
+from cairn.protocol.events import Event
+from cairn.protocol.versions import room_version
+from cairn.rooms.model import Missing, Verdict
+from cairn.rooms.registry import open_room, require_room, room_for_import
+from cairn.rooms.remote.intents import end_join, join_under_way
+
+
+@operation
+def join_status(shard: Shard, room_id: str, user_id: str) -> tuple[bool, bool, bool]:
+    """Whether the user is in the room, whether this server is, and whether a join is under way."""
+    room = open_room(shard, room_id)
+    is_member = room is not None and room.membership(user_id) == "join"
+    return is_member, bool(room and room.is_joined), join_under_way(shard, room_id) is not None
+
+
+@operation
+def begin_import(shard: Shard, room_id: str, version: str, join_id: str) -> None:
+    room = room_for_import(shard, room_id, room_version(version))
+    with room.writing():
+        forget_left_out(shard, room_id)
+        room.begin_import(join_id)
+
+
+@operation
+def import_events(
+    shard: Shard, room_id: str, version: str, join_id: str, events: list[Event], state: list[str]
+) -> list[str]:
+    """Store part of the answer. Gives the events that must wait for their auth events."""
+    room = room_for_import(shard, room_id, room_version(version))
+    with room.writing():
+        waiting = unplaced(room.add_outliers(events))
+        unknown = set(room.unknown_among(state))
+        room.import_state(join_id, [event_id for event_id in state if event_id not in unknown])
+    return waiting
+
+
+@operation
+def finish_import(shard: Shard, room_id: str, version: str, join: Event) -> None:
+    room = room_for_import(shard, room_id, room_version(version))
+    with room.writing():
+        state = room.finish_import(join).state_before
+        is_known = len(join.prev_events) == 1 and state is not None
+        parent_states = {join.prev_events[0]: state or 0} if is_known else {}
+        ARRIVALS.put(shard, room_id, value=Arrival(join.depth, parent_states, join.sender))
+        end_join(shard, room_id, join.event_id)
+    shard.local(Inbox).ask_to_sort(room_id)
+
+
+@operation
+def add_own_join(shard: Shard, room_id: str, join: Event, resident: str) -> bool:
+    """Store a join that another server has let into a room that we were in already.
+
+    False means that it waits in the inbox for its parents.
+    """
+    room = require_room(shard, room_id)
+    with room.writing():
+        outcome = room.receive(join)
+        if isinstance(outcome, Missing):
+            hold(room, resident, join, outcome)
+            return False
+        release_children(room, join.event_id)
+    if outcome.verdict is not Verdict.ACCEPTED:
+        raise forbidden(outcome.reason or "The room does not allow the join")
+    return True

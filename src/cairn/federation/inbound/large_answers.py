@@ -1,0 +1,161 @@
+"""Reading an answer that holds a room's whole state, without holding it in memory.
+
+A large answer goes to a scratch file and is indexed in place. Only a page of its events is ever
+parsed at once; the index costs a few hundred bytes an event.
+"""
+
+import asyncio
+import logging
+import mmap
+import weakref
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+
+import msgspec
+from msgspec import Raw
+
+from cairn.cluster.deployment.scratch import Scratch
+from cairn.cluster.front import Front
+from cairn.federation.client import Body
+from cairn.federation.errors import Unreachable
+from cairn.federation.inbound.verifier import Verifier
+from cairn.federation.outside import remote
+from cairn.protocol.events import Event
+from cairn.protocol.identifiers import is_server_name, server_of
+from cairn.protocol.names import CREATE, CREATE_KEY
+from cairn.protocol.versions import RoomVersion
+
+logger = logging.getLogger(__name__)
+
+MAX_ANSWER_BYTES = 2 << 30
+IN_MEMORY_BYTES = 8 << 20
+SILENCE_S = 300.0
+PAGE_EVENTS, PAGE_BYTES = 500, 2 << 20
+MAX_SIGNERS = 20_000
+SLICE_EVENTS = 1000
+
+Store = Callable[[list[Event], list[str]], Awaitable[list[str]]]
+"""Takes events, and the IDs of those in the state. Gives those that lack their auth events."""
+
+
+class StateAnswer(msgspec.Struct):
+    """From `send_join`, or from `/state`, which calls the state `pdus`."""
+
+    state: list[Raw] = []
+    pdus: list[Raw] = []
+    auth_chain: list[Raw] = []
+    event: Raw = Raw(b"null")
+    members_omitted: bool = False
+
+
+class _Outline(msgspec.Struct, gc=False):
+    depth: int
+    signatures: dict[str, dict[str, Raw]]
+
+
+_decode_outline = msgspec.json.Decoder(_Outline).decode
+
+
+async def fetch_state(front: Front, server: str, method: str, uri: str, body: Body) -> StateAnswer:
+    async with remote(front).stream(server, method, uri, body, silence_s=SILENCE_S) as response:
+        contents = await _contents(front, server, response.content.iter_any())
+    try:
+        return msgspec.json.decode(contents, type=StateAnswer)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise Unreachable(server, f"The answer is malformed: {error}") from None
+
+
+async def proves_version(
+    answer: StateAnswer, room_id: str, version: RoomVersion, verifier: Verifier
+) -> bool:
+    """Whether the state has the room's own create event, and that names this version."""
+    for start in range(0, len(answer.state), SLICE_EVENTS):
+        part = map(bytes, answer.state[start : start + SLICE_EVENTS])
+        likely = [json for json in part if CREATE.encode() in json]
+        for event in filter(None, await verifier.sound_events(likely, room_id, version)):
+            is_founder = version.hashed_room_ids or server_of(event.sender) == server_of(room_id)
+            if (event.type, event.state_key) == CREATE_KEY and is_founder:
+                return bool(event.content.get("room_version", "1") == version.identifier)
+        await asyncio.sleep(0)
+    return False
+
+
+async def store_state(
+    answer: StateAnswer, room_id: str, version: RoomVersion, verifier: Verifier, store: Store
+) -> None:
+    """Verify the events and store them, each after those it cites. Unsound ones are left out."""
+    state = answer.state or answer.pdus
+    sources = state + answer.auth_chain
+    order = await _by_depth(sources, verifier)
+    while order:
+        deferred = []
+        for page in _pages(order, sources):
+            # An event that is in both lists is checked once.
+            places = {bytes(sources[index]): index for index in reversed(page)}
+            events = await verifier.sound_events(places, room_id, version)
+            sound = [(e, i) for e, i in zip(events, places.values(), strict=True) if e is not None]
+            in_state = [event.event_id for event, index in sound if index < len(state)]
+            waiting = set(await store([event for event, _ in sound], in_state))
+            deferred += [index for event, index in reversed(sound) if event.event_id in waiting]
+        # Depth is only a hint, so what came too early gets another turn while that helps.
+        order = deferred if len(deferred) < len(order) else []
+    if verifier.is_missing_keys:
+        logger.warning(
+            "The state of %s lacks the events of servers whose keys could not be fetched. "
+            "A server in federation.notaries could vouch for those.",
+            room_id,
+        )
+
+
+async def _contents(front: Front, server: str, chunks: AsyncIterator[bytes]) -> bytes | mmap.mmap:
+    start = bytearray()
+    while len(start) <= IN_MEMORY_BYTES:
+        if not (chunk := await anext(chunks, b"")):
+            return bytes(start)
+        start += chunk
+    scratch = front.service(Scratch)
+    with scratch.create() as file:
+        try:
+            scratch.write(file, bytes(start))
+            async for chunk in chunks:
+                scratch.write(file, chunk)
+                if file.tell() > MAX_ANSWER_BYTES:
+                    raise Unreachable(server, "The room's state is too large")
+            file.flush()
+            mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        except BaseException:
+            scratch.remove(file.name)
+            raise
+    # Its blocks stay allocated for as long as any event refers to the mapping.
+    weakref.finalize(mapped, scratch.remove, file.name)
+    return mapped
+
+
+async def _by_depth(sources: list[Raw], verifier: Verifier) -> list[int]:
+    """Also fetches all the signers' keys at once, so that dead servers time out together."""
+    depths: dict[int, list[int]] = {}
+    signers: dict[tuple[str, tuple[str, ...]], int] = {}
+    for index, source in enumerate(sources):
+        if index % SLICE_EVENTS == 0:
+            await asyncio.sleep(0)
+        try:
+            outline = _decode_outline(source)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            continue
+        depths.setdefault(outline.depth, []).append(index)
+        if len(outline.signatures) <= 2 and len(signers) < MAX_SIGNERS:
+            for server, by in outline.signatures.items():
+                signers[server, tuple(by)] = 0
+    await verifier.find({need: 0 for need in signers if is_server_name(need[0])})
+    return [index for depth in sorted(depths) for index in depths[depth]]
+
+
+def _pages(order: list[int], sources: list[Raw]) -> Iterator[list[int]]:
+    page, size = [], 0
+    for index in order:
+        page.append(index)
+        size += len(sources[index])
+        if len(page) >= PAGE_EVENTS or size > PAGE_BYTES:
+            yield page
+            page, size = [], 0
+    if page:
+        yield page

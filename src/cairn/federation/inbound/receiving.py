@@ -1,0 +1,185 @@
+"""Taking the events of a transaction: each gets its verdict, or a place in the inbox."""
+
+import time
+from collections import deque
+from contextlib import nullcontext
+from itertools import islice
+
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import parts_of
+from cairn.federation.inbound.edu_barriers import SET_ASIDE, Escort, Escorted
+from cairn.federation.inbound.inbox import UNVERIFIED, Inbox
+from cairn.federation.inbound.releasing import (
+    absent_parents,
+    first_needs,
+    release,
+    release_children,
+    sort_event,
+    verdict_on,
+)
+from cairn.protocol.events import Event
+from cairn.rooms.client.receipts import ByRoom, receive_receipts
+from cairn.rooms.model import Missing
+from cairn.rooms.registry import open_room
+from cairn.rooms.remote.intents import join_under_way
+from cairn.rooms.remote.servers import is_allowed
+from cairn.rooms.room import Room
+
+NOT_IN_ROOM = "This server is not in the room"
+SHUT_OUT = "The room's server ACL shuts this server out"
+LONGEST_TURN_S = 0.025
+UNVERIFIED_PAGE = 50
+
+
+@operation
+def version_of(shard: Shard, room_id: str) -> tuple[str, bool] | None:
+    """A room's version, and whether that is final, which it is not until a first join ends."""
+    if (room := open_room(shard, room_id)) is not None:
+        return room.version.identifier, True
+    intent = join_under_way(shard, room_id)
+    return (intent.version, False) if intent else None
+
+
+@operation
+def receive_events(
+    shard: Shard,
+    index: int,
+    origin: str,
+    events: list[Event],
+    receipts: ByRoom | None = None,
+    is_pressing: bool = False,
+) -> dict[str, str]:
+    """Errors by event ID. A rejected event is no error: it is stored, as its children need it.
+
+    Receipts come last, since one of the events may be their reader's join.
+    """
+    shard.call.is_pressing = is_pressing
+    errors: dict[str, str] = {}
+    by_room: dict[str, deque[Event]] = {}
+    for event in events:
+        by_room.setdefault(event.room_id, deque()).append(event)
+    for room_id, waiting in by_room.items():
+        while waiting:
+            room = open_room(shard, room_id)
+            with room.writing() if room else nullcontext():
+                _receive_some(shard, room, origin, waiting, errors)
+            shard.pause()
+    if receipts:
+        receive_receipts(shard, receipts)
+    return errors
+
+
+@operation
+def set_aside(
+    shard: Shard, index: int, escort: Escort, events: list[Event], receipts: ByRoom | None = None
+) -> bool:
+    """False if they must come by `receive_events`, as when it would have an error to give."""
+    readers = {receipt.user_id for of_room in (receipts or {}).values() for receipt in of_room}
+    if any(event.membership == "join" and event.state_key in readers for event in events):
+        return False
+    for room_id in {event.room_id for event in events}:
+        room = open_room(shard, room_id)
+        if room is None or not room.is_joined or not is_allowed(room, escort.origin):
+            return False
+        if not shard.local(Inbox).has_space(room_id, escort.origin):
+            return False
+    if not shard.local(Escorted).add(escort, events):
+        return False
+    if receipts:
+        shard.pause()
+        receive_receipts(shard, receipts)
+    return True
+
+
+@operation
+def let_through(shard: Shard, index: int, name: str) -> None:
+    """Call this once the escort's EDUs are stored."""
+    if (row := SET_ASIDE.get(shard, name)) is not None:
+        receive_events(shard, index, row[0].origin, row[1])
+        shard.local(Escorted).remove(*row)
+
+
+@operation
+def hold_unverified(shard: Shard, room_id: str, origin: str, event_id: str, json: bytes) -> str:
+    """Keep an event whose signer's keys cannot be fetched just now. Gives an error, or nothing."""
+    room = open_room(shard, room_id)
+    if not (room and room.is_joined) and not join_under_way(shard, room_id):
+        return NOT_IN_ROOM
+    if room and not is_allowed(room, origin):
+        return SHUT_OUT
+    inbox = shard.local(Inbox)
+    inbox.require_space(room_id, origin)
+    inbox.add_unverified(room_id, origin, event_id, json)
+    return ""
+
+
+@operation
+def unverified_events(shard: Shard, room_id: str, origin: str, after: str) -> dict[str, bytes]:
+    rows = islice(UNVERIFIED.under(shard, room_id, origin, start=(after + "\0",)), UNVERIFIED_PAGE)
+    return {parts_of(key, str)[0]: json for key, json in rows}
+
+
+@operation
+def settle_unverified(
+    shard: Shard, room_id: str, origin: str, outcomes: dict[str, Event | None]
+) -> None:
+    """None stands for an event that proved to be forged."""
+    room, inbox = open_room(shard, room_id), shard.local(Inbox)
+    for event_id, event in outcomes.items():
+        if event is not None:
+            inbox.store(origin, event)
+            if room and room.is_joined:
+                sort_event(room, origin, event)
+            else:
+                inbox.ask_to_sort(room_id)
+        inbox.remove_unverified(room_id, origin, event_id)
+
+
+def _receive_some(
+    shard: Shard, room: Room | None, origin: str, waiting: deque[Event], errors: dict[str, str]
+) -> None:
+    """The room is kept for a while. Otherwise transactions would take turns and all end late."""
+    deadline = time.monotonic() + LONGEST_TURN_S
+    while waiting:
+        event = waiting.popleft()
+        if (error := _receive(shard, room, origin, event)) is not None:
+            errors[event.event_id] = error
+        if room is None or not room.is_settled or time.monotonic() > deadline:
+            return
+        shard.pause()
+
+
+def _receive(shard: Shard, room: Room | None, origin: str, event: Event) -> str | None:
+    inbox = shard.local(Inbox)
+    if room is None or not room.is_joined:
+        if not join_under_way(shard, event.room_id):
+            return NOT_IN_ROOM
+        inbox.require_space(event.room_id, origin)
+        inbox.store(origin, event)
+        inbox.ask_to_sort(event.room_id)
+        return None
+    if not is_allowed(room, origin):
+        return SHUT_OUT
+    backlog = inbox.backlogs.get(room.room_id)
+    if backlog and not backlog.waiters.keys().isdisjoint(event.prev_events):
+        hold(room, origin, event, Missing(absent_parents(room, event), []))
+        return None
+    outcome = verdict_on(room, event)
+    if isinstance(outcome, Missing):
+        hold(room, origin, event, outcome)
+        return None
+    if inbox.backlogs:
+        release_children(room, event.event_id)
+    return None if outcome.number else outcome.reason
+
+
+def hold(room: Room, origin: str, event: Event, missing: Missing) -> None:
+    """Keep an event that a server has sent us. Needs `writing()`."""
+    inbox = room.shard.local(Inbox)
+    inbox.require_space(room.room_id, origin)
+    waiter = inbox.add(origin, event)
+    inbox.backlogs[room.room_id].note(waiter, first_needs(missing), origin)
+    inbox.note_heard(room.room_id, origin)
+    if not waiter.lacks:
+        release(room, [waiter])

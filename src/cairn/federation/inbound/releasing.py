@@ -1,0 +1,184 @@
+"""Judging the inbox's events, each as soon as the last thing that it lacked is in the room."""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from collections.abc import Iterable, Mapping
+from functools import partial
+
+import msgspec
+
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.federation.inbound.backlog import Waiter
+from cairn.federation.inbound.inbox import Inbox
+from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import Event
+from cairn.rooms.model import Missing, Received, StateVersion, Verdict
+from cairn.rooms.registry import open_room, require_room
+from cairn.rooms.remote.intents import join_under_way
+from cairn.rooms.remote.servers import is_allowed
+from cairn.rooms.room import Room
+from cairn.rooms.store.record import PLACED
+
+logger = logging.getLogger(__name__)
+
+TURN_S = 0.01
+"""How long released events keep the room from other writers."""
+LONGEST_TURN_S = 0.1
+"""A turn is as long as the wait for it, or arrivals would add to a queue faster than it drains."""
+FIRST_RETRY_S, LAST_RETRY_S = 1.0, 60.0
+
+States = Mapping[str, StateVersion]
+
+
+class Arrival(msgspec.Struct, array_like=True):
+    """Where this server last entered a room. What lies deeper is history, not a gap to close."""
+
+    depth: int = 0
+    parent_states: dict[str, StateVersion] = {}
+    """The state after the join's parent, if it had only one."""
+    user_id: str = ""
+
+
+ARRIVALS = Records(153, "room arrivals", Arrival, Retention(Keep.FLOOR, "A row a remote room."))
+
+
+def arrival_in(room: Room) -> Arrival:
+    return ARRIVALS.get(room.shard, room.room_id) or Arrival()
+
+
+def verdict_on(room: Room, event: Event, parent_states: States | None = None) -> Received | Missing:
+    """Like `room.receive`, but an event that is refused outright disturbs no other."""
+    try:
+        return room.receive_in_turn(event, parent_states or {})
+    except MatrixError as refusal:
+        if is_passing(refusal):
+            raise
+        return Received(Verdict.REJECTED, 0, refusal.message)
+
+
+def is_passing(refusal: MatrixError) -> bool:
+    """Whether it says nothing about the event, so that the sender must be made to try again."""
+    return refusal.status == 429 or refusal.status >= 500
+
+
+def absent_parents(room: Room, event: Event) -> list[str]:
+    backlog = room.shard.local(Inbox).backlogs.get(room.room_id)
+    waiting = backlog.waiters if backlog else {}
+    return [
+        parent
+        for parent in event.prev_events
+        if parent in waiting or not (record := room.events.find(parent)) or ~record.flags & PLACED
+    ]
+
+
+def first_needs(missing: Missing) -> list[str]:
+    """Auth events are nearly always ancestors, and so come with the parents."""
+    return missing.parents or missing.auth_events
+
+
+def copy_of(room: Room, waiter: Waiter) -> tuple[str, Event] | None:
+    """The event and who sent it, unless it has left or the ACL shuts out all who did."""
+    inbox = room.shard.local(Inbox)
+    for origin, depth in list(waiter.copies):
+        if is_allowed(room, origin) and (
+            event := inbox.get(room.room_id, origin, depth, waiter.event_id)
+        ):
+            return origin, event
+    return None
+
+
+def judge(room: Room, waiter: Waiter, states: States) -> list[Waiter]:
+    """Give a waiter its verdict, or note what it still lacks. Gives those that this makes ready."""
+    inbox = room.shard.local(Inbox)
+    if (copy := copy_of(room, waiter)) is not None:
+        outcome = verdict_on(room, copy[1], states)
+        if isinstance(outcome, Missing):
+            if waiter.copies:
+                inbox.backlogs[room.room_id].note(waiter, first_needs(outcome), copy[0])
+            return []
+        if not outcome.number:
+            inbox.refused[waiter.event_id] = True
+    return inbox.settle(room.room_id, waiter.event_id) if waiter.copies else []
+
+
+def release_children(room: Room, event_id: str) -> None:
+    """Call this, inside `writing()`, for an event that came into the room past the inbox."""
+    if ready := room.shard.local(Inbox).settle(room.room_id, event_id):
+        release(room, ready)
+
+
+def release(room: Room, waiters: Iterable[Waiter]) -> None:
+    """Judge these and their descendants: for one turn now, inside `writing()`, and then later."""
+    ready = deque(waiters)
+    try:
+        _take_turn(room, ready)
+    finally:
+        release_later(room.shard, room.room_id, ready)
+
+
+def release_later(shard: Shard, room_id: str, waiters: Iterable[Waiter]) -> None:
+    """In an operation of their own, so that a long queue holds up no other."""
+    if (ready := deque(waiters)) and shard.is_open:
+        shard.tasks.spawn(_keep_releasing(shard, room_id, ready))
+
+
+def sort_trays(shard: Shard, room_id: str) -> bool:
+    """Find what each event in a room's trays lacks. False if that must wait for a join."""
+    room, inbox = open_room(shard, room_id), shard.local(Inbox)
+    if (room is None or not room.is_joined) and join_under_way(shard, room_id):
+        return False
+    for origin in inbox.origins(room_id):
+        for event in inbox.events(room_id, origin):
+            if room is None:  # It was kept for a join that failed.
+                inbox.delete(room_id, origin, event.depth, event.event_id)
+            else:
+                sort_event(room, origin, event)
+            shard.pause()
+    return True
+
+
+def sort_event(room: Room, origin: str, event: Event) -> None:
+    """Find what an event in a tray lacks."""
+    inbox, lacks = room.shard.local(Inbox), absent_parents(room, event)
+    if inbox.get(room.room_id, origin, event.depth, event.event_id) is not None:
+        backlog = inbox.backlogs[room.room_id]
+        waiter = backlog.add(event.event_id, origin, event.depth)
+        backlog.note(waiter, lacks, origin)
+        if not lacks:
+            release_later(room.shard, room.room_id, [waiter])
+
+
+async def _keep_releasing(shard: Shard, room_id: str, ready: deque[Waiter]) -> None:
+    rest_s = FIRST_RETRY_S
+    while ready:
+        try:
+            await shard.run(partial(_release_all, shard, room_id, ready))
+        except Exception as error:
+            logger.warning("Events in %s cannot be judged just now: %r", room_id, error)
+            ready.rotate(-1)
+            await asyncio.sleep(rest_s)
+            rest_s = min(rest_s * 2, LAST_RETRY_S)
+
+
+def _release_all(shard: Shard, room_id: str, ready: deque[Waiter]) -> None:
+    ended = time.monotonic()
+    while ready:
+        room = require_room(shard, room_id)
+        with room.writing():
+            _take_turn(room, ready, min(time.monotonic() - ended, LONGEST_TURN_S))
+        ended = time.monotonic()
+        shard.pause()
+
+
+def _take_turn(room: Room, ready: deque[Waiter], waited_s: float = 0.0) -> None:
+    """A waiter stays in `ready` until it is judged, so a fault loses none."""
+    started, states, call = time.monotonic(), arrival_in(room).parent_states, room.shard.call
+    while ready and room.is_settled:
+        if time.monotonic() - started > max(TURN_S, 0.0 if call.is_background else waited_s):
+            return
+        room.shard.pause()
+        ready.extend(judge(room, ready[0], states))
+        ready.popleft()

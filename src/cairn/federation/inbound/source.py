@@ -1,0 +1,206 @@
+"""Asking one server for parts of one room. Whatever it gives is verified before it is used."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import TypeVar
+
+import msgspec
+from msgspec import Raw
+
+from cairn.cluster.front import Front
+from cairn.federation.client import Body, endpoint
+from cairn.federation.errors import Refused
+from cairn.federation.inbound.gaps import (
+    Survey,
+    add_outliers,
+    missing_for,
+    name_state,
+    unknown_events,
+)
+from cairn.federation.inbound.large_answers import PAGE_EVENTS, fetch_state, store_state
+from cairn.federation.inbound.verifier import Verifier
+from cairn.federation.outside import remote
+from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import Event
+from cairn.protocol.parsing import parse_pdu
+from cairn.protocol.versions import ROOM_VERSIONS, EventIds
+from cairn.rooms.model import StateVersion
+
+T = TypeVar("T")
+
+MAX_LISTED_EVENTS = 1000
+MAX_LIST_BYTES, MAX_STATE_IDS_BYTES = 32 << 20, 128 << 20
+MAX_SINGLE_FETCHES = 50
+MAX_AUTH_ROUNDS = 10
+SINGLE_FETCHES_AT_ONCE = 3
+"""Stock servers queue a fourth request."""
+IDS_PER_CALL = 20_000
+
+
+class _Events(msgspec.Struct):
+    """Each endpoint has its own name for the list."""
+
+    pdus: list[Raw] = []
+    events: list[Raw] = []
+    auth_chain: list[Raw] = []
+
+
+class _StateIds(msgspec.Struct):
+    pdu_ids: list[str]
+    auth_chain_ids: list[str]
+
+
+class Source:
+    """A refusal gives nothing. A passing fault raises `RemoteError`."""
+
+    def __init__(self, front: Front, server: str, room_id: str, survey: Survey) -> None:
+        self._front = front
+        self._server = server
+        self._room_id = room_id
+        self._survey = survey
+        self._version = ROOM_VERSIONS[survey.version]
+        self._verifier = Verifier(front)
+        self._single_fetches = asyncio.Semaphore(SINGLE_FETCHES_AT_ONCE)
+
+    @property
+    def is_missing_keys(self) -> bool:
+        return self._verifier.is_missing_keys
+
+    async def missing_events(self, latest: Sequence[str], limit: int) -> list[Event]:
+        body = {
+            "earliest_events": self._survey.extremities,
+            "latest_events": latest,
+            "limit": limit,
+            "min_depth": self._survey.min_depth,
+        }
+        uri = endpoint("v1/get_missing_events/{}", self._room_id)
+        return await self._sound(await self._list("POST", uri, body))
+
+    async def history(self, start: Sequence[str], limit: int) -> list[Event]:
+        uri = endpoint("v1/backfill/{}", self._room_id, query={"v": start, "limit": limit})
+        return await self._sound(await self._list("GET", uri, None))
+
+    async def events(self, event_ids: Sequence[str]) -> list[Event]:
+        bodies = await asyncio.gather(*map(self._body, event_ids))
+        found = await self._sound([body for body in bodies if body is not None])
+        return [event for event in found if event.event_id in event_ids]
+
+    async def store_auth_chain(self, event_id: str, missing: Sequence[str]) -> None:
+        """Store the auth events that an event lacks, and theirs."""
+        if len(missing) <= SINGLE_FETCHES_AT_ONCE:
+            await self.store_outliers(await self.events(missing), rounds=1)
+        if await self._unknown(missing):
+            uri = endpoint("v1/event_auth/{}/{}", self._room_id, event_id)
+            chain = await self._sound(await self._list("GET", uri, None))
+            await self.store_outliers(chain)
+
+    async def store_outliers(self, events: list[Event], rounds: int = MAX_AUTH_ROUNDS) -> None:
+        """Store events, fetching singly whatever they cite that is neither here nor stored."""
+        call, room_id = self._front.cluster.call, self._room_id
+        for rounds_left in reversed(range(rounds)):
+            events = sorted(events, key=lambda event: event.depth)
+            waiting: set[str] = set()
+            for start in range(0, len(events), PAGE_EVENTS):
+                waiting.update(
+                    await call(add_outliers, room_id, events[start : start + PAGE_EVENTS])
+                )
+            events = [event for event in events if event.event_id in waiting][:MAX_LISTED_EVENTS]
+            if not events or not rounds_left:
+                return
+            cited = (await call(missing_for, room_id, events)).auth_events
+            fetched = await self.events(cited[:MAX_SINGLE_FETCHES])
+            if cited and not fetched:
+                return
+            events += fetched
+
+    async def state_after(self, event_id: str) -> StateVersion | None:
+        """The state after an event, on this server's word."""
+        own_part = await self._own_part(event_id)
+        return None if own_part is None else await self._state_with(event_id, own_part)
+
+    async def state_before(self, event_id: str) -> StateVersion | None:
+        return await self._state_with(event_id, [])
+
+    async def _state_with(self, event_id: str, own_part: list[Event]) -> StateVersion | None:
+        uri = endpoint("v1/state_ids/{}", self._room_id, query={"event_id": event_id})
+        ids = await self._ask("GET", uri, _StateIds, None, MAX_STATE_IDS_BYTES)
+        if ids is None or not await self._store_state(event_id, ids.pdu_ids + ids.auth_chain_ids):
+            return None
+        await self.store_outliers(own_part)
+        state = [*ids.pdu_ids, *(event.event_id for event in own_part)]
+        unsound = set(await self._unknown(state))
+        sound = [event_id for event_id in state if event_id not in unsound]
+        return await self._front.cluster.call(name_state, self._room_id, sound)
+
+    async def _own_part(self, event_id: str) -> list[Event] | None:
+        """The event itself, if it is a state event. None if that cannot be found out."""
+        if (body := await self._body(event_id)) is None:
+            return None
+        if self._version.event_ids is not EventIds.CHOSEN:
+            # The ID proves whether it has a state key, even if its sender's keys are gone.
+            try:
+                is_genuine = parse_pdu(body, self._version).event_id == event_id
+            except MatrixError:
+                return None
+            if is_genuine and "state_key" not in msgspec.json.decode(body):
+                return []
+        found = [event for event in await self._sound([body]) if event.event_id == event_id]
+        return [event for event in found if event.state_key is not None] if found else None
+
+    async def _store_state(self, event_id: str, needed: list[str]) -> bool:
+        """False if the server withholds some of it: a partial state is a wrong one."""
+        unknown = list(dict.fromkeys(await self._unknown(needed)))
+        if len(unknown) > max(MAX_SINGLE_FETCHES, len(needed) // 10):
+            return await self._store_whole_state(event_id)
+        for start in range(0, len(unknown), MAX_LISTED_EVENTS):
+            bodies = await asyncio.gather(
+                *map(self._body, unknown[start : start + MAX_LISTED_EVENTS])
+            )
+            if None in bodies:
+                return await self._store_whole_state(event_id)
+            await self.store_outliers(await self._sound([body for body in bodies if body]))
+        return True
+
+    async def _store_whole_state(self, event_id: str) -> bool:
+        async def store(events: list[Event], state: list[str]) -> list[str]:
+            return await self._front.cluster.call(add_outliers, self._room_id, events)
+
+        uri = endpoint("v1/state/{}", self._room_id, query={"event_id": event_id})
+        try:
+            answer = await fetch_state(self._front, self._server, "GET", uri, None)
+        except Refused as refusal:
+            if refusal.is_passing:
+                raise
+            return False
+        await store_state(answer, self._room_id, self._version, self._verifier, store)
+        return True
+
+    async def _unknown(self, event_ids: Sequence[str]) -> list[str]:
+        unknown = []
+        for start in range(0, len(event_ids), IDS_PER_CALL):
+            part = list(event_ids[start : start + IDS_PER_CALL])
+            unknown += await self._front.cluster.call(unknown_events, self._room_id, part)
+        return unknown
+
+    async def _body(self, event_id: str) -> Raw | None:
+        async with self._single_fetches:
+            found = await self._list("GET", endpoint("v1/event/{}", event_id), None)
+        return found[0] if found else None
+
+    async def _sound(self, sources: list[Raw]) -> list[Event]:
+        events = await self._verifier.sound_events(sources, self._room_id, self._version)
+        return [event for event in events if event is not None]
+
+    async def _list(self, method: str, uri: str, body: Body) -> list[Raw]:
+        answer = await self._ask(method, uri, _Events, body, MAX_LIST_BYTES)
+        return (answer.pdus or answer.events or answer.auth_chain) if answer else []
+
+    async def _ask(self, method: str, uri: str, kind: type[T], body: Body, limit: int) -> T | None:
+        try:
+            return await remote(self._front).call(
+                self._server, method, uri, kind, body, limit=limit
+            )
+        except Refused as refusal:
+            if refusal.is_passing:
+                raise
+            return None

@@ -1,0 +1,59 @@
+"""The one holder of the server's key on a front. Sign only what a shard has committed."""
+
+from cairn.cluster.front import Front
+from cairn.federation.own_keys import OwnKey, key_in_use, own_keys, parse_rotations
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.events import Event, sign_event
+from cairn.protocol.identifiers import server_of
+from cairn.protocol.names import JOIN_AUTHORISER
+from cairn.protocol.signing import SigningKey, sign_json
+from cairn.protocol.versions import RoomVersion
+from cairn.rooms.answers import COMPACTED_KEY, sign_answer
+
+
+class Signer:
+    def __init__(self, front: Front) -> None:
+        self._cluster = front.cluster
+        self._first = SigningKey.from_text(front.server_name, front.key_file.read_text())
+        self._adopt(None)
+
+    @property
+    def key(self) -> SigningKey:
+        """The newest key. It signs old events too, since a key's validity has no beginning."""
+        if self._cluster.view.rotations != self._rotations:
+            self._adopt(self._cluster.view.rotations)
+        return self._key
+
+    def all_keys(self) -> list[OwnKey]:
+        if self._cluster.view.rotations != self._rotations:
+            self._adopt(self._cluster.view.rotations)
+        return self._keys
+
+    def _adopt(self, rotations: bytes | None) -> None:
+        self._rotations = rotations
+        self._keys = own_keys(self._first, parse_rotations(rotations))
+        self._key = key_in_use(self._keys)
+
+    def sign_json(self, value: JsonObject) -> JsonObject:
+        return sign_json(value, self.key)
+
+    def pdu(self, event: Event, version: RoomVersion) -> bytes:
+        """A stored event as other servers must see it: with our signature, if it is ours."""
+        if self.vouches_for(event, version):
+            return sign_event(event.json, version, self.key)
+        return event.json
+
+    def vouches_for(self, event: Event, version: RoomVersion) -> bool:
+        """Whether we sent the event or authorised it. Nothing forged in our name is stored."""
+        if server_of(event.sender) == self._first.server_name:
+            return True
+        if event.membership != "join" or not version.restricted_joins:
+            return False
+        if JOIN_AUTHORISER.encode() not in event.json:
+            return False
+        authoriser = event.content.get(JOIN_AUTHORISER)
+        return isinstance(authoriser, str) and server_of(authoriser) == self._first.server_name
+
+    def compacted(self, statement: JsonObject) -> JsonObject:
+        """The top-level key to add to a 404 or a short list. The checkpoint is signed too."""
+        return {COMPACTED_KEY: sign_answer(statement, self.key)}

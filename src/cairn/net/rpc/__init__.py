@@ -1,0 +1,1 @@
+"""Calls and pushes between the processes of a cluster."""

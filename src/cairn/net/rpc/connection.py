@@ -1,0 +1,234 @@
+"""A two-way stream of calls, replies and notices between two processes of a cluster.
+
+A frame is a version byte, a 4-byte length and a MessagePack list of messages. Everything sent in
+one turn of the event loop shares a frame, and messages arrive in the order they were sent.
+Notices and unhurried calls wait for company: see `gathering`. Such a call has a negative number,
+which lets its reply wait too.
+"""
+
+import asyncio
+import logging
+import struct
+import time
+from collections.abc import Callable, Mapping
+from typing import Any, cast
+
+import msgspec
+from msgspec import Raw
+
+from cairn.protocol.errors import MatrixError
+from cairn.runtime.batcher import gatherer
+from cairn.runtime.errors import Unavailable
+
+logger = logging.getLogger(__name__)
+
+WIRE_VERSION = 3
+MAX_FRAME_BYTES = 256 << 20
+MAX_UNSENT_BYTES = 512 << 20
+FRAME_TARGET_BYTES = 1 << 20
+PING_INTERVAL_S = 0.5
+PING_AFTER, SILENT_PINGS = 2, 6
+"""Intervals without input after which a peer is pinged, and after which its connection is ended.
+Counted, so that our own stall blames no peer."""
+
+_CALL, _REPLY, _REFUSAL, _UNAVAILABLE, _PING, _PONG = range(6)
+_HEADER = struct.Struct(">BI")
+NOTHING = Raw(msgspec.msgpack.encode(None))
+
+UNHURRIED: set[str] = set()
+"""The names of calls that no client waits for."""
+
+Handler = Callable[["Connection", int, Raw], None]
+"""Takes the connection, the number to answer (0 for a notice) and the encoded arguments."""
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_frame = msgspec.msgpack.Decoder(list[tuple[int, int, str, Raw]]).decode
+_decode_refusal = msgspec.msgpack.Decoder(tuple[int, str, str, dict[str, Any]]).decode
+
+
+def pack(value: object) -> Raw:
+    return Raw(_encode(value))
+
+
+def _refusal(body: Raw) -> Exception:
+    try:
+        return MatrixError(*_decode_refusal(body))
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return Unavailable("The reply was malformed")
+
+
+class Connection(asyncio.Protocol):
+    def __init__(self, handlers: Mapping[str, Handler]) -> None:
+        self.is_open = False
+        self._is_wanted = True
+        self.on_close: list[Callable[[Connection], None]] = []
+        self._handlers = handlers
+        self._loop = asyncio.get_running_loop()
+        self._received = bytearray()
+        self._unsent: list[tuple[int, int, str, Raw]] = []
+        self._unsent_bytes = 0
+        self._is_hurrying = self._is_gathering = False
+        self._flushed_at = 0.0
+        self._gatherer = gatherer(self._loop)
+        self._calls: dict[int, asyncio.Future[Raw]] = {}
+        self._last_call = 0
+        self._silent_pings = 0
+        self._is_watching = False
+        self._onward: Connection | None = None
+
+    @property
+    def is_silent(self) -> bool:
+        """Whether the peer has left a ping unanswered for a whole interval."""
+        return self.is_open and self._silent_pings > PING_AFTER
+
+    def call(self, name: str, body: Raw, can_wait: bool = False) -> asyncio.Future[Raw]:
+        """The reply, or `Unavailable` if the peer goes away or silent first."""
+        reply: asyncio.Future[Raw] = self._loop.create_future()
+        if not self.is_open:
+            reply.set_exception(Unavailable("The connection is closed"))
+            return reply
+        self._last_call += 1
+        number = -self._last_call if can_wait or name in UNHURRIED else self._last_call
+        self._calls[number] = reply
+        self._send(_CALL, number, name, body, number < 0)
+        if not self._is_watching:
+            self._is_watching, self._silent_pings = True, 0
+            self._loop.call_later(PING_INTERVAL_S, self._watch_peer)
+        return reply
+
+    def notify(self, name: str, body: Raw) -> None:
+        self._send(_CALL, 0, name, body, can_wait=True)
+
+    def reply(self, number: int, body: Raw) -> None:
+        if number:
+            self._send(_REPLY, number, "", body, number < 0)
+
+    def refuse(self, number: int, error: BaseException) -> None:
+        if isinstance(error, Unavailable):
+            self._send(_UNAVAILABLE, number, str(error), NOTHING)
+            return
+        if not isinstance(error, MatrixError):
+            logger.error("A call failed", exc_info=error)
+            error = MatrixError(500, "M_UNKNOWN", "Internal server error")
+        fields = (error.status, error.errcode, error.message, error.extra)
+        self._send(_REFUSAL, number, "", pack(fields))
+
+    def splice(self, number: int, other: "Connection") -> None:
+        """Answer a call, and from then on pass all bytes to and from an unused connection."""
+        self.reply(number, NOTHING)
+        self._flush()
+        self._onward, other._onward = other, self
+        self.on_close.append(lambda _: other.close())
+        other.on_close.append(lambda _: self.close())
+        other._write(bytes(self._received))
+        if not self.is_open:
+            other.close()
+
+    def close(self) -> None:
+        self._is_wanted = False
+        if self.is_open:
+            self._transport.abort()
+            self.connection_lost(None)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.is_open = True
+        if not self._is_wanted:  # It was closed during its handshake.
+            self.close()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if not self.is_open:
+            return
+        self.is_open = False
+        calls, self._calls = self._calls, {}
+        for reply in calls.values():
+            if not reply.done():
+                reply.set_exception(Unavailable("The connection was lost"))
+        for callback in self.on_close:
+            callback(self)
+
+    def data_received(self, data: bytes) -> None:
+        if self._onward is not None:
+            self._onward._write(data)
+            return
+        self._silent_pings = 0
+        received = self._received
+        received += data
+        while self.is_open and len(received) >= _HEADER.size:
+            version, size = _HEADER.unpack_from(received)
+            if version != WIRE_VERSION or size > MAX_FRAME_BYTES:
+                logger.error("Refused a frame of version %d and %d bytes", version, size)
+                self.close()
+                return
+            end = _HEADER.size + size
+            if len(received) < end:
+                return
+            frame = bytes(memoryview(received)[_HEADER.size : end])
+            del received[:end]
+            try:
+                messages = _decode_frame(frame)
+            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+                logger.error("Refused a malformed frame")
+                self.close()
+                return
+            for message in messages:
+                self._dispatch(*message)
+
+    def _dispatch(self, kind: int, number: int, name: str, body: Raw) -> None:
+        if kind == _CALL:
+            try:
+                self._handlers[name](self, number, body)
+            except Exception as error:
+                self.refuse(number, error)
+        elif kind == _PING:
+            self._send(_PONG, 0, "", NOTHING)
+        elif (reply := self._calls.pop(number, None)) is not None and not reply.done():
+            if kind == _REPLY:
+                reply.set_result(body)
+            elif kind == _REFUSAL:
+                reply.set_exception(_refusal(body))
+            else:
+                reply.set_exception(Unavailable(name))
+
+    def _send(self, kind: int, number: int, name: str, body: Raw, can_wait: bool = False) -> None:
+        if can_wait:
+            self._gatherer.messages += 1
+            if not (self._is_gathering or self._is_hurrying):
+                self._is_gathering = True
+                self._gatherer.schedule(self._end_gathering, self._flushed_at)
+        elif not self._is_hurrying:
+            self._is_hurrying = True
+            self._loop.call_soon(self._flush)
+        self._unsent.append((kind, number, name, body))
+        self._unsent_bytes += len(body)
+        if self._unsent_bytes > FRAME_TARGET_BYTES:
+            self._flush()
+
+    def _end_gathering(self) -> None:
+        self._is_gathering = False
+        self._flush()
+
+    def _flush(self) -> None:
+        self._is_hurrying = False
+        messages, self._unsent, self._unsent_bytes = self._unsent, [], 0
+        if messages:
+            frame, self._flushed_at = _encode(messages), time.monotonic()
+            self._write(_HEADER.pack(WIRE_VERSION, len(frame)) + frame)
+
+    def _write(self, data: bytes) -> None:
+        if not self.is_open or self._transport.is_closing():
+            return
+        self._transport.write(data)
+        if self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
+            self._loop.call_soon(self.close)
+
+    def _watch_peer(self) -> None:
+        if not self._calls:
+            self._is_watching = False
+        elif self._silent_pings >= SILENT_PINGS:
+            self.close()
+        else:
+            self._silent_pings += 1
+            if self._silent_pings >= PING_AFTER:
+                self._send(_PING, 0, "", NOTHING)
+            self._loop.call_later(PING_INTERVAL_S, self._watch_peer)

@@ -1,0 +1,196 @@
+"""Typed calls between processes, over mutual TLS or a private Unix socket.
+
+    @remote
+    async def read_fragment(store: FragmentFiles, name: str) -> bytes: ...
+
+    server.provide(files, read_fragment)                       # in one process
+    data = await dialer.call(address, read_fragment, "a/b")    # in another
+
+An address is `host:port` or `unix:PATH`.
+"""
+
+import asyncio
+import contextlib
+import logging
+import ssl
+from collections.abc import Awaitable, Callable
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+from weakref import WeakSet
+
+from msgspec import Raw
+
+from cairn.net.rpc.connection import Connection, Handler, pack
+from cairn.net.rpc.signature import Signature
+from cairn.protocol.errors import MatrixError
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import Tasks
+
+logger = logging.getLogger(__name__)
+
+P = ParamSpec("P")
+R = TypeVar("R")
+S = TypeVar("S")
+
+CONNECT_TIMEOUT_S = 2.0
+DETOUR_CHECK_S = 10.0
+RELAY = "relay"
+_UNIX = "unix:"
+
+
+class Remote(Signature[R], Generic[S, P, R]):
+    """An async function that other processes may call. Its first argument stays at home."""
+
+
+def remote(function: Callable[Concatenate[S, P], Awaitable[R]]) -> Remote[S, P, R]:
+    return Remote(function)
+
+
+class Server:
+    def __init__(self) -> None:
+        self.handlers: dict[str, Handler] = {}
+        self._listeners: list[asyncio.Server] = []
+        self._connections: WeakSet[Connection] = WeakSet()
+        """Weak, as one whose handshake fails is never told of it."""
+        self._tasks = Tasks()
+
+    def provide(self, subject: S, *functions: Remote[S, Any, Any]) -> None:
+        for function in functions:
+            self.handlers[function.name] = self._handler(subject, function)
+
+    async def listen(self, address: str, tls: ssl.SSLContext | None) -> None:
+        """`tls` must require a client certificate. A Unix socket ignores it."""
+        loop = asyncio.get_running_loop()
+        if address.startswith(_UNIX):
+            listener = await loop.create_unix_server(self._accept, address.removeprefix(_UNIX))
+        else:
+            listener = await loop.create_server(self._accept, *split_address(address), ssl=tls)
+        self._listeners.append(listener)
+
+    def close(self) -> None:
+        self._tasks.cancel()
+        for listener in self._listeners:
+            listener.close()
+        for connection in list(self._connections):
+            connection.close()
+
+    def _accept(self) -> Connection:
+        connection = Connection(self.handlers)
+        self._connections.add(connection)
+        return connection
+
+    def _handler(self, subject: S, function: Remote[S, Any, Any]) -> Handler:
+        async def answer(connection: Connection, number: int, body: Raw) -> None:
+            try:
+                result = await function.function(subject, *function.decode_arguments(body))
+                connection.reply(number, pack(result))
+            except Exception as error:
+                connection.refuse(number, error)
+
+        def handle(connection: Connection, number: int, body: Raw) -> None:
+            self._tasks.spawn(answer(connection, number, body))
+
+        return handle
+
+
+class Dialer:
+    """Keeps one connection to each address that it is asked for."""
+
+    def __init__(self, tls: ssl.SSLContext | None) -> None:
+        self.tls = tls
+        self.connect_timeout_s = CONNECT_TIMEOUT_S
+        self.handlers: dict[str, Handler] = {}
+        """What the far end may call in return."""
+        self.connections: dict[str, Connection] = {}
+        self.detour_to: Callable[[str], str | None] = lambda address: None
+        """Names a worker through which to try an address that does not answer."""
+        self._dialing: dict[str, asyncio.Task[Connection]] = {}
+        self._tasks = Tasks()
+
+    async def call(
+        self, address: str, function: Remote[Any, P, R], /, *args: P.args, **kwargs: P.kwargs
+    ) -> R:
+        """Raises `Unavailable` if the peer is down, or silent for three seconds. Never retries."""
+        connection = await self.connect(address)
+        body = function.encode_arguments(args, kwargs)
+        return function.decode_result(await connection.call(function.name, body))
+
+    async def connect(self, address: str) -> Connection:
+        connection = self.connections.get(address)
+        if connection is not None and connection.is_open:
+            return connection
+        if (dialing := self._dialing.get(address)) is None or dialing.done():
+            dialing = self._dialing[address] = self._tasks.spawn(self._dial(address))
+        await asyncio.wait([dialing])
+        if dialing.cancelled():
+            raise Unavailable(f"{address} was given up")
+        return dialing.result()
+
+    def hang_up(self, address: str) -> None:
+        """Fail at once every call that is open to this address, or that waits to reach it."""
+        if dialing := self._dialing.pop(address, None):
+            dialing.cancel()
+        if connection := self.connections.get(address):
+            connection.close()
+
+    def close(self) -> None:
+        self._tasks.cancel()
+        for connection in self.connections.values():
+            connection.close()
+
+    async def open(self, address: str) -> Connection:
+        """A direct connection of the caller's own."""
+        loop = asyncio.get_running_loop()
+        connection = Connection(self.handlers)
+        try:
+            async with asyncio.timeout(self.connect_timeout_s):
+                if address.startswith(_UNIX):
+                    await loop.create_unix_connection(lambda: connection, address[len(_UNIX) :])
+                else:
+                    await loop.create_connection(
+                        lambda: connection, *split_address(address), ssl=self.tls
+                    )
+        except BaseException as error:
+            # When cancelled, uvloop may close the socket without telling its own TLS layer,
+            # which would then write the handshake's last message to it.
+            connection.close()
+            if isinstance(error, OSError):
+                raise Unavailable(f"Cannot reach {address}: {error!r}") from error
+            raise
+        return connection
+
+    async def _dial(self, address: str) -> Connection:
+        try:
+            connection = await self.open(address)
+        except Unavailable as error:
+            # A refusal shows that the link works, and that nothing listens.
+            is_refused = isinstance(error.__cause__, ConnectionRefusedError)
+            if is_refused or not (detour := self.detour_to(address)):
+                raise
+            connection = await self._open_through(detour, address)
+            self._tasks.spawn(self._end_detour(address, connection))
+        self.connections[address] = connection
+        return connection
+
+    async def _open_through(self, detour: str, address: str) -> Connection:
+        connection = await self.open(detour)
+        try:
+            await connection.call(RELAY, pack(address))
+        except BaseException as error:
+            connection.close()
+            if isinstance(error, MatrixError):
+                raise Unavailable(f"{detour} does not relay") from error
+            raise
+        logger.warning("%s cannot be reached directly, so calls go through %s", address, detour)
+        return connection
+
+    async def _end_detour(self, address: str, relayed: Connection) -> None:
+        while relayed.is_open:
+            await asyncio.sleep(DETOUR_CHECK_S)
+            with contextlib.suppress(Unavailable):
+                (await self.open(address)).close()
+                relayed.close()
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)

@@ -1,0 +1,45 @@
+"""Wire codecs derived from a function's type annotations."""
+
+import inspect
+from collections.abc import Callable
+from functools import cached_property
+from typing import Any, Generic, TypeVar, get_type_hints
+
+import msgspec
+from msgspec import Raw
+
+from cairn.net.rpc.connection import pack
+
+R = TypeVar("R")
+
+
+class Signature(Generic[R]):
+    """Encodes the result of a function, and its arguments after the first."""
+
+    def __init__(self, function: Callable[..., Any]) -> None:
+        self.function = function
+        self.name = f"{function.__module__.removeprefix('cairn.')}.{function.__name__}"
+        self._signature = inspect.signature(function)
+        self._count = len(self._signature.parameters) - 1
+
+    def encode_arguments(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Raw:
+        if len(args) != self._count:
+            bound = self._signature.bind(None, *args, **kwargs)
+            bound.apply_defaults()
+            args = bound.args[1:]
+        return pack(args)
+
+    @cached_property
+    def parameter_types(self) -> list[Any]:
+        hints = get_type_hints(self.function)
+        return [hints[name] for name in self._signature.parameters]
+
+    @cached_property
+    def decode_arguments(self) -> Callable[[Raw | bytes], tuple[Any, ...]]:
+        return msgspec.msgpack.Decoder(
+            tuple.__class_getitem__(tuple(self.parameter_types[1:]))
+        ).decode
+
+    @cached_property
+    def decode_result(self) -> Callable[[Raw | bytes], R]:
+        return msgspec.msgpack.Decoder(get_type_hints(self.function)["return"]).decode

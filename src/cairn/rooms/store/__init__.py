@@ -1,0 +1,1 @@
+"""What a room keeps, and how it is read back."""

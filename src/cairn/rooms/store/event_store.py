@@ -1,0 +1,355 @@
+"""A room's events by ID and by number: anchors, records and bodies."""
+
+import secrets
+import time
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Iterable, Iterator
+from hashlib import blake2b
+
+from lru import LRU
+
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import PAGE_ROWS
+from cairn.protocol.events import Event, compute_event_id, load_event
+from cairn.protocol.names import AUTH_TYPES, HISTORY_VISIBILITY
+from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.rooms.model import REJECTED, Cursor, Entry, StateVersion, Verdict
+from cairn.rooms.packs.abridging import abridge
+from cairn.rooms.store import schema
+from cairn.rooms.store.cache import Cache, new_owner
+from cairn.rooms.store.head import Head
+from cairn.rooms.store.horizon import HORIZONS
+from cairn.rooms.store.record import (
+    AUTH,
+    DISPLACED,
+    KEPT,
+    KIND,
+    MARK,
+    MESSAGE,
+    OTHER,
+    PLACED,
+    REDACTED,
+    Record,
+    decode_record,
+)
+from cairn.rooms.store.schema import NUMBER_BYTES, PREFIX_BYTES
+
+FINGERPRINT_BYTES = 10
+MAX_ID_BYTES = 255
+FEW_EVENTS = 64
+LIVE = b"\xff"
+"""Ends the cursor of an event that joined the end of the timeline. Gap fillers sort before it."""
+
+_BODIES = {MESSAGE: schema.MESSAGES, AUTH: schema.AUTH_EVENTS, OTHER: schema.OTHER_STATE}
+_AUTH_TYPES = AUTH_TYPES | {HISTORY_VISIBILITY}
+
+
+_events: Cache[int, Event] = Cache(24 << 20, lambda event: len(event.json) + 900)
+_records: "LRU[int, Record]" = LRU(30_000)
+_numbers: "LRU[tuple[int, str], int]" = LRU(22_000)
+
+
+class MissingEventError(RuntimeError):
+    """Something that must never be dropped is not there. Going on could give a wrong state."""
+
+
+class Anchors:
+    """The shard's index of event IDs. Its key is secret, so that nobody can aim for a collision."""
+
+    def __init__(self, shard: Shard) -> None:
+        self._shard = shard
+        self._key = schema.ANCHOR_KEY.get(shard, b"") or b""
+        self._hasher = blake2b(key=self._key, digest_size=FINGERPRINT_BYTES)
+
+    def ensure_key(self) -> None:
+        if not self._key:
+            self._key = secrets.token_bytes(16)
+            self._hasher = blake2b(key=self._key, digest_size=FINGERPRINT_BYTES)
+            schema.ANCHOR_KEY.put(self._shard, b"", self._key)
+
+    def fingerprint(self, event_id: str) -> bytes:
+        hasher = self._hasher.copy()
+        hasher.update(event_id.encode())
+        return hasher.digest()
+
+    def get(self, event_id: str) -> bytes | None:
+        return schema.ANCHORS.get(self._shard, self.fingerprint(event_id))
+
+    @property
+    def have_expired(self) -> bool:
+        return bool(HORIZONS.scan(self._shard, b"", None, 1))
+
+
+def kind_of(event: Event, verdict: Verdict) -> int:
+    if event.state_key is None or verdict is REJECTED:
+        return MESSAGE
+    return AUTH if event.type in _AUTH_TYPES else OTHER
+
+
+def _split(body: bytes) -> tuple[str, bytes]:
+    end = 2 + body[1]
+    return body[2:end].decode(), body[end:]
+
+
+class EventStore:
+    def __init__(self, shard: Shard, prefix: bytes, head: Head) -> None:
+        self.version = ROOM_VERSIONS[head.version]
+        self.room_id = head.room_id
+        self.fingerprint = shard.local(Anchors).fingerprint
+        self.held: dict[int, Event] = {}
+        """Those of the room's `Ground`, which outlast their place in the cache."""
+        self.lapses = 0
+        """How many events have lapsed since the room was opened, for those who keep copies."""
+        self._shard = shard
+        self._prefix = prefix
+        self._head = head
+        self._owner = new_owner()
+        self._version_number = int(head.version)
+
+    def key(self, number: int) -> bytes:
+        return self._prefix + number.to_bytes(8)
+
+    # By ID.
+
+    def find(self, event_id: str) -> Record | None:
+        if number := _numbers.get((self._owner, event_id)):
+            return self.record(number)
+        record = self.anchored(schema.ANCHORS.get(self._shard, self.fingerprint(event_id)))
+        # Only a state event is sure to keep its number while this read was suspended.
+        if record is not None and record.flags & KEPT:
+            _numbers[self._owner, event_id] = record.number
+        return record
+
+    def anchored(self, anchor: bytes | None) -> Record | None:
+        if anchor is None or anchor[:PREFIX_BYTES] != self._prefix:
+            return None
+        return self.record(int.from_bytes(anchor[PREFIX_BYTES:-1]))
+
+    def require(self, event_id: str) -> int:
+        if (record := self.find(event_id)) is None:
+            raise MissingEventError(f"{self._head.room_id} lacks {event_id}")
+        return record.number
+
+    def original_by_id(self, event_id: str) -> Event:
+        return self.original(self.require(event_id))
+
+    def unknown_among(self, event_ids: Iterable[str]) -> list[str]:
+        unknown = []
+        for event_id in event_ids:
+            self._shard.pause()
+            if self.find(event_id) is None:
+                unknown.append(event_id)
+        return unknown
+
+    # By number.
+
+    def record(self, number: int) -> Record | None:
+        """None if it has expired, or was never written."""
+        record = _records.get(self._owner + number)
+        if record is None:
+            data = schema.RECORDS.get(self._shard, self.key(number))
+            if data is None:
+                return None
+            record = decode_record(number, data)
+            _records[self._owner + number] = record
+        return record if number > self._head.horizon or record.flags & KEPT else None
+
+    def kept_record(self, number: int) -> Record:
+        if (record := self.record(number)) is None:
+            raise MissingEventError(f"{self._head.room_id} lacks record {number}")
+        return record
+
+    def stored_body(self, record: Record) -> bytes | None:
+        """The row as it is on disk. None if it is compacted."""
+        kind, key = record.flags & KIND, self.key(record.number)
+        if kind == MARK:
+            return None
+        body = None
+        if kind != MESSAGE or record.number > self._head.cut:
+            body = _BODIES[kind].get(self._shard, key)
+        return body or schema.PINNED.get(self._shard, key)
+
+    def read(self, number: int, may_authorise: bool = True) -> tuple[str, bytes]:
+        """The ID and JSON of an event that must be there, from disk."""
+        body = schema.AUTH_EVENTS.get(self._shard, self.key(number)) if may_authorise else None
+        body = body or self.stored_body(self.kept_record(number))
+        if body is None and (body := schema.LAPSED.get(self._shard, self.key(number))) is None:
+            raise MissingEventError(f"{self._head.room_id} lacks the body of event {number}")
+        return _split(body)
+
+    def read_many(
+        self, numbers: list[int], may_abridge: bool = False
+    ) -> Iterator[list[tuple[int, str, bytes]]]:
+        """The number, ID and JSON of each of these state events, which must be in rising order.
+
+        A long list is read by ranges and past the cache, so that it costs the same for each event
+        however long it is, and evicts nothing that live events need. It pauses after each batch.
+        An abridged event has only what clients are shown, and an empty ID.
+        """
+        done, prefix, decode = 0, self._prefix, abridge if may_abridge else None
+        while done < len(numbers):
+            first = numbers[done]
+            if len(numbers) <= FEW_EVENTS and (event := self.cached(first)):
+                batch = [(first, event.event_id, event.json)]
+            else:
+                span = self.key(first), self.key(numbers[-1] + 1)
+                most = min(PAGE_ROWS, len(numbers) - done)
+                rows, end = schema.AUTH_EVENTS.leading(self._shard, *span, most, decode)
+                stop = min(bisect_left(numbers, end, done, key=self.key), done + PAGE_ROWS)
+                batch = []
+                for number in numbers[done:stop]:
+                    body = rows.get(prefix + number.to_bytes(8))
+                    event_id, json = _split(body) if body else self._other_state(number)
+                    batch.append((number, event_id, json))
+            done += len(batch)
+            yield batch
+            self._shard.pause()
+
+    def _other_state(self, number: int) -> tuple[str, bytes]:
+        event = self.cached(number)
+        return self.read(number, False) if event is None else (event.event_id, event.json)
+
+    def cached(self, number: int) -> Event | None:
+        return _events.get(self._owner + number)
+
+    def json(self, number: int) -> bytes:
+        event = _events.get(self._owner + number)
+        return self.read(number)[1] if event is None else event.json
+
+    def event_id(self, number: int) -> str:
+        event = _events.get(self._owner + number)
+        return self.read(number)[0] if event is None else event.event_id
+
+    def event(self, number: int) -> Event:
+        known = self.held.get(number) or _events.get(self._owner + number)
+        return known or self._load(number, *self.read(number))
+
+    def event_of_type(self, kind: str, number: int) -> Event:
+        """Like `event`, but opens no pack of auth events just to find that it is not there."""
+        event = _events.get(self._owner + number)
+        return event or self._load(number, *self.read(number, kind in _AUTH_TYPES))
+
+    def original(self, number: int) -> Event:
+        """For resolution alone: an auth event as it was before any recent redaction."""
+        event = self.event(number)
+        if self._head.originals and (row := schema.ORIGINALS.get(self._shard, self.key(number))):
+            return load_event(row[8:], event.event_id, self.version)
+        return event
+
+    def entry(self, number: int) -> Entry | None:
+        record = self.record(number)
+        if record is None:
+            return None
+        is_held = number > self._head.cut or record.flags & KEPT
+        if number <= self._head.horizon and record.flags & KIND == OTHER:
+            is_held = False
+        event = _events.get(self._owner + number) if is_held else None
+        if event is None:
+            if (body := self.stored_body(record)) is None:
+                return None
+            event = self._load(number, *_split(body))
+        cursor, position, redacted_by = self.cursor(record), record.position, 0
+        if cursor and record.flags & DISPLACED:
+            slot = self.record(int.from_bytes(cursor[:NUMBER_BYTES]))
+            position = 0 if slot is None else slot.position
+        if record.flags & REDACTED:
+            redacted_by = self.redacted_by(number)
+        return Entry(event, number, record.verdict, cursor, position, *record.states, redacted_by)
+
+    def cursor(self, record: Record) -> Cursor | None:
+        if record.flags & DISPLACED:
+            return schema.PLACES.get(self._shard, self.key(record.number))
+        return record.number.to_bytes(NUMBER_BYTES) + LIVE if record.flags & PLACED else None
+
+    def redacted_by(self, number: int) -> int:
+        return int.from_bytes(schema.REDACTED_BY.get(self._shard, self.key(number)) or b"")
+
+    # By time.
+
+    def last_at_position(self, position: int) -> int:
+        if position >= self._head.position:
+            return self._head.last
+        return self._last_with(lambda record: record.position, position)
+
+    def last_at_time(self, received_s: int) -> int:
+        return self._last_with(lambda record: record.received_s, received_s)
+
+    def current_at(self, number: int) -> StateVersion | None:
+        if number <= self._head.horizon:
+            return None if self._head.horizon else 0
+        return self.kept_record(number).current
+
+    # Writing. The caller saves the head in the same step.
+
+    def add(self, event: Event, fingerprint: bytes, flags: int) -> Record:
+        """Store a body and its anchor. The caller fills in the record and saves it."""
+        shard, head, record = self._shard, self._head, self.new_record(flags)
+        number, is_kept = record.number, flags & KEPT
+        place = self._prefix + number.to_bytes(NUMBER_BYTES)
+        schema.ANCHORS.put(shard, fingerprint, place + (b"\1" if is_kept else b"\0"))
+        _BODIES[flags & KIND].put(shard, self._prefix + number.to_bytes(8), self._body(event))
+        _events.put(self._owner + number, event)
+        _numbers[self._owner, event.event_id] = number
+        if is_kept:
+            head.state_bytes += len(event.json)
+        else:
+            head.message_bytes += len(event.json)
+        return record
+
+    def new_record(self, flags: int) -> Record:
+        head = self._head
+        head.last += 1
+        head.received_s = max(head.received_s, int(time.time()))
+        return Record(head.last, flags, 0, 0, head.current, head.position, head.received_s)
+
+    def save(self, record: Record) -> None:
+        schema.RECORDS.put(self._shard, self._prefix + record.number.to_bytes(8), record.encode())
+        _records[self._owner + record.number] = record
+
+    def replace_body(self, record: Record, event: Event) -> None:
+        """Overwrite a body that we hold, so that the old bytes leave the disk."""
+        key = self.key(record.number)
+        is_in_table = record.number > self._head.cut or record.flags & KEPT
+        if is_in_table:
+            _BODIES[record.flags & KIND].overwrite(self._shard, key, self._body(event))
+        if not is_in_table or schema.PINNED.get(self._shard, key) is not None:
+            schema.PINNED.put(self._shard, key, self._body(event))
+        _events.put(self._owner + record.number, event)
+
+    def keep_lapsed(self, number: int, redacted: Event) -> None:
+        schema.LAPSED.put(self._shard, self.key(number), self._body(redacted))
+        self.lapses += 1
+        _events.put(self._owner + number, redacted)
+
+    def discard_message(self, record: Record) -> None:
+        """Forget an outlier that is being stored again under a new number."""
+        key = self.key(record.number)
+        schema.MESSAGES.drop(self._shard, key, key + b"\0")
+        schema.PINNED.delete(self._shard, key)
+        record.flags = MARK
+        self.save(record)
+
+    def _body(self, event: Event) -> bytes:
+        """As `packs` expects. An ID past 255 bytes is left out: only a rejected event has one."""
+        event_id = event.event_id.encode()
+        if len(event_id) > MAX_ID_BYTES:
+            event_id = b""
+        return b"%c%c%b%b" % (self._version_number, len(event_id), event_id, event.json)
+
+    def _load(self, number: int, event_id: str, json: bytes) -> Event:
+        event = load_event(json, event_id or compute_event_id(json, self.version), self.version)
+        _events.put(self._owner + number, event)
+        return event
+
+    def _last_with(self, measure: Callable[[Record], int], bound: int) -> int:
+        """Gallop back from the end, since most questions are about the recent past."""
+        low, high, stride = self._head.horizon, self._head.last, 1
+
+        def at(number: int) -> int:
+            record = self.record(number)
+            return 0 if record is None else measure(record)
+
+        while high - stride > low and at(high - stride + 1) > bound:
+            high, stride = high - stride, stride * 2
+        low = max(low, high - stride)
+        return low + bisect_right(range(low + 1, high + 1), bound, key=at)

@@ -1,0 +1,103 @@
+"""The one row of a room that changes with every event."""
+
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+from msgspec import Struct
+
+from cairn.cluster.shard.shard import Shard
+from cairn.protocol.events import Event
+from cairn.rooms.model import EMPTY_STATE, StateVersion
+from cairn.rooms.store.schema import HEADS
+
+FORMAT = 1
+IMPORTED: StateVersion = -1
+"""As a target: the state that an import has staged."""
+
+
+class Tip(Struct, array_like=True, gc=False):
+    """A forward extremity, with all that is needed to build on it."""
+
+    number: int
+    event_id: str
+    depth: int
+    state: StateVersion
+
+
+class Card(Struct, array_like=True, gc=False):
+    """The few facts by which a client's list of rooms is sorted and filtered."""
+
+    active_ms: int = 0
+    """When the last event arrived."""
+    bumped_ms: int = 0
+    is_encrypted: bool = False
+    room_type: str | None = None
+
+
+class Head(Struct, array_like=True):
+    """Stored by position, so new fields go last and have defaults."""
+
+    room_id: str
+    version: str
+    format: int = FORMAT
+    last: int = 0
+    """The last event number in use."""
+    last_slot: int = 0
+    position: int = 0
+    received_s: int = 0
+    tips: list[Tip] = []
+    own_tip: Tip | None = None
+    """Our last event, or a descendant of it. Our next event cites it."""
+    current: StateVersion = EMPTY_STATE
+    """Always the newest version on the trunk."""
+    target: StateVersion | None = None
+    """Where the current state is heading, while a large change is applied in slices."""
+    lines: int = 0
+    create_id: str | None = None
+    member_counts: dict[str, int] = {}
+    servers_version: int = 0
+    gaps: int = 0
+    """How many parents are missing."""
+    waiting_redactions: int = 0
+    importing: str | None = None
+    """The ID of the join whose state is being staged."""
+    join: Event | None = None
+    """That join, while the staged state is made current."""
+    checkpoints: int = 0
+    cut: int = 0
+    swept: int = 0
+    """Bodies up to here have been deleted. It trails `cut`."""
+    horizon: int = 0
+    """Anchors up to here have expired, except those of events that are kept."""
+    message_bytes: int = 0
+    """JSON that a cut could drop, before any packing. After the first cut, an estimate."""
+    state_bytes: int = 0
+    originals: int = 0
+    """How many redacted auth events are still held whole."""
+    moves: int = 0
+    """How often an event has changed its place in the timeline."""
+    card: Card | None = None
+    """Kept by `client.cards`. None in a row from before this field."""
+    gap_depth: int = 0
+    """The greatest depth of an event that was placed without a parent."""
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Head).decode
+
+
+def save_head(shard: Shard, prefix: bytes, head: Head) -> None:
+    HEADS.put(shard, prefix, _encode(head))
+
+
+def head_saver(shard: Shard, prefix: bytes, head: Head) -> Callable[[], None]:
+    """Like `save_head`, for the path of every event: a commit's events share one encoding."""
+    return partial(shard.store.refresh, HEADS.prefix + prefix, partial(_encode, head))
+
+
+def load_head(shard: Shard, prefix: bytes) -> Head:
+    head = _decode(HEADS.get(shard, prefix) or b"")
+    if head.format != FORMAT:
+        raise RuntimeError(f"Room {head.room_id} is in format {head.format}; upgrade Cairn")
+    return head

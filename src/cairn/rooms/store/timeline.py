@@ -1,0 +1,252 @@
+"""A room's events in causal order, with its gaps.
+
+An event that joins the end takes the *slot* named by a new event number. An ancestor that turns up
+later goes into the slot of its earliest child, ahead of that child, under a longer cursor.
+"""
+
+from bisect import bisect_left, insort
+from collections.abc import Iterable
+
+import msgspec
+
+from cairn.cluster.shard.shard import Shard
+from cairn.protocol.events import Event
+from cairn.rooms.model import END, START, Cursor, Gap, Page, Verdict
+from cairn.rooms.store.event_store import LIVE, EventStore
+from cairn.rooms.store.head import Head, save_head
+from cairn.rooms.store.record import DISPLACED, Record
+from cairn.rooms.store.schema import (
+    GAPS,
+    MOVES,
+    NUMBER_BYTES,
+    PLACES,
+    TIMELINE,
+    WANTED,
+    pack_numbers,
+    unpack_numbers,
+)
+
+MAX_PAGE = 1000
+MAX_DEPTH_AHEAD = 10_000
+"""Of the extremities. A refused event that claims more must not make every later one suspect."""
+_VACATED = bytes(NUMBER_BYTES)
+_DIGIT = 4
+_LONG_AGO = bytes(NUMBER_BYTES) + LIVE
+_decode_moves = msgspec.msgpack.Decoder(list[tuple[int, bytes]]).decode
+_decode_ids = msgspec.msgpack.Decoder(list[str]).decode
+
+
+def between(low: bytes, high: bytes) -> bytes:
+    """A short string of four-byte digits strictly between two, for inserting in either direction.
+
+    None ends in a zero digit, so there is always room before it.
+    """
+    high = high.ljust(_DIGIT, b"\0")
+    for near, step in ((high, -1), (low, 1)):
+        value = int.from_bytes(near) + step
+        if near and value % 256**_DIGIT and low < (found := value.to_bytes(len(near))) < high:
+            return found
+    return low.ljust(len(high), b"\0") + b"\x80".ljust(_DIGIT, b"\0")
+
+
+class Timeline:
+    def __init__(self, shard: Shard, prefix: bytes, head: Head, events: EventStore) -> None:
+        self._shard = shard
+        self._prefix = prefix
+        self._head = head
+        self._events = events
+        self.insertions = 0
+        """Rises whenever an event is placed anywhere but at the end."""
+
+    def boundary_after(self, number: int) -> Cursor:
+        # The newest event may be an outlier that is about to take its own slot.
+        return (min(number, self._head.last_slot) + 1).to_bytes(NUMBER_BYTES)
+
+    @property
+    def cut(self) -> Cursor:
+        return self.boundary_after(self._head.cut)
+
+    def is_behind_cut(self, cursor: Cursor) -> bool:
+        return int.from_bytes(cursor[:NUMBER_BYTES]) <= self._head.cut
+
+    def rows(
+        self, low: Cursor, high: Cursor, limit: int, backwards: bool
+    ) -> list[tuple[Cursor, int]]:
+        """Cursors with their event numbers, whatever the verdict. 0 is a place that was vacated."""
+        prefix = self._prefix
+        rows = TIMELINE.scan(self._shard, prefix + low, prefix + high, limit, backwards)
+        return [
+            (cursor := key[len(prefix) :], int.from_bytes(value or cursor[:NUMBER_BYTES]))
+            for key, value in rows
+        ]
+
+    def page(
+        self, start: Cursor, limit: int, backwards: bool, stop: Cursor | None, soft_failed: bool
+    ) -> tuple[Page, bool]:
+        """A page, and whether the stretch reaches behind the cut."""
+        if stop is None:
+            stop = START if backwards else END
+        low, high = (stop, start) if backwards else (start, stop)
+        while True:
+            # A read may suspend. Rows from before a gap was filled would lack both it and its mark.
+            before = self.insertions, self._head.cut
+            found = self._page(low, high, max(1, min(limit, MAX_PAGE)), backwards, soft_failed)
+            if before == (self.insertions, self._head.cut):
+                return found
+
+    def _page(
+        self, low: Cursor, high: Cursor, limit: int, backwards: bool, soft_failed: bool
+    ) -> tuple[Page, bool]:
+        cut = self.cut
+        rows = self.rows(max(low, cut), high, limit + 1, backwards)
+        onward = None
+        if len(rows) > limit:
+            del rows[limit:]
+            onward = rows[-1][0] if backwards else rows[-1][0] + b"\0"
+            low, high = (onward, high) if backwards else (low, onward)
+        worst = Verdict.SOFT_FAILED if soft_failed else Verdict.ACCEPTED
+        entries = [
+            entry
+            for cursor, number in rows
+            if number
+            and (entry := self._events.entry(number))
+            and entry.verdict <= worst
+            and entry.cursor == cursor
+        ]
+        vacated = [cursor for cursor, number in rows if not number]
+        is_cut = self._head.cut > 0 and low < min(cut, high)
+        return Page(entries, onward, self.gaps(max(low, cut), high), None, vacated), is_cut
+
+    def gaps(self, low: Cursor, high: Cursor, limit: int = MAX_PAGE) -> list[Gap]:
+        if not self._head.gaps:
+            return []
+        rows = GAPS.scan(self._shard, self._prefix + low, self._prefix + high, limit)
+        return [Gap(key[len(self._prefix) :], _decode_ids(ids)) for key, ids in rows]
+
+    def may_move(self, depth: int) -> bool:
+        """Whether an event so deep could prove to lie before a gap, if its depth is honest."""
+        return self._head.gaps > 0 and depth < self._head.gap_depth
+
+    def has_left(self, vacated: Cursor, low: Cursor) -> bool:
+        """Whether the event that was there may have moved below `low`."""
+        slot = vacated[:NUMBER_BYTES]
+        return vacated != slot + LIVE or self.cursor_of(int.from_bytes(slot)) < low
+
+    def waiting_children(self, fingerprint: bytes) -> list[int]:
+        """The events that were placed without this parent."""
+        return unpack_numbers(WANTED.get(self._shard, self._prefix + fingerprint))
+
+    def cursor_of(self, number: int) -> Cursor:
+        record = self._events.record(number)
+        return (record and self._events.cursor(record)) or _LONG_AGO
+
+    def moves_of(self, number: int) -> list[tuple[int, Cursor]]:
+        """Each place that an event has left, with how many moves the room had had before."""
+        data = MOVES.get(self._shard, self._events.key(number))
+        return _decode_moves(data) if data else []
+
+    # Writing.
+
+    def place(self, record: Record, cursor: Cursor) -> None:
+        """The caller saves the record."""
+        value = b""
+        if cursor != record.number.to_bytes(NUMBER_BYTES) + LIVE:
+            value = record.number.to_bytes(NUMBER_BYTES)
+            record.flags |= DISPLACED
+            self.insertions += 1
+            PLACES.put(self._shard, self._events.key(record.number), cursor)
+            if self.is_behind_cut(cursor):
+                return
+        TIMELINE.put(self._shard, self._prefix + cursor, value)
+
+    def open_gap(self, number: int, depth: int, cursor: Cursor, missing: list[str]) -> None:
+        deepest = max((tip.depth for tip in self._head.tips), default=0)
+        self._head.gap_depth = max(self._head.gap_depth, min(depth, deepest + MAX_DEPTH_AHEAD))
+        for event_id in missing:
+            fingerprint = self._events.fingerprint(event_id)
+            children = self.waiting_children(fingerprint)
+            self._head.gaps += not children
+            WANTED.put(self._shard, self._prefix + fingerprint, pack_numbers([*children, number]))
+        if not self.is_behind_cut(cursor):
+            GAPS.put(self._shard, self._prefix + cursor, msgspec.msgpack.encode(missing))
+
+    def close_gap(self, event_id: str, fingerprint: bytes, children: list[int]) -> None:
+        WANTED.delete(self._shard, self._prefix + fingerprint)
+        self._head.gaps -= 1
+        for child in children:
+            key = self._prefix + self.cursor_of(child)
+            if (ids := GAPS.get(self._shard, key)) is None:
+                continue
+            if rest := [other for other in _decode_ids(ids) if other != event_id]:
+                GAPS.put(self._shard, key, msgspec.msgpack.encode(rest))
+            else:
+                GAPS.delete(self._shard, key)
+
+    def move(self, number: int, cursor: Cursor) -> None:
+        record, old = self._events.kept_record(number), self._prefix + self.cursor_of(number)
+        TIMELINE.put(self._shard, old, _VACATED)
+        if (missing := GAPS.get(self._shard, old)) is not None:
+            GAPS.delete(self._shard, old)
+            if not self.is_behind_cut(cursor):
+                GAPS.put(self._shard, self._prefix + cursor, missing)
+        self.place(record, cursor)
+        self._events.save(record)
+        moves = [*self.moves_of(number), (self._head.moves, old[len(self._prefix) :])]
+        MOVES.put(self._shard, self._events.key(number), msgspec.msgpack.encode(moves))
+        self._head.moves += 1
+        save_head(self._shard, self._prefix, self._head)
+
+
+class GapFiller:
+    """Hands out places in gaps, and remembers those that are not written yet."""
+
+    def __init__(self, shard: Shard, timeline: Timeline, events: EventStore) -> None:
+        self._shard = shard
+        self._timeline = timeline
+        self._events = events
+        self._reserved: list[Cursor] = []
+
+    def reserve(self, latest_parent: Cursor, earliest_child: Cursor) -> Cursor:
+        """The front of the child's slot if possible, where a client paging back has yet to look."""
+        slot = earliest_child[:NUMBER_BYTES]
+        if self._timeline.is_behind_cut(slot):
+            return slot
+        if latest_parent < slot:
+            written = self._timeline.rows(slot, earliest_child, 1, backwards=False)
+            reserved = self._reserved[(at := bisect_left(self._reserved, slot)) : at + 1]
+            return self._before(min([earliest_child, *reserved, *(row[0] for row in written)]))
+        return self._before(earliest_child)
+
+    def latest_of(self, event_ids: Iterable[str]) -> Cursor:
+        records = filter(None, map(self._events.find, event_ids))
+        return max((self._events.cursor(record) or START for record in records), default=START)
+
+    def pull_ancestors(self, event: Event, cursor: Cursor) -> None:
+        """Move ahead of `cursor` any ancestors that looked unrelated until this event came.
+
+        They move oldest first, so the order is causal at every pause. If the event goes behind the
+        cut, so do they: anywhere else they would follow a descendant that some reader holds.
+        """
+        floor = max(cursor, self._timeline.cut)
+        late: dict[int, Cursor] = {}
+        pending = list(event.prev_events)
+        while pending:
+            self._shard.pause()
+            record = self._events.find(pending.pop())
+            if record is None or record.number in late:
+                continue
+            if (place := self._events.cursor(record) or START) >= floor:
+                late[record.number] = place
+                pending += self._events.event(record.number).prev_events
+        for number in sorted(late, key=late.__getitem__):
+            self._timeline.move(number, self._before(cursor) if cursor == floor else cursor)
+            self._shard.pause()
+
+    def _before(self, high: Cursor) -> Cursor:
+        slot = high[:NUMBER_BYTES]
+        written = self._timeline.rows(slot, high, 1, backwards=True)
+        reserved = self._reserved[max(0, (at := bisect_left(self._reserved, high)) - 1) : at]
+        low = max([slot, *reserved, *(row[0] for row in written)])
+        cursor = slot + between(low[NUMBER_BYTES:], high[NUMBER_BYTES:])
+        insort(self._reserved, cursor)
+        return cursor

@@ -1,0 +1,1 @@
+"""Taking an event into a room."""

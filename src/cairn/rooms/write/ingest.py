@@ -1,0 +1,230 @@
+"""Taking in other servers' events: live ones, ancestors for gaps, and outliers."""
+
+import heapq
+from collections.abc import Mapping, Sequence
+from typing import TYPE_CHECKING
+
+from cairn.protocol.events import Event
+from cairn.rooms.model import (
+    ACCEPTED,
+    REJECTED,
+    SOFT_FAILED,
+    START,
+    Cursor,
+    Missing,
+    Received,
+    StateVersion,
+)
+from cairn.rooms.store.record import PLACED
+from cairn.rooms.store.timeline import GapFiller
+from cairn.rooms.write.admission import admit, store_outlier
+from cairn.rooms.write.arrival import (
+    Arrival,
+    check_auth_events,
+    check_state,
+    find_parents,
+    identify,
+)
+from cairn.rooms.write.restored import reconsider
+from cairn.rooms.write.settling import settle
+
+if TYPE_CHECKING:
+    from cairn.rooms.room import Room
+
+_FOREIGN = "The event belongs to another room"
+
+States = Mapping[str, StateVersion]
+
+
+def receive(
+    room: "Room", event: Event, supplied: States, is_own: bool = False
+) -> Received | Missing:
+    """An event of our own that is refused is not stored."""
+    if room.head.target is not None:
+        settle(room)
+    arrival = _judge(room, event, supplied)
+    if not isinstance(arrival, Arrival):
+        return arrival
+    if arrival.before != room.head.current:
+        if arrival.absent_parents or not arrival.cites_current:
+            check_state(room, arrival, _state_for_soft_failure(room, arrival), SOFT_FAILED)
+        if arrival.lag is None:
+            room.resolvers.note_state_before(arrival.before)
+    if is_own and arrival.verdict is not ACCEPTED:
+        return Received(arrival.verdict, 0, arrival.reason)
+    if arrival.children:
+        _take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
+    record = admit(room, arrival, is_own=is_own)
+    return Received(arrival.verdict, record.number, arrival.reason)
+
+
+def backfill(
+    room: "Room", events: Sequence[Event], supplied: States
+) -> dict[str, Received | Missing]:
+    settle(room)
+    ordered = _oldest_first(events, by_parents=True)
+    filler = GapFiller(room.shard, room.order, room.events)
+    places = _plan_places(room, ordered, filler)
+    results: dict[str, Received | Missing] = {}
+    for event in ordered:
+        room.shard.pause()
+        if event.event_id not in places:
+            if (record := room.events.find(event.event_id)) and record.flags & PLACED:
+                results[event.event_id] = Received(record.verdict, record.number, None, True)
+        elif isinstance(arrival := _judge(room, event, supplied), Arrival):
+            _take_place(room, arrival, filler, places[event.event_id])
+            number = admit(room, arrival, moves_tips=False).number
+            results[event.event_id] = Received(arrival.verdict, number, arrival.reason)
+        else:
+            results[event.event_id] = arrival
+    return results
+
+
+def add_outliers(room: "Room", events: Sequence[Event]) -> dict[str, Received | Missing]:
+    settle(room)
+    results: dict[str, Received | Missing] = {}
+    for event in _oldest_first(events, by_parents=False):
+        room.shard.pause()
+        results[event.event_id] = _add_outlier(room, event)
+    return results
+
+
+def missing_for(room: "Room", events: Sequence[Event]) -> Missing:
+    find = room.events.find
+
+    def is_placed(event_id: str) -> bool:
+        return (record := find(event_id)) is not None and bool(record.flags & PLACED)
+
+    given = {event.event_id for event in events}
+    new = [event for event in events if not is_placed(event.event_id)]
+    parents = {parent for event in new for parent in event.prev_events} - given
+    cited = {cited for event in new for cited in event.auth_events} - given
+    return Missing(
+        sorted(parent for parent in parents if not is_placed(parent)),
+        sorted(event_id for event_id in cited if find(event_id) is None),
+    )
+
+
+def _add_outlier(room: "Room", event: Event) -> Received | Missing:
+    arrival = identify(room, event)
+    if arrival is None:
+        return Received(REJECTED, 0, _FOREIGN)
+    if arrival.record is not None:
+        return Received(arrival.record.verdict, arrival.record.number, None, True)
+    if missing := check_auth_events(room, arrival):
+        return Missing([], missing)
+    return Received(arrival.verdict, store_outlier(room, arrival).number, arrival.reason)
+
+
+def _judge(room: "Room", event: Event, supplied: States) -> Arrival | Received | Missing:
+    """Check an event against its auth events and the state before it. Stores no event."""
+    arrival = identify(room, event)
+    if arrival is None:
+        return Received(REJECTED, 0, _FOREIGN)
+    if (record := arrival.record) is not None and record.flags & PLACED:
+        return Received(record.verdict, record.number, None, True)
+    states = find_parents(room, arrival, supplied)
+    missing_auth = check_auth_events(room, arrival)
+    if states is None or missing_auth:
+        return Missing(
+            [each for each in arrival.absent_parents if each not in supplied], missing_auth
+        )
+    _find_state_before(room, arrival, states)
+    if arrival.verdict is ACCEPTED:
+        check_state(room, arrival, arrival.before, REJECTED)
+        if arrival.reason is not None:
+            reconsider(room, arrival)
+    if room.head.gaps:
+        arrival.children = room.order.waiting_children(arrival.fingerprint)
+    return arrival
+
+
+def _find_state_before(room: "Room", arrival: Arrival, states: set[StateVersion]) -> None:
+    if len(states) == 1:
+        (before,) = states
+        arrival.lag = (before, 0) if before == room.head.current else room.lags.union(states)
+    elif states and (lag := room.lags.union(states)):
+        arrival.lag, before = lag, room.lags.name(lag)
+    else:
+        parents = (parent.number for parent in arrival.parents)
+        recalled = None if arrival.absent_parents else room.resolvers.recall(parents)
+        before = state_before(room, states) if recalled is None else recalled
+    arrival.before = before
+
+
+def state_before(room: "Room", states: set[StateVersion]) -> StateVersion:
+    if len(states) <= 1:
+        return next(iter(states), 0)
+    if states == {tip.state for tip in room.head.tips}:
+        return room.head.current
+    lag = room.lags.union(states)
+    return room.resolvers.resolve(states) if lag is None else room.lags.name(lag)
+
+
+def _state_for_soft_failure(room: "Room", arrival: Arrival) -> StateVersion:
+    """Across a gap our own state may be the stale one, so the sender's counts too."""
+    if not arrival.absent_parents or arrival.verdict is not ACCEPTED:
+        return room.head.current
+    return state_before(room, {arrival.before, *(tip.state for tip in room.head.tips)})
+
+
+def _take_place(room: "Room", arrival: Arrival, filler: GapFiller, planned: Cursor | None) -> None:
+    child = min(map(room.order.cursor_of, arrival.children), default=None)
+    if child is not None and (planned is None or planned > child):
+        planned = filler.reserve(filler.latest_of(arrival.event.prev_events), child)
+    arrival.cursor = planned
+    if planned is not None:
+        filler.pull_ancestors(arrival.event, planned)
+
+
+def _plan_places(room: "Room", ordered: list[Event], filler: GapFiller) -> dict[str, Cursor]:
+    """Places are found newest first, though states can only be found oldest first."""
+    floors: dict[str, Cursor] = {}
+    for event in ordered:
+        inherited = (floors.get(parent, START) for parent in event.prev_events)
+        floors[event.event_id] = max([filler.latest_of(event.prev_events), *inherited])
+    places: dict[str, Cursor] = {}
+    ceilings: dict[str, list[Cursor]] = {}
+    for event in reversed(ordered):
+        room.shard.pause()
+        event_id = event.event_id
+        if (record := room.events.find(event_id)) and record.flags & PLACED:
+            continue
+        waiting = room.order.waiting_children(room.events.fingerprint(event_id))
+        child = min(
+            [*map(room.order.cursor_of, waiting), *ceilings.get(event_id, ())], default=None
+        )
+        if child is not None and not room.order.is_behind_cut(child):
+            places[event_id] = filler.reserve(floors[event_id], child)
+            for parent in event.prev_events:
+                ceilings.setdefault(parent, []).append(places[event_id])
+    return places
+
+
+def _oldest_first(events: Sequence[Event], by_parents: bool) -> list[Event]:
+    """Each once, after what it cites. Depth, which a sender can lie about, only breaks ties.
+
+    Chosen IDs allow cycles. Events on one come last, and are then found to be missing something.
+    """
+    by_id = {event.event_id: event for event in events}
+    waiting: dict[str, int] = {}
+    citers: dict[str, list[Event]] = {}
+    for event in by_id.values():
+        cited = event.auth_events + event.prev_events if by_parents else event.auth_events
+        needs = {event_id for event_id in cited if event_id in by_id}
+        waiting[event.event_id] = len(needs)
+        for event_id in needs:
+            citers.setdefault(event_id, []).append(event)
+    ready = sorted(_age(by_id[event_id]) for event_id, count in waiting.items() if not count)
+    ordered = []
+    while ready:
+        ordered.append(event := by_id.pop(heapq.heappop(ready)[2]))
+        for citer in citers.get(event.event_id, ()):
+            waiting[citer.event_id] -= 1
+            if not waiting[citer.event_id]:
+                heapq.heappush(ready, _age(citer))
+    return [*ordered, *by_id.values()]
+
+
+def _age(event: Event) -> tuple[int, int, str]:
+    return event.depth, event.origin_server_ts, event.event_id

@@ -1,0 +1,110 @@
+"""Making our own events. They are stored unsigned, and a front signs them after the commit."""
+
+from typing import TYPE_CHECKING
+
+from cairn.cluster.shard.shard import now_ms
+from cairn.protocol.auth import check_against_state
+from cairn.protocol.building import MAX_CITED_PARENTS, build_event
+from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import bad_json, forbidden
+from cairn.protocol.events import Event
+from cairn.protocol.local_checks import check_local_event
+from cairn.protocol.names import CREATE, CREATE_KEY, StateKey
+from cairn.rooms.model import Entry, Received, StateVersion, Verdict
+from cairn.rooms.store.head import Head, Tip
+from cairn.rooms.write import ingest
+from cairn.rooms.write.arrival import authorities, check_auth_events, identify
+from cairn.rooms.write.settling import settle
+
+if TYPE_CHECKING:
+    from cairn.rooms.room import Room
+
+
+def found(room: "Room", create: Event) -> None:
+    arrival = identify(room, create)
+    if arrival is None or check_auth_events(room, arrival) or arrival.reason:
+        raise bad_json((arrival and arrival.reason) or "That is not this room's create event")
+    ingest.receive(room, create, {}, is_own=True)
+
+
+def build(
+    room: "Room",
+    sender: str,
+    type: str,
+    content: JsonObject,
+    state_key: str | None,
+    origin_server_ts: int | None,
+) -> Event:
+    event, before = _draft(room, sender, type, content, state_key, origin_server_ts)
+    for state in {before, room.current}:
+        if reason := check_against_state(event, room.version, authorities(room, state)):
+            raise forbidden(reason)
+    return event
+
+
+def _draft(
+    room: "Room",
+    sender: str,
+    type: str,
+    content: JsonObject,
+    state_key: str | None,
+    origin_server_ts: int | None,
+) -> tuple[Event, StateVersion]:
+    """An event that has yet to be authorised, and the state before it."""
+    if type == CREATE:
+        raise forbidden("A room has only one create event")
+    settle(room)
+    parents = choose_parents(room.head)
+    before = ingest.state_before(room, {tip.state for tip in parents})
+
+    def state_id(key: StateKey) -> str | None:
+        newest = room.history.newest(key)
+        number = newest.number if before == room.head.current else room.lags.get(before, key)
+        if not number:
+            return None
+        return newest.event_id if number == newest.number else room.event_id(number)
+
+    event = build_event(
+        room.version,
+        room_id=room.room_id,
+        sender=sender,
+        type=type,
+        content=content,
+        state_key=state_key,
+        prev_events=[tip.event_id for tip in parents],
+        depth=1 + max(tip.depth for tip in parents),
+        origin_server_ts=now_ms() if origin_server_ts is None else origin_server_ts,
+        state_id=state_id,
+    )
+    check_local_event(event, room.version, room.state_event(CREATE_KEY))
+    return event, before
+
+
+def send(
+    room: "Room",
+    sender: str,
+    type: str,
+    content: JsonObject,
+    state_key: str | None,
+    origin_server_ts: int | None,
+) -> Entry:
+    event, _ = _draft(room, sender, type, content, state_key, origin_server_ts)
+    outcome = ingest.receive(room, event, {}, is_own=True)
+    if not isinstance(outcome, Received):
+        raise RuntimeError(f"Our own event in {room.room_id} lacks {outcome}")
+    entry = room.entry(outcome.number) if outcome.verdict is Verdict.ACCEPTED else None
+    if entry is None:
+        raise forbidden(outcome.reason or "The event was refused")
+    return entry
+
+
+def choose_parents(head: Head) -> list[Tip]:
+    """Our own line first, so that we never fork ourselves. Then the newest and the oldest."""
+    tips, own = head.tips, head.own_tip
+    if own is not None:
+        own = next((tip for tip in tips if tip.number == own.number), own)
+        tips = [own, *(tip for tip in tips if tip is not own)]
+    if len(tips) <= MAX_CITED_PARENTS:
+        return tips
+    half = MAX_CITED_PARENTS // 2
+    return tips[:half] + tips[-half:]

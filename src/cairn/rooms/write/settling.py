@@ -1,0 +1,115 @@
+"""Changes of current state that are too large for one step.
+
+The head names the target, and the trunk moves towards it in slices. Until it arrives the room
+cannot be opened or written to. After a crash, the next to try either finishes the work.
+"""
+
+from collections.abc import Iterator
+from itertools import islice
+from typing import TYPE_CHECKING
+
+from cairn.cluster.shard.tables import key_of, parts_of
+from cairn.protocol.names import StateKey
+from cairn.rooms.store.head import IMPORTED, save_head
+from cairn.rooms.store.record import MARK
+from cairn.rooms.store.schema import NUMBER_BYTES, STAGED
+from cairn.rooms.write import current
+from cairn.rooms.write.admission import Outcome, commit, store
+from cairn.rooms.write.arrival import check_auth_events, find_parents, identify
+
+if TYPE_CHECKING:
+    from cairn.rooms.room import Room
+
+_Change = tuple[StateKey, int, str]
+"""A key, with its new event's number and ID."""
+
+
+class Writing:
+    """A room's lock, with the room settled at both ends. A generator would cost twice as much."""
+
+    __slots__ = ("_is_taken", "_room")
+
+    def __init__(self, room: "Room") -> None:
+        self._room = room
+
+    def __enter__(self) -> None:
+        room = self._room
+        self._is_taken = room.shard.acquire(room.prefix)
+        try:
+            settle(room)
+        except BaseException:
+            self._release()
+            raise
+
+    def __exit__(self, failure: object, *_: object) -> None:
+        try:
+            if failure is None:
+                settle(self._room)
+        finally:
+            self._release()
+
+    def _release(self) -> None:
+        if self._is_taken:
+            self._room.shard.release(self._room.prefix)
+
+
+def settle(room: "Room") -> None:
+    head, target = room.head, room.head.target
+    if target is None:
+        return
+    if target == IMPORTED:
+        _apply_in_slices(room, towards_import(room))
+        _place_join(room)
+        return
+    difference = room.history.difference(head.current, target)
+    by_number = sorted(difference.items(), key=lambda item: item[1][1])
+    _apply_in_slices(
+        room, ((key, new, (new and room.event_id(new)) or "") for key, (_, new) in by_number)
+    )
+    head.target, head.position = None, room.shard.next_position()
+    current.repoint_tips(room, [target])
+    room.events.save(room.events.new_record(MARK))
+    save_head(room.shard, room.prefix, head)
+    current.announce(room, [])
+
+
+def _apply_in_slices(room: "Room", remaining: Iterator[_Change]) -> None:
+    while batch := list(islice(remaining, current.MAX_STEP_CHANGES)):
+        room.head.position = room.shard.next_position()
+        ids = {number: event_id for _, number, event_id in batch}
+        changes = current.apply(room, {key: number for key, number, _ in batch}, ids.__getitem__)
+        save_head(room.shard, room.prefix, room.head)
+        current.announce(room, changes)
+        room.shard.pause()
+
+
+def towards_import(room: "Room") -> Iterator[_Change]:
+    shard, prefix, version = room.shard, room.prefix, room.head.current
+    for key, _ in room.state_items(version):
+        shard.pause()
+        if STAGED.get(shard, prefix + key_of(*key)) is None:
+            yield key, 0, ""
+    for row_key, value in STAGED.under(shard, prefix):
+        shard.pause()
+        key, number = (
+            parts_of(row_key[len(prefix) :], str, str),
+            int.from_bytes(value[:NUMBER_BYTES]),
+        )
+        if room.history.get(version, key) != number:
+            yield key, number, value[NUMBER_BYTES:].decode()
+
+
+def _place_join(room: "Room") -> None:
+    """The imported state is current. The join goes on top of it as the only extremity."""
+    join = room.head.join
+    arrival = None if join is None else identify(room, join)
+    if join is None or arrival is None:
+        raise RuntimeError(f"The import into {room.room_id} has lost its join")
+    check_auth_events(room, arrival)
+    find_parents(room, arrival, {})
+    arrival.before = room.current
+    arrival.children = room.order.waiting_children(arrival.fingerprint)
+    record = store(room, arrival)
+    room.head.join = room.head.importing = None
+    outcome = Outcome(room.current + 1, tips=[], is_tip=True, changes={join.key: record.number})
+    commit(room, arrival, record, outcome, is_own=True)

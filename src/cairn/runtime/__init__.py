@@ -1,0 +1,1 @@
+"""Time, randomness and the sharing of an event loop."""

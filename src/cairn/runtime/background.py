@@ -1,0 +1,91 @@
+"""Where long reads and upkeep wait for a turn, so that they cannot crowd out live events.
+
+A live request crosses the event loop several times before its reply. If every long read had a
+slice on every turn, each crossing would cost all their slices. Here they share one short slice,
+and take it only once the loop has gone quiet, so that it does not fall between two crossings.
+"""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable
+from typing import TypeVar
+from weakref import WeakKeyDictionary
+
+from cairn.runtime.scheduler import pacer
+
+T = TypeVar("T")
+
+SHORTEST_SLICE_S, LONGEST_SLICE_S = 0.0007, 0.004
+SHARE_OF_THE_REST = 0.25
+"""A slice grows with the time that other work has just had, so a busy loop starves nobody."""
+QUIET_TURN_S, QUIET_TURNS = 0.00005, 3
+"""Waking a task can take a turn or two in which next to nothing happens."""
+
+Turn = Callable[[float], None]
+"""Given how long it may run."""
+
+
+class BackLane:
+    def __init__(self) -> None:
+        self._waiting: deque[Turn] = deque()
+        self._free_since = self._looked_at = 0.0
+        self._quiet_turns = 0
+
+    def join(self, turn: Turn) -> None:
+        self._waiting.append(turn)
+        if len(self._waiting) == 1:
+            self._give_way()
+
+    async def run(self, work: Callable[[], T]) -> T:
+        """For one short step of a task."""
+        result: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+
+        def turn(_: float) -> None:
+            if not result.done():
+                try:
+                    result.set_result(work())
+                except Exception as error:
+                    result.set_exception(error)
+
+        self.join(turn)
+        return await result
+
+    def _give_way(self) -> None:
+        self._free_since = self._looked_at = time.monotonic()
+        self._quiet_turns = 0
+        asyncio.get_running_loop().call_soon(self._look)
+
+    def _look(self) -> None:
+        now, loop = time.monotonic(), asyncio.get_running_loop()
+        is_quiet = now - self._looked_at < QUIET_TURN_S and not pacer(loop).has_backlog
+        self._quiet_turns = self._quiet_turns + 1 if is_quiet else 0
+        earned_s = (now - self._free_since) * SHARE_OF_THE_REST
+        if earned_s >= LONGEST_SLICE_S:
+            self._run_until(now + LONGEST_SLICE_S)
+        elif self._quiet_turns >= QUIET_TURNS:
+            self._run_until(now + SHORTEST_SLICE_S)
+        else:
+            self._looked_at = now
+            loop.call_soon(self._look)
+
+    def _run_until(self, end: float) -> None:
+        try:
+            left_s = max(0.0, end - time.monotonic())
+            while self._waiting and left_s >= 0:
+                try:
+                    self._waiting[0](left_s)
+                finally:
+                    self._waiting.popleft()
+                left_s = end - time.monotonic()
+        finally:
+            if self._waiting:
+                self._give_way()
+
+
+_lanes: WeakKeyDictionary[asyncio.AbstractEventLoop, BackLane] = WeakKeyDictionary()
+
+
+def back_lane(loop: asyncio.AbstractEventLoop) -> BackLane:
+    """All the shards of a process share one."""
+    return _lanes.setdefault(loop, BackLane())
