@@ -1,7 +1,20 @@
-"""The clock for leases and retry deadlines."""
+"""The only clocks that Cairn reads, so that a simulation can replace them."""
 
 import time
 from functools import partial
 
+monotonic_s = time.monotonic
+"""For measuring and pacing work."""
+
 elapsed_s = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
-"""Unlike `time.monotonic`, it counts a machine's suspension, so no lease outlives one."""
+"""For leases and deadlines. It counts a machine's suspension, so no lease outlives one."""
+
+wall_s = time.time
+"""For timestamps and expiry. Nothing about safety may rest on it."""
+
+cpu_s = time.thread_time
+"""The processor time of the calling thread."""
+
+
+def now_ms() -> int:
+    return int(wall_s() * 1000)
