@@ -7,6 +7,7 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
+from cairn.cluster.budget.classes import FLOOR, HISTORY, BudgetClass
 from cairn.cluster.shard.shard import Shard
 from cairn.storage.engine import Row, prefix_end
 
@@ -29,11 +30,19 @@ class Keep(enum.Enum):
     QUEUE = "deleted when delivered"
 
 
+_LASTING = {Keep.FLOOR: (FLOOR,), Keep.COMPACTED: (HISTORY,)}
+
+
 @dataclass(frozen=True, slots=True)
 class Retention:
     keep: Keep
     rule: str
     """What bounds the table, in a sentence for operators."""
+    reserved_in: tuple[BudgetClass, ...] = ()
+    """The classes that its rows are reserved against. Needed if rows expire or are queued."""
+
+    def classes(self) -> tuple[BudgetClass, ...]:
+        return self.reserved_in or _LASTING.get(self.keep, ())
 
 
 TABLES: dict[int, "Table"] = {}

@@ -15,6 +15,9 @@ class Vault(Protocol):
     different bytes. Every method raises `Unavailable` if too few nodes answer.
     """
 
+    def parity_cost(self) -> float:
+        """Bytes on disk for one in a large blob, while every node is up."""
+
     async def put(self, name: str, data: bytes) -> None:
         """Return once the blob would survive the loss of any minority of the storage nodes."""
 

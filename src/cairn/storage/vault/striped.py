@@ -29,6 +29,10 @@ class StripedVault:
         self._writer = Writer(self._writing)
         self._mender = Mender(self._writing, self._reader, self._writer)
 
+    def parity_cost(self) -> float:
+        nodes = len(self._writing.nodes())
+        return nodes / (nodes - spares(nodes))
+
     async def put(self, name: str, data: bytes) -> None:
         split_name(name)
         self._reader.remember(name, await self._writer.put(name, data))

@@ -1,0 +1,84 @@
+"""The classes into which the disk budget is divided. Every table and blob belongs to one.
+
+A class with a share has it set aside whether or not it is used, and is refused beyond it. So
+nothing in such a class can cost history, which shares what is left with the floor.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Annotated, ClassVar
+
+from msgspec import Meta
+
+from cairn.cluster.settings import Section, Settings
+
+Fraction = Annotated[float, Meta(ge=0, le=0.6)]
+
+ROW_COST = 4
+"""Bytes on disk for one in a table: the owner's, the standby's, and a snapshot with its parity."""
+DAY_MS = 86_400_000
+
+CLASSES: dict[str, "BudgetClass"] = {}
+
+
+class ShareSettings(Section, frozen=True):
+    table: ClassVar[str] = "shares"
+
+    uploads: Fraction = 0.2
+    """The part of the space for data that is set aside for members' uploads."""
+    inbox: Fraction = 0.03
+    """For events from a room's servers that wait for their parents or keys."""
+    outbound: Fraction = 0.03
+    """For events that other servers have not taken yet."""
+    to_device: Fraction = 0.02
+    """For to-device messages from members, and from servers that share a room with them."""
+    strangers: Fraction = 0.01
+    """For all that is sent by servers with no standing here: invites, messages and events."""
+
+
+@dataclass(frozen=True, eq=False, slots=True)
+class BudgetClass:
+    name: str
+    """Stored, and shown to operators."""
+    share: Callable[[Settings], float] | None = None
+    """Of the space for data. None if it has no share, and nothing is reserved against it."""
+    owner_share: float = 1.0
+    """The most of the class that one owner may hold on a shard."""
+    guaranteed: float = 0.5
+    """The part that is divided evenly among the shards. The rest is lent to those that need it."""
+    lifetime_ms: int | None = None
+    """What is older than this is deleted."""
+    is_in_vault: bool = False
+    """Its bytes are blobs, which cost only their parity."""
+
+    def __post_init__(self) -> None:
+        CLASSES[self.name] = self
+
+
+HISTORY = BudgetClass("history")
+"""Messages and their indexes. The governor cuts the oldest when the lasting data needs space."""
+FLOOR = BudgetClass("floor")
+"""What must be kept. Its growth costs history, and is refused when there is none left to cut."""
+WORKING = BudgetClass("working")
+"""Rows that last minutes or have a fixed count. They live in the budget's margin."""
+
+UPLOADS = BudgetClass(
+    "uploads", lambda s: s.of(ShareSettings).uploads, guaranteed=0.0, is_in_vault=True
+)
+"""Owned by the uploader."""
+INBOX = BudgetClass("inbox", lambda s: s.of(ShareSettings).inbox, owner_share=0.75)
+"""Owned by the origin."""
+OUTBOUND = BudgetClass("outbound", lambda s: s.of(ShareSettings).outbound)
+"""Owned by the destination, or by `EVERYONE` where destinations share a row."""
+TO_DEVICE = BudgetClass("to-device", lambda s: s.of(ShareSettings).to_device, owner_share=0.25)
+"""Owned by the sender: a local user, or a server."""
+STRANGERS = BudgetClass(
+    "strangers", lambda s: s.of(ShareSettings).strangers, owner_share=0.25, lifetime_ms=30 * DAY_MS
+)
+"""Owned by the origin."""
+
+EVERYONE = "*"
+
+
+def shared_classes() -> list[BudgetClass]:
+    return [each for each in CLASSES.values() if each.share is not None]

@@ -1,0 +1,231 @@
+"""Reserving bytes against a class and an owner, on the shard that is about to write them.
+
+    reserve(shard, STRANGERS, origin, len(row))   # before the write; may raise a 429
+    release(shard, STRANGERS, origin, len(row))   # with the delete
+
+A reservation is a row, so it is committed, restored and moved with what it pays for. Only
+`make_room` suspends. A shard may hold its even part of a class, and what it has borrowed
+(see `lending`). It borrows ahead of need, and gives back what it no longer uses.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from cairn.cluster.budget.classes import BudgetClass, shared_classes
+from cairn.cluster.budget.lending import LENDER, capacity, set_loans
+from cairn.cluster.shard.operations import job
+from cairn.cluster.shard.outbox import Courier
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Retention, Table, key_of, key_of_texts, parts_of
+from cairn.protocol.errors import retry_later
+from cairn.runtime import clock
+from cairn.runtime.errors import Unavailable
+
+RETRY_MS = 5000
+LOAN_PATIENCE_S = 2.0
+REVIEW_INTERVAL_S = 5.0
+ASK_AGAIN_S = 1.0
+"""After the lender had too little. A flood of refusals must not become a flood of calls."""
+AWAITED_S = 30.0
+SPARE_SHARE = 1 / 16
+"""The most of a class that a shard borrows ahead of need."""
+
+HELD = Table(157, "reserved bytes", Retention(Keep.FLOOR, "A row for each owner that holds any."))
+
+Deleter = Callable[[Shard, str, int], None]
+DELETERS: dict[BudgetClass, list[Deleter]] = {}
+
+
+def has_room(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:
+    """If not, the shard asks for a loan, and there may be room a few milliseconds later."""
+    ledger = shard.local(Ledger)
+    account = ledger.accounts[budget_class]
+    if account.fits(owner, size):
+        return True
+    ledger.ask_for(account, owner, size)
+    return False
+
+
+def reserve(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> None:
+    """Count bytes that are about to be written, or refuse them with a retry."""
+    if not has_room(shard, budget_class, owner, size):
+        message = f"This server has no more space for {owner} in its share for {budget_class.name}"
+        raise retry_later(message, RETRY_MS)
+    charge(shard, budget_class, owner, size)
+
+
+def make_room(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:
+    """Like `has_room`, but waits for the loan. It may suspend, so call it before any write."""
+    ledger = shard.local(Ledger)
+    for _ in range(3):  # a call that was already under way did not ask for enough
+        if has_room(shard, budget_class, owner, size):
+            return True
+        if ledger.asking is None:
+            return False
+        shard.wait(asyncio.wait([ledger.asking]))
+    return has_room(shard, budget_class, owner, size)
+
+
+def charge(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> None:
+    """Count bytes that cannot be refused, such as those for which `has_room` was asked."""
+    ledger = shard.local(Ledger)
+    account = ledger.accounts[budget_class]
+    before = account.owners.get(owner, 0)
+    after = max(0, before + size)
+    if after == before:
+        return
+    account.total += after - before
+    key = account.stem + key_of_texts(owner)
+    if after:
+        account.owners[owner] = after
+        HELD.put(shard, key, after.to_bytes(8))
+    else:
+        del account.owners[owner]
+        HELD.delete(shard, key)
+    if size > 0:
+        account.awaited.pop(owner, None)
+        if not account.fits(owner, account.spare(after) // 2):
+            ledger.ask_for(account, owner, 0)
+
+
+def release(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> None:
+    """Never goes below zero, so it is safe for rows that were stored without a reservation."""
+    charge(shard, budget_class, owner, -size)
+
+
+def held(shard: Shard, budget_class: BudgetClass, owner: str | None = None) -> int:
+    """On this shard, by one owner or by all."""
+    account = shard.local(Ledger).accounts[budget_class]
+    return account.total if owner is None else account.owners.get(owner, 0)
+
+
+def holders(shard: Shard, budget_class: BudgetClass) -> dict[str, int]:
+    return dict(shard.local(Ledger).accounts[budget_class].owners)
+
+
+def deletes(budget_class: BudgetClass) -> Callable[[Deleter], Deleter]:
+    """Declare `delete(shard, owner, before_ms)`, which deletes and releases what an owner stored
+    before that time. It serves the class's expiry and `cairn budget free`, and may pause."""
+
+    def register(delete: Deleter) -> Deleter:
+        DELETERS.setdefault(budget_class, []).append(delete)
+        return delete
+
+    return register
+
+
+@dataclass(slots=True)
+class Account:
+    """A shard's part of one class."""
+
+    budget_class: BudgetClass
+    stem: bytes
+    owners: dict[str, int]
+    total: int
+    capacity: int = 0
+    own_part: int = 0
+    loan: int = 0
+    awaited: dict[str, tuple[int, float]] = field(default_factory=dict)
+    """For owners that were refused: the size, and until when it is kept for their retry."""
+    ask_after_s: float = 0.0
+
+    def fits(self, owner: str, size: int) -> bool:
+        owned, owner_share = self.owners.get(owner, 0) + size, self.budget_class.owner_share
+        # One owner may use up what can be borrowed, but not the shard's own part.
+        return (
+            self.total + size <= self.own_part + self.loan
+            and owned <= self.own_part * owner_share + self.loan
+            and owned <= self.capacity * owner_share
+        )
+
+    def spare(self, size: int) -> int:
+        return min(size, int(self.capacity * SPARE_SHARE)) if self.budget_class.guaranteed else 0
+
+    def wanted_loan(self) -> int:
+        after = {o: self.owners.get(o, 0) + size for o, (size, _) in self.awaited.items()}
+        total = self.total + sum(size for size, _ in self.awaited.values())
+        largest = max((self.owners | after).values(), default=0)
+        owner_part = int(self.own_part * self.budget_class.owner_share)
+        return max(
+            0, total + self.spare(total) - self.own_part, largest + self.spare(largest) - owner_part
+        )
+
+
+class Ledger:
+    def __init__(self, shard: Shard) -> None:
+        self.accounts: dict[BudgetClass, Account] = {}
+        self.asking: asyncio.Task[None] | None = None
+        self._shard = shard
+        self._recorded: dict[str, int] = {}
+        """The loans as the lender last gave them. Empty until an earlier owner's are replaced."""
+        for budget_class in shared_classes():
+            stem = key_of(budget_class.name)
+            owners = {
+                parts_of(key, str, str)[1]: int.from_bytes(size)
+                for key, size in HELD.under(shard, stem)
+            }
+            self.accounts[budget_class] = Account(budget_class, stem, owners, sum(owners.values()))
+        self._read_budget()
+
+    def ask_for(self, account: Account, owner: str, size: int) -> None:
+        most, now = account.capacity * account.budget_class.owner_share, clock.monotonic_s()
+        if account.owners.get(owner, 0) + size <= most and now >= account.ask_after_s:
+            if size:
+                account.awaited[owner] = size, now + AWAITED_S
+            self._ask()
+
+    def review(self) -> None:
+        """Follow a change of budget, and give back what is no longer needed."""
+        self._read_budget()
+        now = clock.monotonic_s()
+        for account in self.accounts.values():
+            account.awaited = {o: each for o, each in account.awaited.items() if each[1] > now}
+        self._ask()
+
+    def _read_budget(self) -> None:
+        host = self._shard.host
+        for budget_class, account in self.accounts.items():
+            account.capacity = capacity(host, budget_class)
+            account.own_part = int(account.capacity * budget_class.guaranteed) // host.shard_count
+
+    def _ask(self) -> None:
+        if self.asking is not None:
+            return
+        wanted = {}
+        for account in self.accounts.values():
+            wanted[account.budget_class.name] = size = account.wanted_loan()
+            account.loan = min(account.loan, size)
+        if wanted != self._recorded:
+            self.asking = self._shard.tasks.spawn(self._borrow(wanted))
+
+    async def _borrow(self, wanted: dict[str, int]) -> None:
+        shard, self._recorded = self._shard, {}
+        try:
+            with suppress(Unavailable, TimeoutError):
+                async with asyncio.timeout(LOAN_PATIENCE_S):
+                    cluster = shard.local(Courier).cluster
+                    self._recorded = await cluster.call(set_loans, LENDER, shard.index, wanted)
+        finally:
+            self.asking = None
+        for budget_class, account in self.accounts.items():
+            account.loan = self._recorded.get(budget_class.name, account.loan)
+            if account.loan < wanted[budget_class.name]:
+                account.ask_after_s = clock.monotonic_s() + ASK_AGAIN_S
+                account.awaited.clear()
+
+
+@job(REVIEW_INTERVAL_S)
+def review_loans(shard: Shard) -> None:
+    shard.local(Ledger).review()
+
+
+@job(3600.0)
+def expire_reservations(shard: Shard) -> None:
+    for budget_class, deleters in DELETERS.items():
+        if budget_class.lifetime_ms is not None:
+            for owner in holders(shard, budget_class):
+                for delete in deleters:
+                    delete(shard, owner, clock.now_ms() - budget_class.lifetime_ms)
+                    shard.pause()

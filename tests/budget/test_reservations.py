@@ -1,0 +1,63 @@
+"""Bytes are reserved against a class and an owner, and a full class refuses only its own."""
+
+import pytest
+
+from cairn.cluster.budget.classes import INBOX, ROW_COST, STRANGERS, UPLOADS
+from cairn.cluster.budget.reservations import Ledger, held, make_room, release, reserve
+from cairn.protocol.errors import MatrixError
+from tests.rigs.local import LocalCluster
+
+BUDGET, SHARDS, ROW = 400_000_000, 4, 10_000
+STRANGERS_BYTES = BUDGET // 100 // ROW_COST
+
+
+async def fill(local, index, budget_class, owner, size=ROW):
+    """Reserves until it is refused, and gives what the owner then holds."""
+
+    def work(shard):
+        while make_room(shard, budget_class, owner, size):
+            reserve(shard, budget_class, owner, size)
+            shard.pause()
+        return held(shard, budget_class, owner)
+
+    return await local.on_shard(index, work)
+
+
+async def test_one_origin_cannot_fill_a_class_and_all_together_cannot_exceed_it(tmp_path):
+    async with LocalCluster(tmp_path, shards=SHARDS, budget=BUDGET) as local:
+        first = [await fill(local, index, STRANGERS, "first") for index in range(SHARDS)]
+        assert STRANGERS_BYTES // 4 - ROW <= first[0] <= STRANGERS_BYTES // 4
+        with pytest.raises(MatrixError) as refusal:
+            await local.on_shard(0, lambda shard: reserve(shard, STRANGERS, "first", ROW))
+        assert refusal.value.status == 429
+        others = [
+            await fill(local, index, STRANGERS, f"other{number}")
+            for number in range(6)
+            for index in range(SHARDS)
+        ]
+        assert all(others[:SHARDS])
+        assert 0.9 * STRANGERS_BYTES < sum(first + others) <= STRANGERS_BYTES
+        assert await fill(local, 0, INBOX, "first")
+
+
+async def test_one_shard_can_borrow_a_whole_class_and_gives_it_back(tmp_path):
+    async with LocalCluster(tmp_path, shards=SHARDS, budget=BUDGET) as local:
+        assert await fill(local, 1, UPLOADS, "@a:x", 10_000_000) == BUDGET // 5
+        assert await fill(local, 2, UPLOADS, "@b:x", 10_000_000) == 0
+
+        def give_back(shard):
+            release(shard, UPLOADS, "@a:x", BUDGET)
+            shard.local(Ledger).review()
+            shard.wait(shard.local(Ledger).asking)
+
+        await local.on_shard(1, give_back)
+        assert await fill(local, 3, UPLOADS, "@c:x", 10_000_000) == BUDGET // 5
+
+
+async def test_reservations_and_loans_outlive_their_worker(tmp_path):
+    async with LocalCluster(tmp_path, shards=SHARDS, budget=BUDGET) as local:
+        taken = await fill(local, 1, UPLOADS, "@a:x", 10_000_000)
+        await local.crash("w0", erase=True)
+        await local.start_worker("w0")
+        assert await fill(local, 2, UPLOADS, "@b:x", 10_000_000) == 0
+        assert await fill(local, 1, UPLOADS, "@a:x", 10_000_000) == taken
