@@ -3,14 +3,15 @@
 import errno
 import socket
 
+import dns.asyncresolver
 import orjson
 import pytest
 from aiohttp import web
-from aiohttp.abc import AbstractResolver
 
-from cairn.federation.discovery import Discovery, Route, ServiceRecord
+from cairn.federation.discovery import Discovery, Route
 from cairn.federation.errors import Unreachable
 from cairn.federation.guard import AddressGuard
+from cairn.federation.resolver import Resolver, ServiceRecord
 from cairn.federation.settings import FederationSettings
 from cairn.federation.web import Answer, WebClient
 
@@ -34,19 +35,13 @@ def test_public_and_allowed_addresses_are_permitted():
     assert not guard.permits("192.168.0.1")
 
 
-class Names(AbstractResolver):
-    def __init__(self, addresses):
-        self.addresses = addresses
-
-    async def resolve(self, host, port=0, family=socket.AF_INET):
-        found = {"hostname": host, "host": self.addresses[host], "port": port}
-        return [found | {"family": socket.AF_INET, "proto": 0, "flags": 0}]
-
-    async def close(self):
-        pass
+def resolver_of(folder, addresses):
+    """It knows these names from its hosts file, and has no name server."""
+    (folder / "hosts").write_text("".join(f"{ip} {name}\n" for name, ip in addresses.items()))
+    return Resolver(dns.asyncresolver.Resolver(configure=False), folder / "hosts")
 
 
-async def test_a_redirect_cannot_lead_to_a_refused_address():
+async def test_a_redirect_cannot_lead_to_a_refused_address(tmp_path):
     """Both addresses are this test's own listener, and only the first is allowed."""
     visits = []
 
@@ -61,7 +56,7 @@ async def test_a_redirect_cannot_lead_to_a_refused_address():
     await web.TCPSite(runner, "127.0.0.1", 0).start()
     await web.TCPSite(runner, "127.0.0.2", 0).start()
     open_port, closed_port = (port for _, port in runner.addresses)
-    resolver = Names({"open.test": "127.0.0.1", "closed.test": "127.0.0.2"})
+    resolver = resolver_of(tmp_path, {"open.test": "127.0.0.1", "closed.test": "127.0.0.2"})
     client = WebClient(FederationSettings(allow_networks="127.0.0.1/32"), resolver)
     start = f"http://open.test:{open_port}"
     try:
@@ -121,12 +116,12 @@ SRV = {
 async def test_names_resolve_as_the_specification_says(server, route):
     world = World(WELL_KNOWN, SRV)
     discovery = Discovery(world, {"fixed.test": "192.0.2.7:5"}, world.query)
-    assert [await discovery.route(server), await discovery.route(server)] == [route, route]
+    assert [(await discovery.routes(server))[0] for _ in range(2)] == [route, route]
     assert world.fetches <= 1
 
 
 async def test_a_failed_address_gives_way_to_the_next():
     world = World({}, SRV)
     discovery = Discovery(world, {}, world.query)
-    discovery.report_failure("s.test", await discovery.route("s.test"))
-    assert (await discovery.route("s.test")).address == "spare.test:2"
+    discovery.report_failure("s.test", (await discovery.routes("s.test"))[0])
+    assert (await discovery.routes("s.test"))[0].address == "spare.test:2"

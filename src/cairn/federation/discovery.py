@@ -3,27 +3,29 @@
 https://spec.matrix.org/latest/server-server-api/#resolving-server-names
 """
 
-import ipaddress
-import random
 import re
-import time
 from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
+from typing import TypeVar
 
-import dns.asyncresolver
-import dns.exception
-import dns.resolver
 import msgspec
-from lru import LRU
 
-from cairn.federation.errors import Unreachable
+from cairn.federation.errors import NotConnected, Unreachable
+from cairn.federation.resolver import ServiceRecord, is_literal
 from cairn.federation.web import WebClient
 from cairn.protocol.identifiers import split_server_name
+from cairn.runtime.cache import Cache
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.memory import MIB, MemoryClass
+from cairn.runtime.randomness import chance
 from cairn.runtime.shared_work import SharedWork
 
+T = TypeVar("T")
+
 DEFAULT_PORT = 8448
-MAX_CACHED = 20_000
-MAX_ROUTES = 4
+ROUTES = MemoryClass("routes to servers", 16 * MIB)
+MAX_ROUTES = 16
 MAX_WELL_KNOWN_BYTES = 50_000
 SHORTEST_S, USUAL_S, LONGEST_S = 300, 24 * 3600, 48 * 3600
 ABSENT_S, FAILED_S = 3600, 120
@@ -42,15 +44,6 @@ class Route:
     """What the certificate must be valid for."""
 
 
-@dataclass(frozen=True, slots=True)
-class ServiceRecord:
-    priority: int
-    weight: int
-    target: str
-    port: int
-    ttl_s: int
-
-
 @dataclass(slots=True)
 class _Found:
     routes: list[Route]
@@ -63,38 +56,42 @@ class _WellKnown(msgspec.Struct):
     server: str = msgspec.field(name="m.server")
 
 
-async def query_srv(name: str) -> list[ServiceRecord]:
-    try:
-        answer = await dns.asyncresolver.resolve(name, "SRV", lifetime=5)
-    except (dns.resolver.NXDOMAIN, dns.resolver.NoAnswer, dns.resolver.NoNameservers):
-        return []
-    except dns.exception.DNSException as error:
-        raise Unreachable(name, f"DNS failed: {error}") from None
-    ttl_s = int(answer.expiration - time.time())
-    return [
-        ServiceRecord(r.priority, r.weight, r.target.to_text().rstrip("."), r.port, ttl_s)
-        for r in answer
-    ]
-
-
 class Discovery:
     def __init__(
         self,
         web: WebClient,
         hosts: Mapping[str, str],
-        srv: Callable[[str], Awaitable[list[ServiceRecord]]] = query_srv,
+        srv: Callable[[str], Awaitable[list[ServiceRecord]]],
     ) -> None:
         self._web = web
         self._hosts = hosts
         self._srv = srv
-        self._found: LRU[str, _Found] = LRU(MAX_CACHED)
+        self._found: Cache[str, _Found] = Cache(ROUTES)
         self._lookups = SharedWork[_Found]()
 
-    async def route(self, server: str) -> Route:
+    async def connect(self, server: str, attempt: Callable[[Route], Awaitable[T]]) -> T:
+        """The result of `attempt` at the first of the server's routes that takes a connection."""
+        *earlier, last = await self.routes(server)
+        for route in earlier:
+            with suppress(NotConnected):
+                return await self._attempt(server, route, attempt)
+        return await self._attempt(server, last, attempt)
+
+    async def routes(self, server: str) -> list[Route]:
+        """The best first."""
         found = self._found.get(server)
-        if found is None or found.expires_at < time.monotonic():
+        if found is None or found.expires_at < monotonic_s():
             found = await self._lookups.run(server, lambda: self._refresh(server))
-        return found.routes[0]
+        return found.routes
+
+    async def _attempt(
+        self, server: str, route: Route, attempt: Callable[[Route], Awaitable[T]]
+    ) -> T:
+        try:
+            return await attempt(route)
+        except Unreachable:
+            self.report_failure(server, route)
+            raise
 
     def report_failure(self, server: str, route: Route) -> None:
         """Prefer the server's next address, and look it up again soon."""
@@ -109,7 +106,7 @@ class Discovery:
         except ValueError as error:
             raise Unreachable("The server", str(error)) from None
         delegate, life_s = server, LONGEST_S
-        if port is None and not _is_literal(host) and server not in self._hosts:
+        if port is None and not is_literal(host) and server not in self._hosts:
             delegate, life_s = await self._delegate(server, earlier.delegate if earlier else server)
         try:
             routes, routes_life_s = await self._routes(delegate)
@@ -117,7 +114,7 @@ class Discovery:
             if earlier is None:
                 raise
             routes, routes_life_s = earlier.routes, FAILED_S
-        now = time.monotonic()
+        now = monotonic_s()
         found = self._found[server] = _Found(
             routes, delegate, now, now + min(life_s, routes_life_s)
         )
@@ -150,11 +147,11 @@ class Discovery:
             fixed_host, fixed_port = split_server_name(self._hosts[name])
             address = f"{fixed_host}:{fixed_port or port or DEFAULT_PORT}"
             return [Route(address, name, tls_name)], LONGEST_S
-        if port is None and not _is_literal(host):
+        if port is None and not is_literal(host):
             records = await self._srv(f"_matrix-fed._tcp.{host}")
             records = records or await self._srv(f"_matrix._tcp.{host}")
             if records := [record for record in records if record.target]:
-                records.sort(key=lambda r: (r.priority, random.expovariate(r.weight + 0.01)))
+                records.sort(key=lambda r: (r.priority, chance.expovariate(r.weight + 0.01)))
                 routes = [Route(f"{r.target}:{r.port}", name, tls_name) for r in records]
                 return routes[:MAX_ROUTES], max(records[0].ttl_s, RECHECK_S)
         return [Route(f"{host}:{port or DEFAULT_PORT}", name, tls_name)], ABSENT_S
@@ -165,11 +162,3 @@ def _lifetime_s(cache_control: str) -> int:
         return SHORTEST_S
     stated = _MAX_AGE.search(cache_control)
     return min(max(int(stated[1]), SHORTEST_S), LONGEST_S) if stated else USUAL_S
-
-
-def _is_literal(host: str) -> bool:
-    try:
-        ipaddress.ip_address(host.strip("[]"))
-    except ValueError:
-        return False
-    return True

@@ -16,6 +16,10 @@ class Unreachable(RemoteError):
         super().__init__(502, "M_UNKNOWN", f"{host} gave no usable answer: {reason}")
 
 
+class NotConnected(Unreachable):
+    """The request was never sent, so it may be sent to another address."""
+
+
 class Refused(RemoteError):
     """The host answered with an error."""
 

@@ -23,5 +23,6 @@ def _make_web(front: Front) -> WebClient:
 
 
 def _make_remote(front: Front) -> FederationClient:
-    discovery = Discovery(web(front), front.settings.of(FederationSettings).hosts)
+    hosts = front.settings.of(FederationSettings).hosts
+    discovery = Discovery(web(front), hosts, web(front).resolver.services)
     return FederationClient(lambda: front.service(Signer).key, web(front), discovery)

@@ -7,12 +7,12 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import aiohttp
-from aiohttp.abc import AbstractResolver
 from aiohttp.connector import Connection
 from yarl import URL
 
-from cairn.federation.errors import Unreachable
+from cairn.federation.errors import NotConnected, Unreachable
 from cairn.federation.guard import AddressGuard
+from cairn.federation.resolver import Resolver
 from cairn.federation.settings import FederationSettings
 
 USER_AGENT = "Cairn"
@@ -22,6 +22,7 @@ MAX_REDIRECTS = 5
 MAX_ANSWER_BYTES = 1 << 20
 
 FAILURES = (aiohttp.ClientError, OSError, TimeoutError, ValueError)
+_CONNECT_FAILURES = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,24 +46,30 @@ class _Request(aiohttp.ClientRequest):
 class WebClient:
     """Any status is an answer. Anything else, a refused address too, raises `Unreachable`."""
 
-    def __init__(
-        self, settings: FederationSettings, resolver: AbstractResolver | None = None
-    ) -> None:
-        self._settings = settings
-        self._resolver = resolver
+    def __init__(self, settings: FederationSettings, resolver: Resolver | None = None) -> None:
+        self.resolver = resolver or Resolver()
+        self.guard = AddressGuard(settings.allowed_networks())
+        self._extra_ca = settings.extra_ca
+
+    @cached_property
+    def tls(self) -> ssl.SSLContext:
+        tls = ssl.create_default_context()
+        if self._extra_ca:
+            tls.load_verify_locations(self._extra_ca)
+            # From Python 3.13 this flag refuses an authority made by a plain `openssl req -x509`,
+            # for its missing extensions. Chains, dates and names are still verified.
+            tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
+        return tls
 
     @cached_property
     def session(self) -> aiohttp.ClientSession:
-        tls = ssl.create_default_context()
-        if self._settings.extra_ca:
-            tls.load_verify_locations(self._settings.extra_ca)
         connector = aiohttp.TCPConnector(
-            ssl=tls,
+            ssl=self.tls,
             limit=0,
-            resolver=self._resolver,
-            ttl_dns_cache=60,
+            resolver=self.resolver,
+            use_dns_cache=False,
             keepalive_timeout=KEEP_ALIVE_S,
-            socket_factory=AddressGuard(self._settings.allowed_networks()).open_socket,
+            socket_factory=self.guard.open_socket,
         )
         return aiohttp.ClientSession(
             connector=connector,
@@ -153,4 +160,5 @@ async def read_body(response: aiohttp.ClientResponse, limit: int) -> bytes:
 
 def _unreachable(url: str | URL, error: Exception) -> Unreachable:
     host = url.raw_host if isinstance(url, URL) else url.partition("?")[0][:200]
-    return Unreachable(host or "The host", str(error) or type(error).__name__)
+    kind = NotConnected if isinstance(error, _CONNECT_FAILURES) else Unreachable
+    return kind(host or "The host", str(error) or type(error).__name__)

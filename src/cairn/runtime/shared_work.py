@@ -19,10 +19,16 @@ class SharedWork(Generic[T]):
         task = self._running.get(key)
         if task is None:
             task = self._running[key] = asyncio.create_task(work())
-            task.add_done_callback(lambda _: self._finish(key))
+            task.add_done_callback(lambda done: self._finish(key, done))
         return await asyncio.shield(task)
 
-    def _finish(self, key: Hashable) -> None:
-        task = self._running.pop(key)
+    def close(self, key: Hashable) -> None:
+        """Let nobody else join the work under way. Only that work's own call counts."""
+        if self._running.get(key) is asyncio.current_task():
+            del self._running[key]
+
+    def _finish(self, key: Hashable, task: asyncio.Task[T]) -> None:
+        if self._running.get(key) is task:
+            del self._running[key]
         if not task.cancelled():
             task.exception()  # Everyone may have left, and then nobody needs to hear of it.

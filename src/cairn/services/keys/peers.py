@@ -32,7 +32,12 @@ def by_server(questions: Mapping[str, T]) -> dict[str, dict[str, T]]:
 
 
 async def ask_peers(
-    front: Front, path: str, bodies: dict[str, JsonObject], kind: type[T], timeout_ms: int
+    front: Front,
+    path: str,
+    bodies: dict[str, JsonObject],
+    kind: type[T],
+    timeout_ms: int,
+    is_shared: bool = False,
 ) -> tuple[dict[str, T], JsonObject]:
     """The answers, and the `failures` of a client's reply, each by server."""
     answers: dict[str, T] = {}
@@ -44,7 +49,7 @@ async def ask_peers(
         try:
             async with asyncio.timeout(timeout_s), turns:
                 answers[server] = await remote(front).call(
-                    server, "POST", endpoint(path), kind, body
+                    server, "POST", endpoint(path), kind, body, is_shared=is_shared
                 )
         except RemoteError as error:
             status = error.remote_status if isinstance(error, Refused) else 503

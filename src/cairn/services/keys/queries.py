@@ -42,7 +42,7 @@ async def query_keys(front: Front, requester: str, wanted: Wanted, timeout_ms: i
     bodies: dict[str, JsonObject] = {s: {"device_keys": users} for s, users in servers.items()}
     found, (answers, failures) = await asyncio.gather(
         local_keys(front, ours, requester),
-        ask_peers(front, "v1/user/keys/query", bodies, _PeerAnswer, timeout_ms),
+        ask_peers(front, "v1/user/keys/query", bodies, _PeerAnswer, timeout_ms, is_shared=True),
     )
     found.failures = failures
     for server, answer in answers.items():
