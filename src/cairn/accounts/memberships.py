@@ -8,16 +8,19 @@ from collections.abc import Iterator
 
 import msgspec
 
+from cairn.cluster.client import Cluster
 from cairn.cluster.shard.operations import operation, postable
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
-from cairn.cluster.subscriptions.topics import Topic
+from cairn.cluster.subscriptions.topics import PagedTopic
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.client_format import client_json, stripped_event
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 
 PENDING = ("invite", "knock")
+ROW_BYTES = 256
+"""About what a row takes besides `shown`."""
 
 
 class Membership(msgspec.Struct, array_like=True, gc=False):
@@ -62,7 +65,29 @@ def all_memberships(shard: Shard, user_id: str) -> dict[str, Membership]:
     return dict(memberships_of(shard, user_id))
 
 
-ROOMS_OF_USER = Topic("memberships", dict[str, Membership], all_memberships)
+def _entries(shard: Shard, user_id: str, after: str) -> Iterator[tuple[str, Membership, int]]:
+    for key, held in MEMBERSHIPS.under(shard, user_id, start=(after + "\0",)):
+        yield parts_of(key, str)[0], held, ROW_BYTES + len(held.shown)
+
+
+ROOMS_OF_USER = PagedTopic("memberships", dict[str, Membership], _entries)
+
+
+@operation
+def memberships_after(
+    shard: Shard, user_id: str, after: str
+) -> tuple[dict[str, Membership], str | None]:
+    return ROOMS_OF_USER.page(shard, user_id, after)
+
+
+async def read_memberships(cluster: Cluster, user_id: str) -> dict[str, Membership]:
+    """A page at a time, so a change that is made meanwhile may or may not show."""
+    held: dict[str, Membership] = {}
+    after: str | None = ""
+    while after is not None:
+        page, after = await cluster.call(memberships_after, user_id, after)
+        held |= page
+    return held
 
 
 @operation

@@ -14,6 +14,7 @@ from cairn.cluster.subscriptions.topics import (
     LOST,
     PUSH,
     RENEW,
+    PagedTopic,
     Topic,
     Update,
     follow,
@@ -144,6 +145,8 @@ class Feed(Generic[T]):
         self._on_lost = on_lost
         self._shard_of: dict[str, int] = {}
         self._starting: dict[str, asyncio.Task[None]] = {}
+        self._pages: dict[str, Any] = {}
+        """What has come so far for the keys of a `PagedTopic` that are starting."""
 
     def is_current(self, key: str) -> bool:
         """Whether the key is followed under a valid lease, so that the front may answer."""
@@ -174,8 +177,15 @@ class Feed(Generic[T]):
     def receive(self, shard: int, key: str, is_first: bool, value: Raw) -> None:
         if is_first:
             self._shard_of[key] = shard
+            update = self._topic.decode(value)
+            if self._pages and (pages := self._pages.pop(key, None)):
+                update = pages | update
+            self._on_update(key, update, True)
+            return
+        if key in self._starting and isinstance(self._topic, PagedTopic):
+            self._pages.setdefault(key, {}).update(self._topic.decode(value))
         if key in self._shard_of:
-            self._on_update(key, self._topic.decode(value), is_first)
+            self._on_update(key, self._topic.decode(value), False)
 
     def lose(self, shard: int) -> None:
         for key in [key for key, home in self._shard_of.items() if home == shard]:
@@ -195,6 +205,7 @@ class Feed(Generic[T]):
         finally:
             for key in keys:
                 del self._starting[key]
+                self._pages.pop(key, None)
                 if key not in self._shard_of:
                     self._unfollow(shard, key)
 

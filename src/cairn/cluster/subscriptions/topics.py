@@ -7,7 +7,7 @@ lease run out. A renewal travels behind earlier pushes, so it cannot revive a st
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import cache
 from itertools import chain, count
 from typing import Any, Generic, TypeVar
@@ -22,9 +22,11 @@ from cairn.net.rpc.connection import Connection, pack
 from cairn.runtime.clock import elapsed_s
 
 T = TypeVar("T")
+V = TypeVar("V")
 
 PUSH, LOST, RENEW = "push", "lost", "renew"
 FRONT_LEASE_S = 1.5
+PAGE_BYTES = 512 << 10
 
 Update = tuple[str, str, bool, Raw]
 """Topic, key, whether it is the first, and the value."""
@@ -49,6 +51,15 @@ class Topic(Generic[T]):
         self.decode: Callable[[Raw], T] = msgspec.msgpack.Decoder(kind).decode
         TOPICS[name] = self
 
+    def start(self, shard: Shard, key: str, front: Connection) -> None:
+        """Give a new follower its first update."""
+        self._push(shard, key, front, self.first(shard, key), is_first=True)
+
+    def _push(self, shard: Shard, key: str, front: Connection, value: T, is_first: bool) -> None:
+        audience = shard.local(Audience)
+        audience.add(front, (self.name, key))
+        audience.queue(frozenset([front]), _encode((self.name, key, is_first, value)), urgent=False)
+
     def is_followed(self, shard: Shard, key: str) -> bool:
         return (self.name, key) in shard.local(Audience).followers
 
@@ -57,6 +68,40 @@ class Topic(Generic[T]):
         audience = shard.local(Audience)
         if followers := audience.followers.get((self.name, key)):
             audience.queue(followers, _encode((self.name, key, False, value)), urgent)
+
+
+Entries = Callable[[Shard, str, str], Iterator[tuple[str, V, int]]]
+"""Given a key and a name: each later name in order, its value and their size. Never suspends."""
+
+
+class PagedTopic(Topic[dict[str, V]]):
+    """A dictionary of any size, whose updates are changed entries.
+
+    A new follower is sent it in pages, of which the last is marked as its first update. The front
+    merges those, and any changes that came between them.
+    """
+
+    def __init__(self, name: str, kind: type[dict[str, V]], entries: Entries[V]) -> None:
+        super().__init__(name, kind, lambda shard, key: {})
+        self._entries = entries
+
+    def page(self, shard: Shard, key: str, after: str) -> tuple[dict[str, V], str | None]:
+        """With the name to go on after, unless it is the last."""
+        page, size = {}, 0
+        for name, value, entry_bytes in self._entries(shard, key, after):
+            page[name], size = value, size + entry_bytes
+            if size > PAGE_BYTES:
+                return page, name
+        return page, None
+
+    def start(self, shard: Shard, key: str, front: Connection) -> None:
+        after: str | None = ""
+        while after is not None:
+            page, after = self.page(shard, key, after)
+            self._push(shard, key, front, page, is_first=after is None)
+            if after is not None:
+                # Each page leaves with its own commit, so that no message holds many.
+                shard.wait(shard.run(lambda: None))
 
 
 Fronts = frozenset[Connection]
@@ -166,13 +211,10 @@ def _make_known(
 
 @operation
 def follow(shard: Shard, index: int, topic: str, keys: list[str]) -> None:
-    audience, front = shard.local(Audience), shard.call.caller
-    if front is None:
+    if (front := shard.call.caller) is None:
         raise RuntimeError("Only a front can follow a topic")
     for key in keys:
-        first = _encode((topic, key, True, TOPICS[topic].first(shard, key)))
-        audience.add(front, (topic, key))
-        audience.queue(frozenset([front]), first, urgent=False)
+        TOPICS[topic].start(shard, key, front)
         shard.pause()
 
 

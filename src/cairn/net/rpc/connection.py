@@ -16,7 +16,7 @@ from typing import Any, cast
 import msgspec
 from msgspec import Raw
 
-from cairn.protocol.errors import MatrixError
+from cairn.protocol.errors import MatrixError, too_large
 from cairn.runtime.batcher import gatherer
 from cairn.runtime.errors import Unavailable
 
@@ -26,6 +26,8 @@ WIRE_VERSION = 3
 MAX_FRAME_BYTES = 256 << 20
 MAX_UNSENT_BYTES = 512 << 20
 FRAME_TARGET_BYTES = 1 << 20
+MAX_MESSAGE_BYTES = MAX_FRAME_BYTES // 2
+"""A larger call or reply fails alone. Sent, it could end the connection and every call on it."""
 PING_INTERVAL_S = 0.5
 PING_AFTER, SILENT_PINGS = 2, 6
 """Intervals without input after which a peer is pinged, and after which its connection is ended.
@@ -87,6 +89,9 @@ class Connection(asyncio.Protocol):
         if not self.is_open:
             reply.set_exception(Unavailable("The connection is closed"))
             return reply
+        if len(body) > MAX_MESSAGE_BYTES:
+            reply.set_exception(too_large("The request is too large"))
+            return reply
         self._last_call += 1
         number = -self._last_call if can_wait or name in UNHURRIED else self._last_call
         self._calls[number] = reply
@@ -100,7 +105,9 @@ class Connection(asyncio.Protocol):
         self._send(_CALL, 0, name, body, can_wait=True)
 
     def reply(self, number: int, body: Raw) -> None:
-        if number:
+        if len(body) > MAX_MESSAGE_BYTES:
+            self.refuse(number, RuntimeError(f"A reply of {len(body)} bytes is too large to send"))
+        elif number:
             self._send(_REPLY, number, "", body, number < 0)
 
     def refuse(self, number: int, error: BaseException) -> None:
