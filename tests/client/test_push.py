@@ -35,8 +35,12 @@ async def gateway():
 
     async def notify(request):
         notification = (await request.json())["notification"]
-        received.put_nowait(notification)
         keys = [device["pushkey"] for device in notification["devices"]]
+        if "failing" in keys[0]:
+            return web.Response(status=507)
+        received.put_nowait(notification)
+        if "terse" in keys[0]:
+            return web.json_response({"rejected": None})
         return web.json_response({"rejected": [key for key in keys if "stale" in key]})
 
     application = web.Application()
@@ -207,6 +211,19 @@ async def test_a_gateway_hears_of_messages_and_invites(ada, bob, room, gateway):
         invite = await received.get()
         assert invite["room_id"] == other
         assert "content" not in invite
+
+
+@pytest.mark.parametrize("pushkeys", [("failing", "healthy"), ("terse",)])
+async def test_a_phone_gets_each_notification_once_whatever_gateways_answer(
+    ada, bob, room, gateway, pushkeys
+):
+    url, received = gateway
+    for pushkey in pushkeys:
+        (await add_pusher(bob, url, f"{pushkey} {room}")).ok()
+    async with asyncio.timeout(30):  # A failing gateway is tried for 81 s.
+        for number in range(3):
+            event_id = await ada.send(room, {"msgtype": "m.text", "body": str(number)})
+            assert (await received.get())["event_id"] == event_id
 
 
 async def test_pushers_end_when_rejected_or_taken_over(ada, bob, room, gateway):

@@ -1,6 +1,5 @@
 """Talking to push gateways: https://spec.matrix.org/latest/push-gateway-api/"""
 
-import asyncio
 import logging
 from dataclasses import dataclass
 
@@ -12,12 +11,13 @@ from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.push_rules import Actions, tweaks_of
 from cairn.rooms.client.unread import Notification
-from cairn.services.push.pushers import Pusher, read_pushers, remove_pusher
+from cairn.runtime.backoff import Backoff
+from cairn.services.push.pushers import Pusher, remove_pusher
 
 logger = logging.getLogger(__name__)
 
 NOTIFY_PATH = "/_matrix/push/v1/notify"
-RETRY_AFTER_S = (1.0, 4.0, 16.0, 60.0)
+RETRIES, RETRY = 4, Backoff(1.0, 60.0, factor=4.0)
 MAX_REPLY_BYTES = 64 << 10
 _IDS = ("event_id", "room_id")
 _DETAILS = ("type", "sender", "content", "user_is_target", "sender_display_name", "room_name")
@@ -40,12 +40,7 @@ def message_for(notification: Notification) -> Message:
     return Message(fields, notification.actions)
 
 
-async def deliver(front: Front, user_id: str, messages: list[Message], unread: int) -> None:
-    pushers = await front.cluster.call(read_pushers, user_id)
-    await asyncio.gather(*[_deliver_to(front, user_id, p, messages, unread) for p in pushers])
-
-
-async def _deliver_to(
+async def deliver(
     front: Front, user_id: str, pusher: Pusher, messages: list[Message], unread: int
 ) -> None:
     for message in messages:
@@ -60,19 +55,29 @@ async def _deliver_to(
 async def _post(front: Front, url: str, body: bytes) -> list[str] | None:
     """The push keys that the gateway rejects, or None if it never answered properly."""
     headers = {"Content-Type": "application/json"}
-    for rest_s in (0.0, *RETRY_AFTER_S):
-        await asyncio.sleep(rest_s)
+    for failures in range(RETRIES + 1):
+        if failures:
+            await RETRY.wait(failures)
         try:
             answer = await web(front).fetch(
                 "POST", url, body, headers=headers, limit=MAX_REPLY_BYTES
             )
-            if answer.status == 200:
-                return msgspec.json.decode(answer.body, type=_Verdict).rejected
-            if answer.status < 500 and answer.status != 429:
-                break
-        except (MatrixError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        except MatrixError as error:
             logger.info("A push gateway failed: %s", error)
+            continue
+        if 200 <= answer.status < 300:
+            return _rejected_in(answer.body)
+        if answer.status < 500 and answer.status != 429:
+            break
     return None
+
+
+def _rejected_in(body: bytes) -> list[str]:
+    """The status says that the notification was taken, so an odd body is no reason to repeat it."""
+    try:
+        return msgspec.json.decode(body, type=_Verdict).rejected
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return []
 
 
 def _body(pusher: Pusher, message: Message, unread: int) -> bytes:

@@ -1,14 +1,14 @@
-"""Sending notifications. For each user who has a pusher, one front syncs on their behalf.
+"""Sending notifications. For each pusher, one front syncs on its user's behalf.
 
-So a room's shard does nothing for push. The token is stored after each round of sending, which
-makes delivery at least once. A gateway that stays down misses what it was owed.
+So a room's shard does nothing for push, and a slow gateway holds up no other pusher. The token is
+stored after each round of sending, which makes delivery at least once. A gateway that stays down
+misses what it was owed.
 """
 
 import asyncio
 import logging
-import time
 
-from cairn.accounts.memberships import Membership, all_memberships
+from cairn.accounts.memberships import Membership, read_memberships
 from cairn.cluster.front import Front, standing
 from cairn.cluster.subscriptions.topics import key_on_shard
 from cairn.protocol.canonical import decode_json
@@ -18,9 +18,16 @@ from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import View
 from cairn.rooms.client.push_rules import SILENT, Actions, Occasion, level_of, rules_of
 from cairn.rooms.client.unread import read_notifications
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.push import gateway
-from cairn.services.push.pushers import PUSHED_USERS, read_progress, save_progress
+from cairn.services.push.pushers import (
+    PUSHED_USERS,
+    PusherId,
+    read_progress,
+    read_pusher,
+    save_progress,
+)
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.rooms import Harvest, RoomReader, Scope
 from cairn.services.sync.tokens import Token, parse_token
@@ -30,7 +37,7 @@ logger = logging.getLogger(__name__)
 
 ADOPT_INTERVAL_S = 0.5
 REST_S = 1.0
-"""Between one user's rounds."""
+"""Between one pusher's rounds."""
 SAVE_INTERVAL_S = 3600.0
 MAX_PER_ROOM = 5
 """Of the notifications from one room in one round, the newest are sent."""
@@ -40,7 +47,7 @@ _COUNTS_ONLY = View(0, EventFilter(types=()), EventFilter(types=()), keys=frozen
 
 
 async def token_for_now(front: Front, user_id: str) -> str:
-    held = await front.cluster.call(all_memberships, user_id)
+    held = await read_memberships(front.cluster, user_id)
     shards = list({front.cluster.shard_of(r) for r, m in held.items() if m.membership == "join"})
     positions = await asyncio.gather(*[front.cluster.call(current_position, s) for s in shards])
     known = max((membership.position for membership in held.values()), default=0)
@@ -53,7 +60,8 @@ class Notifier:
         self._front = front
         count = front.cluster.shard_count
         self._keys = [key_on_shard(index, count) for index in range(count)]
-        self._running: dict[str, dict[str, asyncio.Task[None]]] = {}
+        self._running: dict[str, dict[str, dict[PusherId, asyncio.Task[None]]]] = {}
+        """By shard, user and pusher."""
         self._starting = asyncio.Semaphore(MAX_STARTING)
         self._feed = front.feeds.open(PUSHED_USERS, self._on_users, lambda _: None)
         front.tasks.repeat(self._adopt, ADOPT_INTERVAL_S)
@@ -68,37 +76,42 @@ class Notifier:
                 self._feed.drop(key)
         await self._feed.follow(list(self._running))
 
-    def _on_users(self, key: str, users: dict[str, bool], is_first: bool) -> None:
+    def _on_users(self, key: str, users: dict[str, list[PusherId]], is_first: bool) -> None:
         if (running := self._running.get(key)) is None:
             return
-        for user_id, is_pushed in (
-            dict.fromkeys(running if is_first else (), False) | users
-        ).items():
-            if is_pushed and user_id not in running:
-                running[user_id] = self._front.tasks.spawn(self._serve(user_id))
-            elif not is_pushed and user_id in running:
-                running.pop(user_id).cancel()
+        if is_first:
+            users = {user_id: [] for user_id in running} | users
+        for user_id, pusher_ids in users.items():
+            old = running.pop(user_id, {})
+            for each in old.keys() - pusher_ids:
+                old[each].cancel()
+            if pusher_ids:
+                running[user_id] = {
+                    each: old.get(each) or self._front.tasks.spawn(self._serve(user_id, each))
+                    for each in pusher_ids
+                }
 
-    async def _serve(self, user_id: str) -> None:
+    async def _serve(self, user_id: str, pusher_id: PusherId) -> None:
         hub = self._front.service(Hub)
         while not hub.is_stopping:
-            courier = _Courier(hub, user_id)
+            sender = _Sender(hub, user_id, pusher_id)
             try:
                 async with self._starting:
-                    await courier.start()
-                await courier.run()
+                    await sender.start()
+                await sender.run()
             except (Unavailable, MatrixError) as error:
                 logger.info("Notifications for %s are delayed: %s", user_id, error)
             finally:
-                courier.close()
+                sender.close()
             await asyncio.sleep(REST_S)
 
 
-class _Courier:
-    def __init__(self, hub: Hub, user_id: str) -> None:
+class _Sender:
+    def __init__(self, hub: Hub, user_id: str, pusher_id: PusherId) -> None:
         self._hub = hub
         self._call = hub.front.cluster.call
         self._user_id = user_id
+        self._pusher_id = pusher_id
         self._watcher = Watcher(hub, user_id, "")
         self._rooms = RoomReader(self._watcher, Scope(lambda _: _COUNTS_ONLY))
         self._sent: dict[str, int] = {}
@@ -106,21 +119,22 @@ class _Courier:
         self._badge = 0
 
     async def start(self) -> None:
-        progress = await self._call(read_progress, self._user_id)
+        progress = await self._call(read_progress, self._user_id, self._pusher_id)
         await self._hub.prepare(self._watcher.reader)
         shard_count = self._watcher.hub.front.cluster.shard_count
         token = parse_token(progress, shard_count) if progress else None
         self._rooms.resume(token, full_state=False)
 
     async def run(self) -> None:
-        saved_at = time.monotonic()
+        saved_at = monotonic_s()
         while not self._hub.is_stopping:
             await self._hub.prepare(self._watcher.reader)
             before = dict(self._rooms.token.shards)
             harvest = await self._rooms.harvest(is_strict=False)
-            if await self._notify(harvest, before) or time.monotonic() > saved_at + SAVE_INTERVAL_S:
-                await self._call(save_progress, self._user_id, self._rooms.token.text())
-                saved_at = time.monotonic()
+            if await self._notify(harvest, before) or monotonic_s() > saved_at + SAVE_INTERVAL_S:
+                progress = self._rooms.token.text()
+                await self._call(save_progress, self._user_id, self._pusher_id, progress)
+                saved_at = monotonic_s()
             await asyncio.sleep(REST_S)
             await self._watcher.wait(SAVE_INTERVAL_S)
 
@@ -138,8 +152,8 @@ class _Courier:
         if badge < self._badge and not due:
             due.append(gateway.Message({}, []))
         self._badge = badge
-        if due:
-            await gateway.deliver(self._hub.front, self._user_id, due, badge)
+        if due and (pusher := await self._call(read_pusher, self._user_id, self._pusher_id)):
+            await gateway.deliver(self._hub.front, self._user_id, pusher, due, badge)
         return bool(due)
 
     async def _from_room(self, room_id: str, before: dict[int, int]) -> list[gateway.Message]:

@@ -1,5 +1,7 @@
 """A user's pushers, and how far their notifications have been sent."""
 
+from collections.abc import Iterator
+
 import msgspec
 
 from cairn.accounts.devices import ON_REMOVAL
@@ -7,10 +9,13 @@ from cairn.cluster.shard.operations import command, operation, postable
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
-from cairn.cluster.subscriptions.topics import Topic, key_on_shard
+from cairn.cluster.subscriptions.topics import PagedTopic, key_on_shard
 from cairn.protocol.errors import too_large
 
 MAX_PUSHERS = 20
+
+PusherId = tuple[str, str]
+"""An app ID and a push key."""
 
 
 class Pusher(msgspec.Struct, array_like=True):
@@ -22,20 +27,29 @@ class Pusher(msgspec.Struct, array_like=True):
     shown: bytes
     """The JSON that `GET /pushers` gives."""
 
+    @property
+    def id(self) -> PusherId:
+        return self.app_id, self.pushkey
+
 
 _RETENTION = Retention(Keep.FLOOR, f"Up to {MAX_PUSHERS} a user, each until its device signs out.")
 PUSHERS = Records(81, "pushers", list[Pusher], _RETENTION)
 PROGRESS = Records(82, "push progress", str, _RETENTION)
-"""The sync token up to which a user's notifications have been sent."""
+"""By user, app and push key: the sync token up to which notifications have been sent.
+
+Before format 4 a user had one row for all pushers. It stands in for a pusher that has none."""
 OWNERS = Records(83, "push keys", list[str], _RETENTION)
 """On the shard of the push key: the users who have a pusher with it."""
 
-PUSHED_USERS: Topic[dict[str, bool]] = Topic(
-    "pushed users",
-    dict[str, bool],
-    lambda shard, _: {parts_of(key, str)[0]: True for key, _ in PUSHERS.table.under(shard)},
-)
-"""For each shard, the users who have gained or lost their pushers."""
+
+def _pushed_users(shard: Shard, _: str, after: str) -> Iterator[tuple[str, list[PusherId], int]]:
+    for key, pushers in PUSHERS.under(shard, start=(after + "\0",)):
+        ids = [pusher.id for pusher in pushers]
+        yield parts_of(key, str)[0], ids, len(key) + sum(len(a) + len(b) for a, b in ids)
+
+
+PUSHED_USERS = PagedTopic("pushed users", dict[str, list[PusherId]], _pushed_users)
+"""For each shard, the users whose pushers have changed."""
 
 
 @operation
@@ -46,11 +60,11 @@ def read_pushers(shard: Shard, user_id: str) -> list[Pusher]:
 @command
 def add_pusher(shard: Shard, user_id: str, pusher: Pusher, progress: str) -> None:
     pushers = read_pushers(shard, user_id)
-    others = [p for p in pushers if (p.app_id, p.pushkey) != (pusher.app_id, pusher.pushkey)]
+    others = [p for p in pushers if p.id != pusher.id]
     if len(others) >= MAX_PUSHERS:
         raise too_large(f"An account may have at most {MAX_PUSHERS} pushers")
-    if not pushers:
-        PROGRESS.put(shard, user_id, value=progress)
+    if len(others) == len(pushers):
+        PROGRESS.put(shard, user_id, *pusher.id, value=progress)
     _store(shard, user_id, [*others, pusher])
 
 
@@ -58,7 +72,7 @@ def add_pusher(shard: Shard, user_id: str, pusher: Pusher, progress: str) -> Non
 @command
 def remove_pusher(shard: Shard, user_id: str, app_id: str, pushkey: str) -> None:
     pushers = read_pushers(shard, user_id)
-    _store(shard, user_id, [p for p in pushers if (p.app_id, p.pushkey) != (app_id, pushkey)])
+    _store(shard, user_id, [p for p in pushers if p.id != (app_id, pushkey)])
 
 
 @command
@@ -81,20 +95,26 @@ def release_pushkey(shard: Shard, pushkey: str, app_id: str, user_id: str) -> No
 
 
 @operation
-def read_progress(shard: Shard, user_id: str) -> str | None:
-    return PROGRESS.get(shard, user_id)
+def read_pusher(shard: Shard, user_id: str, pusher_id: PusherId) -> Pusher | None:
+    return next((p for p in read_pushers(shard, user_id) if p.id == pusher_id), None)
 
 
 @operation
-def save_progress(shard: Shard, user_id: str, progress: str) -> None:
-    if read_pushers(shard, user_id):
-        PROGRESS.put(shard, user_id, value=progress)
+def read_progress(shard: Shard, user_id: str, pusher_id: PusherId) -> str | None:
+    return PROGRESS.get(shard, user_id, *pusher_id) or PROGRESS.get(shard, user_id)
+
+
+@operation
+def save_progress(shard: Shard, user_id: str, pusher_id: PusherId, progress: str) -> None:
+    if read_pusher(shard, user_id, pusher_id):
+        PROGRESS.put(shard, user_id, *pusher_id, value=progress)
 
 
 def _store(shard: Shard, user_id: str, pushers: list[Pusher]) -> None:
-    kept = {(pusher.pushkey, pusher.app_id) for pusher in pushers}
+    kept = [pusher.id for pusher in pushers]
     for old in read_pushers(shard, user_id):
-        if (old.pushkey, old.app_id) not in kept:
+        if old.id not in kept:
+            PROGRESS.delete(shard, user_id, *old.id)
             post(shard, release_pushkey, old.pushkey, old.app_id, user_id)
     if pushers:
         PUSHERS.put(shard, user_id, value=pushers)
@@ -102,7 +122,7 @@ def _store(shard: Shard, user_id: str, pushers: list[Pusher]) -> None:
         PUSHERS.delete(shard, user_id)
         PROGRESS.delete(shard, user_id)
     key = key_on_shard(shard.index, shard.host.shard_count)
-    PUSHED_USERS.publish(shard, key, {user_id: bool(pushers)})
+    PUSHED_USERS.publish(shard, key, {user_id: kept})
 
 
 def _sign_out(shard: Shard, user_id: str, device_id: str) -> None:
