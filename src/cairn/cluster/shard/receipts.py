@@ -1,6 +1,5 @@
 """Stored replies, which make a retried command happen once."""
 
-import time
 from typing import Any
 
 from msgspec import Raw
@@ -9,18 +8,22 @@ from cairn.cluster.shard.operations import Operation, job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.net.rpc.connection import pack
+from cairn.runtime.clock import monotonic_s
 
 GENERATION_S = 120.0
 """Twice the longest that a caller retries. A reply is kept for one to two generations."""
 
 REPLIES = Table(2, "replies", Retention(Keep.EXPIRES, "Two to four minutes."))
 _CURRENT = b"generation"
+"""A byte that names the generation, and then its age in seconds. Each owner adds the time that it
+has seen pass, since clocks on different machines may disagree. A row with no age is new."""
 
 
 class _Generations:
     def __init__(self, shard: Shard) -> None:
-        self.current = REPLIES.get(shard, _CURRENT) or b"\0"
-        self.began = time.monotonic()
+        row = REPLIES.get(shard, _CURRENT) or b"\0"
+        self.current = row[:1]
+        self.began = monotonic_s() - int.from_bytes(row[1:])
 
 
 def run_once(
@@ -38,16 +41,19 @@ def run_once(
         return reply
 
 
-@job(GENERATION_S / 4)
+@job(GENERATION_S / 8)
 def expire_replies(shard: Shard) -> None:
     generations = shard.local(_Generations)
-    if time.monotonic() < generations.began + GENERATION_S:
+    if (age_s := int(monotonic_s() - generations.began)) < GENERATION_S:
+        if age_s and REPLIES.scan(shard, b"\0", b"\2", 1):
+            REPLIES.put(shard, _CURRENT, generations.current + age_s.to_bytes(4))
         return
     older = bytes([1 - generations.current[0]])
     for key, _ in REPLIES.under(shard, older):
         REPLIES.delete(shard, key)
         shard.pause()
     if REPLIES.scan(shard, generations.current, generations.current + b"\xff" * 32, 1):
-        REPLIES.put(shard, _CURRENT, older)
         generations.current = older
-    generations.began = time.monotonic()
+    if (REPLIES.get(shard, _CURRENT) or b"\0") != generations.current:
+        REPLIES.put(shard, _CURRENT, generations.current)
+    generations.began = monotonic_s()

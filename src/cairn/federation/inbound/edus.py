@@ -27,7 +27,7 @@ EDU_HANDLERS: dict[str, EduHandler] = {}
 
 def edu_handler(edu_type: str, *, durable: bool = False) -> Callable[[Handle], Handle]:
     """A durable handler finishes before the transaction's PDUs are judged, and if it raises
-    `Unavailable` the sender is made to try again. Others run beside the PDUs, at best effort.
+    `Unavailable` the sender is made to try again. Others run after the PDUs, at best effort.
     """
 
     def register(handle: Handle) -> Handle:

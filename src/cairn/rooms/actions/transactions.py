@@ -5,8 +5,9 @@ from hashlib import blake2b
 
 from cairn.cluster.sealed import SealedTable
 from cairn.cluster.shard.operations import job
-from cairn.cluster.shard.shard import Shard, now_ms
-from cairn.cluster.shard.tables import Keep, Retention, key_of_texts
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, key_of_texts
+from cairn.runtime.clock import now_ms
 
 HOUR_MS = 3_600_000
 KEPT_HOURS = 24
@@ -25,11 +26,10 @@ TRANSACTIONS = SealedTable(
     is_filtered=True,
     dead_rows=lambda shard: partial(_is_expired, now_ms() // HOUR_MS - KEPT_HOURS),
 )
-
-
-class _Sweeps:
-    def __init__(self, shard: Shard) -> None:
-        self.last_ms = now_ms()
+LAST_SWEEP = Records(
+    134, "client transactions, last sweep", int, Retention(Keep.FLOOR, "One row a shard.")
+)
+"""Stored, because a shard may never stay with one owner for as long as the rest between two."""
 
 
 def fingerprint(*scope: str) -> bytes:
@@ -48,7 +48,10 @@ def remember(shard: Shard, transaction: bytes, event_id: str) -> None:
 
 @job(600.0)
 def expire_transactions(shard: Shard) -> None:
-    sweeps = shard.local(_Sweeps)
-    if now_ms() > sweeps.last_ms + KEPT_HOURS * HOUR_MS // 3:
+    last_ms = LAST_SWEEP.get(shard)
+    if last_ms is None:
+        if TRANSACTIONS.scan(shard, b"", None, 1):
+            LAST_SWEEP.put(shard, value=now_ms())
+    elif abs(now_ms() - last_ms) > KEPT_HOURS * HOUR_MS // 3:
         TRANSACTIONS.sweep(shard)
-        sweeps.last_ms = now_ms()
+        LAST_SWEEP.put(shard, value=now_ms())

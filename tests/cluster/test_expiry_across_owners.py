@@ -1,0 +1,42 @@
+"""What expires must do so even if its shard never stays open for long."""
+
+from cairn.cluster.shard import receipts
+from cairn.rooms.actions import transactions
+from tests.cluster import ledger
+from tests.rigs.local import LocalCluster
+
+
+async def test_stored_replies_age_across_owners(tmp_path, monkeypatch):
+    clock, kept = [0.0], []
+    monkeypatch.setattr(receipts, "monotonic_s", lambda: clock[0])
+
+    def own_for_a_minute(shard):
+        receipts.expire_replies(shard)
+        clock[0] += 61
+        receipts.expire_replies(shard)
+        kept.append(len(receipts.REPLIES.scan(shard, b"\0", b"\2", 9)))
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.call(ledger.add, "a", 1)
+        for _ in range(4):
+            await local.reopen(0)
+            await local.on_shard(0, own_for_a_minute)
+    assert kept == [1, 1, 1, 0]
+
+
+async def test_client_transactions_are_swept_across_owners(tmp_path, monkeypatch):
+    clock, kept = [transactions.now_ms()], {}
+    monkeypatch.setattr(transactions, "now_ms", lambda: clock[0])
+    name = transactions.fingerprint("a")
+
+    def sweep(shard):
+        transactions.expire_transactions(shard)
+        return transactions.event_made_by(shard, name)
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, lambda shard: transactions.remember(shard, name, "$a"))
+        for hour in range(0, 41, 5):
+            await local.reopen(0)
+            kept[hour] = await local.on_shard(0, sweep)
+            clock[0] += 5 * transactions.HOUR_MS
+    assert (kept[20], kept[35]) == ("$a", None)
