@@ -15,11 +15,11 @@ from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.events import Event, redact_event
 from cairn.protocol.identifiers import server_of
-from cairn.protocol.names import HISTORY_VISIBILITY_KEY, MEMBER
+from cairn.protocol.names import AUTH_TYPES, HISTORY_VISIBILITY, HISTORY_VISIBILITY_KEY, MEMBER
 from cairn.protocol.visibility import server_may_see, visibility_of
 from cairn.rooms.answers import compacted_answer
 from cairn.rooms.client.dates import nearest_event
-from cairn.rooms.model import Compacted, Entry, Found, Lookup, StateVersion, Unknown
+from cairn.rooms.model import REJECTED, Compacted, Entry, Found, Lookup, StateVersion, Unknown
 from cairn.rooms.registry import find_event, require_room
 from cairn.rooms.remote.servers import is_allowed, shared_room
 from cairn.rooms.room import Room
@@ -61,9 +61,11 @@ class Viewer:
         self._verdicts: dict[StateVersion, bool] = {}
 
     def show(self, entry: Entry) -> Event:
-        if self.may_see(entry.state_before, entry.state_after):
-            return entry.event
-        return redact_event(entry.event, self._room.version)
+        if entry.state_before is None:
+            is_seen = self._sees_outlier(entry)
+        else:
+            is_seen = self.may_see(entry.state_before, entry.state_after)
+        return entry.event if is_seen else redact_event(entry.event, self._room.version)
 
     def notice(self, event_id: str, lookup: Lookup) -> JsonObject | None:
         """The compacted answer. It names the event only to a server that could have seen it."""
@@ -77,8 +79,29 @@ class Viewer:
         return compacted_answer(room_id, event_id, lookup)
 
     def may_see(self, before: StateVersion | None, after: StateVersion | None) -> bool:
-        # An outlier is part of some state or auth chain, which every server in the room may have.
-        return before is None or after is None or self._sees(before) or self._sees(after)
+        if before is None or after is None:
+            return self._is_history_shared()
+        return self._sees(before) or self._sees(after)
+
+    def _sees_outlier(self, entry: Entry) -> bool:
+        """With no state known around it, it is whole only for what a server needs it for.
+
+        Anyone can have us fetch and store any event, by citing it as an auth event.
+        """
+        event = entry.event
+        if server_of(event.sender) == self._server:
+            return True
+        if event.state_key is None or entry.verdict is REJECTED:
+            return False
+        return (
+            event.type in AUTH_TYPES
+            or event.type == HISTORY_VISIBILITY
+            or self._room.state_number(event.key) == entry.number
+            or self._is_history_shared()
+        )
+
+    def _is_history_shared(self) -> bool:
+        return server_may_see(visibility_of(self._room.state_event(HISTORY_VISIBILITY_KEY)), ())
 
     def _sees(self, state: StateVersion) -> bool:
         if state not in self._verdicts:
