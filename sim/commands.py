@@ -4,21 +4,21 @@ import dataclasses
 import json
 import signal
 import sys
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 import click
 
 from sim.comparison.command import compare
+from sim.machines.command import machines
 from sim.matrix.signing import Json
 from sim.options import Options, workload_options
 from sim.scenarios.command import scenario
 from sim.servers.authority import Authority
 from sim.servers.processes import LaunchError
+from sim.verdict import conclude
 from sim.workloads import bench, parts
 from sim.workloads.fleet import GeneratorError
-from sim.workloads.spec import Spec
 
 _RATE = click.FloatRange(min=0, min_open=True)
 _rates = click.option(
@@ -41,7 +41,7 @@ def run(rates: tuple[float, ...], **given: Any) -> None:
         runner = bench.Bench(fleet, server, options.drain, options.meddling(server))
         warmup = [_stage(runner, rates[0], options.warmup)] if options.warmup else []
         stages = [_stage(runner, rate, options.seconds) for rate in rates]
-    _conclude(options.spec, options.target, warmup, stages, must_complete=True)
+    conclude(options.spec, options.target, warmup, stages, must_complete=True)
 
 
 @cli.command()
@@ -61,7 +61,7 @@ def search(rate: float, precision: float, **given: Any) -> None:
             return bool(stages[-1]["limits_held"])
 
         bench.search(holds, rate, precision)
-    _conclude(options.spec, options.target, warmup, stages, must_complete=False)
+    conclude(options.spec, options.target, warmup, stages, must_complete=False)
 
 
 @cli.command()
@@ -101,7 +101,7 @@ def merge(files: tuple[Path, ...]) -> None:
         raise click.ClickException(str(error)) from None
     if not stages:
         raise click.ClickException("the run ended after its warm-up")
-    _conclude(spec, "external", [warmup], stages, must_complete=True)
+    conclude(spec, "external", [warmup], stages, must_complete=True)
 
 
 @cli.command()
@@ -115,6 +115,7 @@ def certificate(directory: Path, hosts: tuple[str, ...]) -> None:
 
 
 cli.add_command(compare)
+cli.add_command(machines)
 cli.add_command(scenario)
 
 
@@ -139,21 +140,3 @@ def _stage(runner: bench.Bench, rate: float, seconds: float) -> Json:
         err=True,
     )
     return result
-
-
-def _conclude(
-    spec: Spec, target: str, warmup: Sequence[Json], stages: Sequence[Json], must_complete: bool
-) -> None:
-    held = [stage["readable_per_second"] for stage in stages if stage["limits_held"]]
-    correct = all(stage["correct"] for stage in (*warmup, *stages))
-    summary = {
-        "target": target,
-        "spec": dataclasses.asdict(spec),
-        "correct": correct,
-        "best_within_limits_per_second": max(held, default=None),
-        "warmup": [{name: stage[name] for name in ("wrong", "undelivered")} for stage in warmup],
-        "stages": stages,
-    }
-    click.echo(json.dumps(summary, indent=2))
-    if not correct or (must_complete and not all(stage["complete"] for stage in stages)):
-        sys.exit(1)

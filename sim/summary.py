@@ -19,9 +19,12 @@ def line(stage: Json) -> str:
             )
     if server := stage["server"]:
         parts.append(f"{server['cpu_ms_per_event']}ms {server['memory_bytes'] / 1e9:.1f}GB")
-        for name, cores in server["cores"].items():
-            if cores["all"] >= _LEAST_CORES:
-                parts.append(f"{name[:5]} {cores['all']:.1f}/{cores['busiest']:.2f}")
+        parts += _programs(server)
+    if machines := stage.get("machines"):
+        last = machines["by_minute"][-1]
+        parts.append(f"busy {last['busy_cores']} stolen {last['stolen_cores']}")
+        parts.append(f"{last['packets_per_second'] // 1000}kpps {last['memory_bytes'] / 1e9:.1f}GB")
+        parts += _programs(last)
     load = stage["generator"]
     parts.append(f"load {load['cores']:.1f}/{load['busiest_process_cores']:.2f}")
     parts.append(f"syncs {stage['counts'].get('syncs', 0) / stage['seconds']:.0f}/s")
@@ -29,6 +32,14 @@ def line(stage: Json) -> str:
         if stage[name]:
             parts.append(f"{name} {stage[name]['counts']}")
     return " ".join(parts)
+
+
+def _programs(usage: Json) -> list[str]:
+    return [
+        f"{name[:5]} {cores['all']:.1f}/{cores['busiest']:.2f}"
+        for name, cores in usage["cores"].items()
+        if cores["all"] >= _LEAST_CORES
+    ]
 
 
 if __name__ == "__main__":

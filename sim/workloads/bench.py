@@ -10,8 +10,9 @@ from sim.matrix.signing import Json
 from sim.servers.homeserver import Homeserver
 from sim.workloads.fleet import Fleet
 from sim.workloads.meddling import Meddling
-from sim.workloads.report import P99_LIMITS_SECONDS, ServerCost, is_complete, report
+from sim.workloads.report import ServerCost, is_complete, report
 from sim.workloads.spec import Stage
+from sim.workloads.tally import P99_LIMITS_SECONDS
 
 _NOTICE_SECONDS = 1.0
 _MAX_SEARCH_STAGES = 16

@@ -1,5 +1,6 @@
 """Turns a stage's tally into figures and a verdict."""
 
+from collections import Counter
 from dataclasses import dataclass
 
 import msgspec
@@ -7,9 +8,9 @@ import msgspec
 from sim.matrix.signing import Json
 from sim.workloads.reconcile import reconcile
 from sim.workloads.spec import Stage
-from sim.workloads.tally import Histogram, Incidents, Tally
+from sim.workloads.tally import P99_LIMITS_SECONDS, Histogram, Incidents, Tally
 
-P99_LIMITS_SECONDS = {"reply": 0.25, "sync": 1.0, "remote": 3.0}
+_WINDOW_SECONDS = 5
 _QUANTILES = {"p50": 0.5, "p99": 0.99, "p99.9": 0.999, "max": 1.0}
 
 
@@ -57,6 +58,9 @@ def report(stage: Stage, tally: Tally, cost: ServerCost | None = None) -> Json:
             "local": reckoning.local,
         },
         "latency_ms": {name: _quantiles(histogram) for name, histogram in latencies.items()},
+        "late_percent_by_second": {
+            name: _late_shares(stage, late, latencies[name]) for name, late in tally.late.items()
+        },
         "longest_sync_s_by_minute": {
             str(minute): round(lag, 1) for minute, lag in sorted(tally.sync_lag_by_minute.items())
         },
@@ -71,6 +75,15 @@ def report(stage: Stage, tally: Tally, cost: ServerCost | None = None) -> Json:
         "undelivered": _incidents(reckoning.undelivered),
         "trouble": _incidents(tally.trouble),
     }
+
+
+def _late_shares(stage: Stage, late: dict[int, int], latencies: Histogram) -> Json:
+    """The windows in which a limit did not hold, by first second, taking the load as even."""
+    windows: Counter[int] = Counter()
+    for second, count in late.items():
+        windows[second - second % _WINDOW_SECONDS] += count
+    percent = latencies.count() * _WINDOW_SECONDS / stage.seconds / 100
+    return {str(at): round(n / percent, 1) for at, n in sorted(windows.items()) if n > percent}
 
 
 def _server(cost: ServerCost, events: int) -> Json:

@@ -11,6 +11,7 @@ _BUCKETS_PER_E_FOLD = 100
 _FINEST_SECONDS = 1e-4
 _EXAMPLES_PER_KIND = 3
 _Key = TypeVar("_Key")
+P99_LIMITS_SECONDS = {"reply": 0.25, "sync": 1.0, "remote": 3.0}
 
 
 class Histogram(msgspec.Struct):
@@ -93,6 +94,8 @@ class Tally(msgspec.Struct):
     lateness: Histogram = msgspec.field(default_factory=Histogram)
     sync_lag_by_minute: dict[int, float] = {}
     """The longest, in seconds."""
+    late: dict[str, dict[int, int]] = {}
+    """For each limit, how many were over it, by the second in which their event was due."""
     counts: dict[str, int] = {}
     wrong: Incidents = msgspec.field(default_factory=Incidents)
     """Answers that no load or fault excuses."""
@@ -107,6 +110,12 @@ class Tally(msgspec.Struct):
     def count(self, name: str, amount: int = 1) -> None:
         self.counts[name] = self.counts.get(name, 0) + amount
 
+    def time(self, histogram: Histogram, limit: str, due: float, elapsed: float) -> float:
+        histogram.record(lag := elapsed - due)
+        if lag > P99_LIMITS_SECONDS[limit]:
+            _add_counts(self.late.setdefault(limit, {}), {int(due): 1})
+        return lag
+
     def note_sync_lag(self, minute: int, seconds: float) -> None:
         self.sync_lag_by_minute[minute] = max(seconds, self.sync_lag_by_minute.get(minute, 0.0))
 
@@ -115,6 +124,8 @@ class Tally(msgspec.Struct):
             getattr(self, name).add(getattr(other, name))
         for minute, seconds in other.sync_lag_by_minute.items():
             self.note_sync_lag(minute, seconds)
+        for limit, seconds_late in other.late.items():
+            _add_counts(self.late.setdefault(limit, {}), seconds_late)
         self.wrong.add(other.wrong)
         self.trouble.add(other.trouble)
         _add_counts(self.counts, other.counts)

@@ -123,7 +123,7 @@ class Traffic:
         marker = write_marker(self._stage.number, number, send.due, parents)
         kind, body = content.message(rng, marker, client.user_id, room.plan.encrypted)
         event_id = await client.send(room_id, body, kind)
-        self._tally.client_reply.record(self._elapsed() - send.due)
+        self._tally.time(self._tally.client_reply, "reply", send.due, self._elapsed())
         log.confirm(number, Fate.LOCAL, fingerprint(event_id, client.user_id, marked_text(body)))
         log.numbers[event_id] = log.last_local = number
         self._tally.count("encrypted", room.plan.encrypted)
@@ -211,7 +211,7 @@ class Traffic:
             room.graph.publish(item.event)
             item.send.voice.answered = item.event
             if item.event.id not in errors:
-                self._tally.transaction_reply.record(elapsed - item.send.due)
+                self._tally.time(self._tally.transaction_reply, "reply", item.send.due, elapsed)
                 self.logs[room].confirm(item.number, Fate.REMOTE, item.digest)
             elif reason := errors[item.event.id]:
                 self._tally.wrong.record("valid event refused", f"{item.event.id}: {reason}")

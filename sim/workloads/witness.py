@@ -42,7 +42,7 @@ class Witness:
                 tally.wrong.record("synced twice", f"{event['event_id']} to member {member}")
                 continue
             seen.digest += fingerprint(event["event_id"], event["sender"], text)
-            tally.sync.record(lag := elapsed - marker[2] / TICKS_PER_SECOND)
+            lag = tally.time(tally.sync, "sync", marker[2] / TICKS_PER_SECOND, elapsed)
             tally.last_read_seconds, longest = elapsed, max(longest, lag)
         if longest:
             tally.note_sync_lag(int(elapsed // 60), longest)
@@ -60,7 +60,8 @@ class Witness:
         if server_of(pdu["sender"]) != self._target_name:
             self.tally.count("relayed_pdus")
         elif self._note(_entry(self._servers, room_id, server), marker, room_id, "server", server):
-            self.tally.remote.record(now - self.stage.start - marker[2] / TICKS_PER_SECOND)
+            due = marker[2] / TICKS_PER_SECOND
+            self.tally.time(self.tally.remote, "remote", due, now - self.stage.start)
         else:
             self.tally.count("repeated_pdus")
 

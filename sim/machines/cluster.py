@@ -1,0 +1,91 @@
+"""The cluster as the leading machine sees it, through the `cairn` command alone."""
+
+import contextlib
+import io
+import json
+import subprocess
+import tarfile
+import threading
+import time
+from collections.abc import Iterator
+
+from sim.machines.plan import Plan
+from sim.matrix.signing import Json
+from sim.servers.authority import Authority
+from sim.servers.processes import LaunchError, environment
+
+_START_SECONDS = 180.0
+_COMPACTION_REST_SECONDS = 10.0
+
+
+def make_kit(plan: Plan) -> bytes:
+    """Create the cluster's directory, and return it as an archive for the other machines."""
+    options, authority = plan.options, Authority(plan.kit / "ca")
+    identity = authority.issue(*plan.servers)
+    settings = [
+        "registration.open=true",
+        "limits.rate=false",
+        "history.min_age=0s",
+        f"federation.extra_ca={authority.certificate}",
+        f"federation.allow_networks={plan.network}",
+        f"tls.certificate={identity.certificate}",
+        f"tls.key={identity.key}",
+        *options.settings,
+    ]
+    arguments = [f"--server-name={plan.server_name}", f"--engine={options.engine}"]
+    arguments += [f"--node={plan.node_name(host)}={host}" for host in plan.storage]
+    arguments += [f"--front={plan.node_name(host)}={host}" for host in plan.fronts]
+    arguments += [f"--budget={options.budget}"] if options.budget else []
+    arguments += [f"--shards={options.shards}"] if options.shards else []
+    made = _run(plan, "init", *arguments, *(f"--set={setting}" for setting in settings))
+    if made.returncode:
+        raise LaunchError(f"cairn init failed:\n{made.stderr}")
+    with tarfile.open(fileobj=(archive := io.BytesIO()), mode="w") as files:
+        files.add(plan.kit, ".")
+    return archive.getvalue()
+
+
+def unpack_kit(plan: Plan, archive: bytes) -> None:
+    with tarfile.open(fileobj=io.BytesIO(archive)) as files:
+        files.extractall(plan.kit)
+
+
+def status(plan: Plan) -> Json:
+    return dict(json.loads(_run(plan, "status", "--json").stdout or "{}"))
+
+
+def wait_until_ready(plan: Plan) -> None:
+    deadline = time.monotonic() + _START_SECONDS
+    while not status(plan).get("ready"):
+        if time.monotonic() > deadline:
+            raise LaunchError(f"the cluster was not ready in {_START_SECONDS:g} s")
+        time.sleep(1)
+
+
+@contextlib.contextmanager
+def compacting(plan: Plan) -> Iterator[list[int]]:
+    """Keep compacting, if the plan asks for that. Gives the exit code of each finished pass."""
+    ended = threading.Event()
+    codes: list[int] = []
+
+    def repeat(age: str) -> None:
+        while not ended.wait(_COMPACTION_REST_SECONDS):
+            codes.append(_run(plan, "compact", "--older-than", age).returncode)
+
+    if plan.options.compact:
+        threading.Thread(target=repeat, args=[plan.options.compact], daemon=True).start()
+    try:
+        yield codes
+    finally:
+        ended.set()
+
+
+def _run(plan: Plan, *arguments: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(
+        plan.cairn(*arguments),
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        env=environment(),
+        check=False,
+    )

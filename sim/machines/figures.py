@@ -1,0 +1,40 @@
+"""What the machines used during a stage, as figures."""
+
+from statistics import fmean
+
+from sim.machines.node import Usage
+from sim.matrix.signing import Json
+
+
+def usage_report(usages: dict[str, list[Usage]]) -> Json:
+    """`usages` has a list for each host, with one entry for each minute."""
+    minutes = [_together(list(minute)) for minute in zip(*usages.values(), strict=True)]
+    return {
+        "by_minute": minutes,
+        "by_host": {
+            host: {
+                "busy_cores": round(fmean(each.busy_cores for each in own), 2),
+                "stolen_cores": round(fmean(each.stolen_cores for each in own), 2),
+                "last_minute": _together(own[-1:]),
+            }
+            for host, own in usages.items()
+        },
+    }
+
+
+def _together(usages: list[Usage]) -> Json:
+    cores: dict[str, list[float]] = {}
+    for usage in usages:
+        for program, shares in usage.cores.items():
+            cores.setdefault(program, []).extend(shares)
+    return {
+        "busy_cores": round(sum(each.busy_cores for each in usages), 1),
+        "stolen_cores": round(sum(each.stolen_cores for each in usages), 1),
+        "packets_per_second": round(sum(each.packets for each in usages)),
+        "memory_bytes": sum(each.memory_bytes for each in usages),
+        "disk_bytes": sum(each.disk_bytes for each in usages),
+        "cores": {
+            program: {"all": round(sum(shares), 2), "busiest": round(max(shares), 2)}
+            for program, shares in sorted(cores.items())
+        },
+    }

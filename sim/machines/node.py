@@ -1,0 +1,91 @@
+"""One machine's node: running it, failing it on time, and measuring it from outside."""
+
+import signal
+import time
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from sim.machines.plan import Action, Plan
+from sim.servers.processes import Programs, allocated_bytes, send_signal
+
+SAMPLE_SECONDS = 60.0
+
+
+class Usage(msgspec.Struct):
+    """Of one machine, between two samples."""
+
+    seconds: float
+    cores: dict[str, list[float]]
+    """For each process of each program."""
+    busy_cores: float
+    """Of the whole machine, with its kernel and whatever else runs there."""
+    stolen_cores: float
+    packets: float
+    """Sent in a second."""
+    memory_bytes: int
+    disk_bytes: int
+
+
+class Node:
+    def __init__(self, plan: Plan, host: str) -> None:
+        self._plan = plan
+        self._host = host
+        self._programs = Programs()
+
+    def act(self, action: Action) -> None:
+        if action == "start":
+            command = self._plan.cairn("node", "run", "--name", self._plan.node_name(self._host))
+            self._programs.start(command, self._plan.directory / "node.log")
+        else:
+            numbers = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP, "thaw": signal.SIGCONT}
+            send_signal(self._programs.living(), numbers[action])
+
+    def stop(self) -> None:
+        self._programs.stop(grace_seconds=0)
+
+    def watch(self, stage: int, start: float, seconds: float) -> list[Usage]:
+        """Go through a stage's faults, and return the usage in each of its minutes."""
+        faults = [f for f in self._plan.faults if f.stage == stage and self._host in f.hosts]
+        steps: list[tuple[float, Action | None]] = [(f.second, f.action) for f in faults]
+        count = max(1, round(seconds / SAMPLE_SECONDS))
+        steps += [(seconds * number / count, None) for number in range(count + 1)]
+        usages, last = [], None
+        for second, action in sorted(steps, key=lambda step: step[0]):
+            time.sleep(max(0.0, start + second - time.time()))
+            if action:
+                self.act(action)
+                continue
+            sample = _Sample(self._programs)
+            if last:
+                usages.append(sample.since(last, self._plan.kit / "data" / "nodes"))
+            last = sample
+        return usages
+
+
+class _Sample:
+    def __init__(self, programs: Programs) -> None:
+        self._programs = programs
+        self._cpu = programs.cpu_by_process()
+        self._at, times = time.monotonic(), psutil.cpu_times()
+        self._busy = times.user + times.nice + times.system + times.irq + times.softirq
+        self._stolen = times.steal
+        cards = psutil.net_io_counters(pernic=True)
+        self._packets = sum(card.packets_sent for name, card in cards.items() if name != "lo")
+
+    def since(self, earlier: "_Sample", directory: Path) -> Usage:
+        seconds = self._at - earlier._at
+        cores: dict[str, list[float]] = {}
+        for process, used in self._cpu.items():
+            share = (used - earlier._cpu.get(process, 0.0)) / seconds
+            cores.setdefault(process[0], []).append(share)
+        return Usage(
+            seconds,
+            cores,
+            (self._busy - earlier._busy) / seconds,
+            (self._stolen - earlier._stolen) / seconds,
+            (self._packets - earlier._packets) / seconds,
+            self._programs.memory_bytes(),
+            allocated_bytes(directory),
+        )
