@@ -1,5 +1,6 @@
 import pytest
 
+import cairn.rooms.indexers  # noqa: F401
 from sim.servers.authority import Authority
 
 pytest_plugins = ["tests.rigs.cairn", "tests.rigs.synapse"]

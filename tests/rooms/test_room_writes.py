@@ -11,8 +11,9 @@ from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import open_room, room_for_import
 from cairn.rooms.resolution.replay import Replay
+from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.schema import STAGED
-from cairn.rooms.write import current, observers
+from cairn.rooms.write import current
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_benchmark import churn, user
 from tests.rooms.room_rig import (
@@ -206,9 +207,9 @@ async def test_joining_and_rejoining_survive_a_crash_at_any_step(tmp_path, monke
     async with LocalCluster(tmp_path) as local:
         for number in count(0, 7):
             ended, earlier = [], None
-            monkeypatch.setattr(observers.on_state_change, "observers", [])
+            monkeypatch.setattr(INDEXERS.state_changed, "indexers", [])
             answers = await local.on_shard(0, partial(resident, str(number)))
-            observers.on_state_change(observe)
+            INDEXERS.state_changed.indexers.append(observe)
             for answer in answers:
                 work = partial(crash_at_pause, number, partial(import_join, *answer))
                 ended.append(await local.on_shard(1, work))

@@ -16,7 +16,7 @@ from cairn.federation.outbound.sender import Backlog
 from cairn.net.rpc.peers import remote
 from cairn.rooms.model import Checkpoint, Entry
 from cairn.rooms.room import Room
-from cairn.rooms.write.observers import on_cut, on_event
+from cairn.rooms.store.indexing import INDEXERS
 
 POST_INTERVAL_S = 1.0
 BACKLOG_LIFE_S = 5.0
@@ -98,14 +98,16 @@ def kind_of(template: str) -> str:
     return next((kind for prefix, kind in _KINDS if template.startswith(prefix)), "other")
 
 
-@on_event
 def _count_event(room: Room, entry: Entry) -> None:
     COUNTS.events += 1
 
 
-@on_cut
 def _count_checkpoint(room: Room, checkpoint: Checkpoint) -> None:
     COUNTS.checkpoints += 1
+
+
+INDEXERS.event_added.indexers.append(_count_event)
+INDEXERS.cut.indexers.append(_count_checkpoint)
 
 
 class Board:

@@ -112,8 +112,8 @@ def check_against_state(event: Event, version: RoomVersion, state: StateLookup) 
         if event.type == MEMBER:
             return check_membership(event, version, create, state)
         return _check_sender(event, version, create, state)
-    except MalformedLevelsError as error:
-        return error.message
+    except MalformedLevelsError:
+        return "The power levels are malformed"
 
 
 def _identifiers_fit(event: Event, version: RoomVersion) -> bool:

@@ -70,6 +70,11 @@ def encode_checked(value: Any, *, strict: bool) -> bytes:
     return _encode_slowly(value)
 
 
+def is_same_json(one: Any, other: Any) -> bool:
+    """Python finds `1`, `1.0` and `true` equal. JSON does not."""
+    return bool(one == other) and encode_canonical(one) == encode_canonical(other)
+
+
 def _encode_if_plain(value: Any) -> bytes | None:
     try:
         data = encode_plain(value)

@@ -4,7 +4,6 @@ from typing import Any
 
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject
-from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event, StateLookup
 from cairn.protocol.versions import RoomVersion
 
@@ -23,15 +22,15 @@ _DEFAULTS = {
 _NOTHING: JsonObject = {}
 
 
-class MalformedLevelsError(MatrixError):
+class MalformedLevelsError(ValueError):
     """A level that is not a number, which room versions before 10 can let into a room."""
-
-    def __init__(self) -> None:
-        super().__init__(403, "M_FORBIDDEN", "The power levels are malformed")
 
 
 class PowerLevels:
-    """A view of a room's power levels. It copies nothing, so make one whenever it is needed."""
+    """A room's power levels as the auth rules read them: it raises at one that is malformed.
+
+    It copies nothing, so make one whenever it is needed.
+    """
 
     __slots__ = ("_content", "_create", "_version", "event")
 
@@ -55,26 +54,54 @@ class PowerLevels:
                 return CREATOR_LEVEL
         elif self.event is None:
             return 100 if user_id == creator_of(create, version) else 0
-        level = _table(self._content, "users").get(user_id)
-        return self.needed("users_default") if level is None else _level(level)
+        level = self._listed("users", user_id)
+        return self.needed("users_default") if level is None else level
 
     def needed(self, action: str) -> int:
         """The level to `ban`, `invite`, `kick` or `redact`, or one of the three defaults."""
         level = self._content.get(action)
-        return _DEFAULTS[action] if level is None else _level(level)
+        if level is not None and type(level) is not int:
+            level = self._converted(level)
+        return _DEFAULTS[action] if level is None else level
 
     def needed_to_send(self, event_type: str, *, is_state: bool) -> int:
-        level = _table(self._content, "events").get(event_type)
+        level = self._listed("events", event_type)
         if level is None:
             return self.needed("state_default" if is_state else "events_default")
-        return _level(level)
+        return level
 
     def needed_to_notify(self, audience: str = "room") -> int:
-        level = _table(self._content, "notifications").get(audience)
-        return 50 if level is None else _level(level)
+        level = self._listed("notifications", audience)
+        return 50 if level is None else level
 
     def may(self, user_id: str, action: str) -> bool:
         return self.user(user_id) >= self.needed(action)
+
+    def _listed(self, table: str, name: str) -> int | None:
+        level = _table(self._content, table).get(name)
+        return level if level is None or type(level) is int else self._converted(level)
+
+    def _converted(self, level: object) -> int | None:
+        return _level(level)
+
+
+class LenientLevels(PowerLevels):
+    """For everything but the auth rules, which accept levels that they never read themselves.
+
+    A malformed level counts as unset, so no reader fails on a room that was rightly accepted.
+    """
+
+    __slots__ = ()
+
+    def _listed(self, table: str, name: str) -> int | None:
+        is_table = isinstance(self._content.get(table), dict)
+        return super()._listed(table, name) if is_table else None
+
+    def _converted(self, level: object) -> int | None:
+        try:
+            return _level(level)
+        except MalformedLevelsError:
+            return None
 
 
 def creator_of(create: Event, version: RoomVersion) -> object:

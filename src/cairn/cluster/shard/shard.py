@@ -7,6 +7,7 @@ state machine may cache freely in memory: if a commit fails, the whole `Shard` i
 An operation is alone, and atomic, from its first write until it ends or calls `pause` or `lock`.
 Before its first write, `wait` (and so any read of the vault) lets other operations run. Raising
 `MatrixError` keeps the writes made so far. Any other error after a write reopens the shard.
+Writes that only make sense together go inside `atomically`, where every error reopens it.
 """
 
 import asyncio
@@ -16,7 +17,7 @@ from collections.abc import Awaitable, Callable, Hashable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, Protocol, TypeVar, cast
+from typing import Any, Protocol, TypeVar, TypeVarTuple, cast
 
 from greenlet import getcurrent, greenlet
 
@@ -31,6 +32,7 @@ from cairn.runtime.tasks import Tasks
 from cairn.storage.vault import Vault
 
 T = TypeVar("T")
+Ts = TypeVarTuple("Ts")
 
 SLICE_S = 0.004
 CROWDED_BYTES = 1 << 20
@@ -140,6 +142,7 @@ class Shard:
         self._lock_holders: dict[Hashable, Call] = {}
         self._effects: set[asyncio.Future[None]] = set()
         self._step_writes = 0
+        self._is_atomic = False
         self._slice_end = 0.0
 
     # For operations.
@@ -152,7 +155,7 @@ class Shard:
 
     def wait(self, work: Awaitable[T]) -> T:
         """Suspend for I/O or a thread. After a write, it must not depend on another operation."""
-        if self.store.write_count != self._step_writes:
+        if self._is_atomic or self.store.write_count != self._step_writes:
             self._alone = getcurrent()
         future = asyncio.ensure_future(work)
         fiber = getcurrent()
@@ -164,8 +167,25 @@ class Shard:
             raise Unavailable("The shard is closing")
         return future.result()
 
+    def atomically(self, write: Callable[[*Ts], T], *args: *Ts) -> T:
+        """Commit all that `write` does or none of it, in memory as on disk.
+
+        Inside, `pause` does nothing and `wait` keeps the shard. Any error closes the shard, even
+        a refusal, since caches may already show what will now never be committed.
+        """
+        was_atomic, self._is_atomic = self._is_atomic, True
+        try:
+            return write(*args)
+        except Exception as failure:
+            self.host.give_up(self, failure)
+            raise Unavailable("The shard closed in the middle of a write") from failure
+        finally:
+            self._is_atomic = was_atomic
+
     def pause(self) -> None:
         """Declare the writes so far consistent, and give way if this slice is used up."""
+        if self._is_atomic:
+            return
         self._end_step()
         if time.monotonic() > self._slice_end or self.store.pending_bytes > CROWDED_BYTES:
             if self.call.is_background and not self._is_holding_others_up():
@@ -200,6 +220,8 @@ class Shard:
         if self._lock_holders.get(key) is self.call:
             return False
         if key in self._locks:
+            if self._is_atomic:
+                raise RuntimeError("An atomic write cannot wait for a lock")
             self._end_step()
             self._locks[key].append((getcurrent(), self.call))
             self._suspend()

@@ -17,7 +17,6 @@ from cairn.rooms.actions.summaries import Summary, federates, summarise
 from cairn.rooms.model import StateChange
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
-from cairn.rooms.write.observers import on_state_change
 
 MAX_SEARCHED_LENGTH = 1000
 """Of a name, alias or topic. It bounds the memory that one listing takes."""
@@ -94,8 +93,7 @@ def _listing_of(room: Room) -> _Listing:
     )
 
 
-@on_state_change
-def _doubt_listing(room: Room, changes: list[StateChange]) -> None:
+def doubt_listing(room: Room, changes: list[StateChange]) -> None:
     index = room.shard.local(_Index)
     if room.room_id in index.listings:
         index.doubt(room.room_id)

@@ -3,11 +3,10 @@
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
-from cairn.protocol.canonical import JsonObject, decode_object
+from cairn.protocol.canonical import JsonObject, decode_object, is_same_json
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.rooms.actions import transactions
 from cairn.rooms.client.own_events import send_from
-from cairn.rooms.model import Found
 from cairn.rooms.registry import open_room
 from cairn.rooms.relations.reading import check_relation
 from cairn.rooms.room import Room
@@ -31,8 +30,6 @@ def send_message(
         if (event_id := transactions.event_made_by(shard, transaction)) is not None:
             return event_id
         fields = decode_object(content)
-        if type == names.REDACTION:
-            _check_redaction(room, sender, fields)
         check_relation(room, sender, type, fields)
         event_id = send_from(room, (device_id, txn_id), sender, type, fields).event.event_id
         transactions.remember(shard, transaction, event_id)
@@ -68,22 +65,9 @@ def set_state(room: Room, sender: str, type: str, state_key: str, content: JsonO
     if type == names.CREATE:
         raise MatrixError(400, "M_BAD_JSON", "A room has only one create event")
     known = room.state_event((type, state_key))
-    if known is None or known.sender != sender or known.content != content:
+    if known is None or known.sender != sender or not is_same_json(known.content, content):
         return room.send(sender, type, content, state_key).event.event_id
     if content.get("membership") != "leave":
         room.build(sender, type, content, state_key)  # refuses a sender who has lost the right
     room.shard.await_effects()
     return known.event_id
-
-
-def _check_redaction(room: Room, sender: str, content: JsonObject) -> None:
-    """Other servers would trust us here, since they compare only the senders' server names."""
-    target = content.get("redacts")
-    if not isinstance(target, str) or room.membership(sender) != "join":
-        return
-    found = room.lookup(target)
-    event = found.entry.event if isinstance(found, Found) else None
-    if event is not None and event.type == names.CREATE:
-        raise forbidden("The create event cannot be redacted")
-    if (event is None or event.sender != sender) and not room.power_levels().may(sender, "redact"):
-        raise forbidden("You may redact only your own events that this server still holds")

@@ -9,7 +9,6 @@ from cairn.rooms.model import Entry, StateChange
 from cairn.rooms.registry import open_room, peek_head
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import Card, save_head
-from cairn.rooms.write.observers import on_event, on_state_change
 
 ENCRYPTION_KEY = ("m.room.encryption", "")
 BUMP_TYPES = frozenset(
@@ -53,8 +52,7 @@ def _read_state(room: Room, card: Card) -> None:
     card.is_encrypted = bool(room.state_number(ENCRYPTION_KEY))
 
 
-@on_state_change
-def _note_state(room: Room, changes: list[StateChange]) -> None:
+def note_state(room: Room, changes: list[StateChange]) -> None:
     for change in changes:
         if change.key in _CARD_KEYS:
             _read_state(room, card_of(room))
@@ -62,8 +60,7 @@ def _note_state(room: Room, changes: list[StateChange]) -> None:
             save_head(room.shard, room.prefix, room.head)
 
 
-@on_event
-def _note_event(room: Room, entry: Entry) -> None:
+def note_event(room: Room, entry: Entry) -> None:
     card = room.head.card or card_of(room)
     card.active_ms = now_ms()
     if entry.event.type in BUMP_TYPES:

@@ -18,10 +18,10 @@ from cairn.protocol import names
 from cairn.rooms.client.cards import ENCRYPTION_KEY
 from cairn.rooms.client.latest import Latest
 from cairn.rooms.client.updates import DeviceChange
+from cairn.rooms.hooks import Hook
 from cairn.rooms.model import StateChange
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
-from cairn.rooms.write.observers import Hook, on_state_change
 
 SMALL_ROOM_MEMBERS = 16
 MAX_CACHED_USERS = MAX_CACHED_CHANGES = 4096
@@ -124,8 +124,7 @@ def _spread(shard: Shard, change: Change) -> None:
 LISTENERS.append(_spread)
 
 
-@on_state_change
-def _track_members(room: Room, changes: list[StateChange]) -> None:
+def track_members(room: Room, changes: list[StateChange]) -> None:
     shard = room.shard
     outgrown = shard.local(_Cache).outgrown
     if room.room_id in outgrown or OUTGROWN.get(shard, room.room_id) is not None:

@@ -14,7 +14,6 @@ from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.model import Checkpoint, Cursor
 from cairn.rooms.room import Room
-from cairn.rooms.write.observers import on_cut
 from cairn.storage.engine import prefix_end
 
 MAX_STRETCHES = 64
@@ -65,8 +64,7 @@ def take_back(room: Room, viewer: Viewer, since: Cursor) -> None:
         _save(room, viewer, kept)
 
 
-@on_cut
-def _drop_handed(room: Room, checkpoint: Checkpoint) -> None:
+def drop_handed(room: Room, checkpoint: Checkpoint) -> None:
     prefix = room.prefix
     for key, row in HANDED.scan(room.shard, prefix, prefix_end(prefix), MAX_EXAMINED_BY_CUT):
         if all(each.high <= room.cut for each in _decode(row)):

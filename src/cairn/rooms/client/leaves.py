@@ -21,7 +21,6 @@ from cairn.rooms.relations.index import bundle_of, on_bundle_change
 from cairn.rooms.room import Room
 from cairn.rooms.store.cache import Cache, new_owner
 from cairn.rooms.store.schema import NUMBER_BYTES
-from cairn.rooms.write.observers import on_redaction
 
 LEAF_SLOTS = 64
 MAX_LEAF_ROWS = 2 * LEAF_SLOTS
@@ -167,8 +166,7 @@ def _common_json(room: Room, entry: Entry) -> bytes:
     return render_entry(room, entry, {"membership": "join"}, with_room_id=True)
 
 
-@on_redaction
-def _forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
+def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
     if target.event.state_key is None:
         _forget(room, target.cursor)
     else:

@@ -13,11 +13,11 @@ from cairn.rooms.client.latest import Latest
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.speakers import require_speaker, speakers_among
 from cairn.rooms.client.updates import PRIVATE_RECEIPT, ROOM, Receipt
+from cairn.rooms.hooks import Hook
 from cairn.rooms.model import Found
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.remote.outbound import broadcast_edu
 from cairn.rooms.room import Room
-from cairn.rooms.write.observers import Hook
 
 PUBLIC_RECEIPT = "m.read"
 MAX_IN_SNAPSHOT = 200

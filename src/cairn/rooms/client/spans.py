@@ -15,7 +15,6 @@ from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.rooms.model import START, Checkpoint, Cursor, Entry
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import NUMBER_BYTES
-from cairn.rooms.write.observers import on_cut, on_event, on_gap_filled
 
 SPAN_SLOTS = 128
 MAX_OPEN_SPANS = 2048
@@ -59,8 +58,7 @@ def span_at(room: Room, cursor: Cursor, backwards: bool) -> Span | None:
     return Span(_boundary(index), _boundary(index + 1), *_LAYOUT.unpack(row))
 
 
-@on_event
-def _note_event(room: Room, entry: Entry) -> None:
+def note_event(room: Room, entry: Entry) -> None:
     spans, index = room.shard.local(_Open).spans, room.head.last_slot // SPAN_SLOTS
     last, ts = spans.get(room.prefix), entry.event.origin_server_ts
     if last is not None and last.index == index:
@@ -76,8 +74,7 @@ def _note_event(room: Room, entry: Entry) -> None:
         SPANS.put(room.shard, room.prefix + _boundary(last.index), row)
 
 
-@on_gap_filled
-def _forget_span(room: Room, entry: Entry) -> None:
+def forget_span(room: Room, entry: Entry) -> None:
     """Its ancestors may have moved here too, so the span's timestamps are no longer known."""
     index, spans = _index_of(entry.cursor or START), room.shard.local(_Open).spans
     if (last := spans.get(room.prefix)) is not None and last.index <= index:
@@ -86,8 +83,7 @@ def _forget_span(room: Room, entry: Entry) -> None:
         SPANS.delete(room.shard, key)
 
 
-@on_cut
-def _drop_spans(room: Room, checkpoint: Checkpoint) -> None:
+def drop_spans(room: Room, checkpoint: Checkpoint) -> None:
     end = room.prefix + _boundary(checkpoint.cut // SPAN_SLOTS)
     for key, _ in SPANS.scan(room.shard, room.prefix, end, MAX_DELETED_BY_CUT):
         SPANS.delete(room.shard, key)

@@ -13,7 +13,6 @@ from cairn.rooms.client.gists import keep_gist
 from cairn.rooms.client.successors import carry_over, predecessor
 from cairn.rooms.model import EMPTY_STATE, StateChange, StateVersion
 from cairn.rooms.room import Room
-from cairn.rooms.write.observers import on_state_change
 
 STRIPPED_TYPES = (
     names.CREATE,
@@ -44,8 +43,7 @@ def standing_of(room: Room, user_id: str) -> Standing:
     return STANDINGS.get(room.shard, room.room_id, user_id) or Standing()
 
 
-@on_state_change
-def _track_local_members(room: Room, changes: list[StateChange]) -> None:
+def track_local_members(room: Room, changes: list[StateChange]) -> None:
     for change in changes:
         kind, user_id = change.key
         if kind != names.MEMBER or server_of(user_id) != room.shard.server_name:

@@ -28,7 +28,6 @@ from cairn.rooms.client.updates import Alert
 from cairn.rooms.model import Entry
 from cairn.rooms.registry import open_room, peek_head
 from cairn.rooms.room import Room
-from cairn.rooms.write.observers import on_redaction
 
 MAX_SCANNED = 2 * MAX_UNREAD
 MAX_CACHED_ROOMS = 12_288
@@ -85,8 +84,7 @@ def remember_mentions(room: Room, alert: Alert) -> None:
             MENTIONS.put(room.shard, room.room_id, user_id, value=[*kept, own][-MAX_MENTIONS_KEPT:])
 
 
-@on_redaction
-def _forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
+def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
     cache = room.shard.local(_Cache)
     cache.redactions += 1
     cache.rooms.pop(room.room_id, None)

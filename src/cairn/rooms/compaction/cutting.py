@@ -17,10 +17,10 @@ from cairn.rooms.model import END, START, Checkpoint, Cursor
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints, schema
 from cairn.rooms.store.head import save_head
+from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import KEPT, KIND, MARK, PLACED, UNSETTLED
 from cairn.rooms.store.schema import NUMBER_BYTES, unpack_numbers
 from cairn.rooms.store.timeline import MAX_PAGE
-from cairn.rooms.write.observers import on_cut
 
 UNSWEPT = Table(51, "unfinished cuts", Retention(Keep.QUEUE, "Until the cut's rows are deleted."))
 
@@ -161,5 +161,4 @@ def _commit(room: Room, checkpoint: Checkpoint) -> None:
     room.head.message_bytes -= freed_bytes(room, checkpoint.cut)
     checkpoints.append(room, checkpoint)
     save_head(room.shard, room.prefix, room.head)
-    for observer in on_cut.observers:
-        observer(room, checkpoint)
+    INDEXERS.cut.run(room, checkpoint)

@@ -1,7 +1,6 @@
 """Who sent an event, and on which parents. One cut after another asks about the same events."""
 
 from sys import intern
-from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
@@ -9,9 +8,7 @@ from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.store.cache import Cache
 from cairn.rooms.store.record import PLACED
-
-if TYPE_CHECKING:
-    from cairn.rooms.room import Room
+from cairn.rooms.stored_room import StoredRoom
 
 
 class Descent(Struct, gc=False):
@@ -26,7 +23,7 @@ _descents: Cache[int, Descent] = Cache(60_000)
 class Descents:
     """For one pass over a room's events, best by rising number."""
 
-    def __init__(self, room: "Room") -> None:
+    def __init__(self, room: StoredRoom) -> None:
         self._room = room
         self._met: dict[str, int] = {}
         """Most parents are among these. Any other has its anchor in a block of its own."""

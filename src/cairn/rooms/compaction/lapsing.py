@@ -16,7 +16,6 @@ from cairn.rooms.room import Room
 from cairn.rooms.store.history import LAST_TRUNK_VERSION
 from cairn.rooms.store.record import PLACED, Record, decode_record
 from cairn.rooms.store.schema import LAPSED, NUMBER_BYTES, OTHER_STATE, PLACES, RECORDS
-from cairn.rooms.write.observers import on_state_change
 
 MAX_CANDIDATES = 200_000
 """The rest wait for the horizon's next move."""
@@ -37,8 +36,7 @@ def lapse(room: Room) -> None:
             room.shard.pause()
 
 
-@on_state_change
-def _revive(room: Room, changes: list[StateChange]) -> None:
+def revive(room: Room, changes: list[StateChange]) -> None:
     """What is current can always be fetched."""
     for change in changes:
         if 0 < change.new <= room.head.horizon and change.key[0] not in names.AUTH_TYPES:

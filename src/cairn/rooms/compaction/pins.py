@@ -6,28 +6,26 @@ generation, the boundary layer, behind everything that stays in the timeline.
 """
 
 from collections.abc import Callable, Iterable
-from typing import TYPE_CHECKING
+from typing import Any
 
 from cairn.cluster.shard.shard import now_ms
 from cairn.rooms.compaction.descent import Descents
 from cairn.rooms.store.schema import FAR_CHILDREN, PINNED, PINS
+from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.admission import NEAR
 
-if TYPE_CHECKING:
-    from cairn.rooms.room import Room
-
-OWED: list[Callable[["Room", int], Iterable[int]]] = []
+OWED: list[Callable[[Any, int], Iterable[int]]] = []
 """Each gives the events behind a cut that a peer may ask for, to accept what is on its way."""
 
 
-def add(room: "Room", event_ids: Iterable[str], for_s: int) -> None:
+def add(room: StoredRoom, event_ids: Iterable[str], for_s: int) -> None:
     until = (now_ms() // 1000 + for_s).to_bytes(8)
     for record in filter(None, map(room.events.find, event_ids)):
         key = room.events.key(record.number)
         PINS.put(room.shard, key, max(until, PINS.get(room.shard, key) or b""))
 
 
-def needed(room: "Room", cut: int, extremities: list[int]) -> set[int]:
+def needed(room: StoredRoom, cut: int, extremities: list[int]) -> set[int]:
     """The events at or before a cut whose bodies must stay. Forgets the reasons that have ended.
 
     A peer that is away can need thousands, so the room goes on meanwhile. What we send from now on
@@ -40,7 +38,7 @@ def needed(room: "Room", cut: int, extremities: list[int]) -> set[int]:
     return {number for number in kept if number <= cut}
 
 
-def needed_lately(room: "Room", cut: int, extremities: list[int]) -> set[int]:
+def needed_lately(room: StoredRoom, cut: int, extremities: list[int]) -> set[int]:
     """The few that may have changed since `needed`. Call it again with the room held."""
     head = room.head
     pushed = {tip.number for tip in (*head.tips, head.own_tip) if tip is not None}
@@ -50,11 +48,11 @@ def needed_lately(room: "Room", cut: int, extremities: list[int]) -> set[int]:
     return {number for number in pushed | parents | _parents(room, listed) if number <= cut}
 
 
-def held(room: "Room") -> list[int]:
+def held(room: StoredRoom) -> list[int]:
     return [int.from_bytes(key[-8:]) for key, _ in PINNED.under(room.shard, room.prefix)]
 
 
-def _lasting(room: "Room") -> list[int]:
+def _lasting(room: StoredRoom) -> list[int]:
     numbers = []
     for key, _ in PINS.under(room.shard, room.prefix):
         # Read afresh, as it may have been renewed since its page was.
@@ -66,7 +64,7 @@ def _lasting(room: "Room") -> list[int]:
     return numbers
 
 
-def _parents(room: "Room", numbers: set[int]) -> set[int]:
+def _parents(room: StoredRoom, numbers: set[int]) -> set[int]:
     parents: set[int] = set()
     for descent in filter(None, map(Descents(room).of, sorted(numbers))):
         parents.update(descent.parents)
@@ -74,7 +72,7 @@ def _parents(room: "Room", numbers: set[int]) -> set[int]:
     return parents
 
 
-def _with_far_children(room: "Room", cut: int) -> set[int]:
+def _with_far_children(room: StoredRoom, cut: int) -> set[int]:
     parents: set[int] = set()
     for key, child in FAR_CHILDREN.under(room.shard, room.prefix):
         if (parent := int.from_bytes(key[-8:])) > cut:

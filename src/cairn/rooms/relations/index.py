@@ -12,10 +12,10 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Retention, Table
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import fits_identifier, server_of
+from cairn.rooms.hooks import Hook
 from cairn.rooms.model import END, START, Checkpoint, Cursor, Entry, Found
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import PREFIX_BYTES
-from cairn.rooms.write.observers import Hook, on_cut, on_event, on_gap_filled, on_redaction
 
 THREAD, REPLACE, REFERENCE, ANNOTATION = "m.thread", "m.replace", "m.reference", "m.annotation"
 MAX_REFERENCES = 50
@@ -119,9 +119,7 @@ def is_valid_edit(edit: Event, original: Event) -> bool:
     )
 
 
-@on_event
-@on_gap_filled
-def _index(room: Room, entry: Entry) -> None:
+def add_relation(room: Room, entry: Entry) -> None:
     event = entry.event
     if entry.cursor is None or (relation := relation_of(event)) is None:
         return
@@ -137,16 +135,14 @@ def _index(room: Room, entry: Entry) -> None:
         _store(room, relation.event_id, bundle, last_reply)
 
 
-@on_gap_filled
-def _adopt_edits(room: Room, entry: Entry) -> None:
+def adopt_edits(room: Room, entry: Entry) -> None:
     """Backfill brings edits before their originals, when they cannot yet be judged."""
     if (bundle := bundle_of(room, entry.event.event_id)) is not None:
         _choose_edit(room, bundle, entry.event.event_id)
         _store(room, entry.event.event_id, bundle, bundle.last_reply)
 
 
-@on_redaction
-def _unindex(room: Room, target: Entry, redaction: Entry) -> None:
+def remove_relation(room: Room, target: Entry, redaction: Entry) -> None:
     event = target.event
     if target.cursor is None or (relation := relation_of(event)) is None:
         return
@@ -169,8 +165,7 @@ def _unindex(room: Room, target: Entry, redaction: Entry) -> None:
         _store(room, relation.event_id, bundle, last_reply)
 
 
-@on_cut
-def _note_cut(room: Room, checkpoint: Checkpoint) -> None:
+def note_cut(room: Room, checkpoint: Checkpoint) -> None:
     CUTS.put(room.shard, room.prefix, checkpoint.cut.to_bytes(_NUMBER_BYTES))
 
 

@@ -2,38 +2,45 @@
 
 from collections.abc import Iterator
 from hashlib import sha256
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 import msgspec
 
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import encode_canonical
 from cairn.protocol.signing import encode_base64
 from cairn.rooms.model import Checkpoint
-from cairn.rooms.store.event_store import MissingEventError
+from cairn.rooms.store.event_store import EventStore, MissingEventError
+from cairn.rooms.store.head import Head
 from cairn.rooms.store.schema import CHECKPOINTS
 from cairn.storage.engine import prefix_end
 
-if TYPE_CHECKING:
-    from cairn.rooms.room import Room
-
 _decode = msgspec.msgpack.Decoder(Checkpoint).decode
+
+
+class _Room(Protocol):
+    shard: Shard
+    room_id: str
+    prefix: bytes
+    head: Head
+    events: EventStore
 
 
 def hash_of(checkpoint: Checkpoint) -> str:
     return encode_base64(sha256(encode_canonical(checkpoint.body())).digest())
 
 
-def append(room: "Room", checkpoint: Checkpoint) -> None:
+def append(room: _Room, checkpoint: Checkpoint) -> None:
     """The caller saves the head."""
     CHECKPOINTS.put(room.shard, room.events.key(checkpoint.cut), msgspec.msgpack.encode(checkpoint))
     room.head.checkpoints, room.head.cut = checkpoint.number, checkpoint.cut
 
 
-def latest(room: "Room") -> Checkpoint | None:
+def latest(room: _Room) -> Checkpoint | None:
     return covering(room, room.head.cut) if room.head.cut else None
 
 
-def covering(room: "Room", number: int) -> Checkpoint:
+def covering(room: _Room, number: int) -> Checkpoint:
     """The first checkpoint whose cut is at or past an event."""
     rows = CHECKPOINTS.scan(room.shard, room.events.key(number), prefix_end(room.prefix), 1)
     if not rows:
@@ -41,5 +48,5 @@ def covering(room: "Room", number: int) -> Checkpoint:
     return _decode(rows[0][1])
 
 
-def chain(room: "Room") -> Iterator[Checkpoint]:
+def chain(room: _Room) -> Iterator[Checkpoint]:
     return (_decode(row) for _, row in CHECKPOINTS.under(room.shard, room.prefix))

@@ -4,8 +4,9 @@ Whatever may pause comes first, and leaves nothing behind but an outlier and unu
 Then one step gives the event its place.
 """
 
+from collections.abc import Callable
 from operator import attrgetter
-from typing import TYPE_CHECKING
+from typing import TypeVar, TypeVarTuple
 
 from msgspec import Struct
 
@@ -23,6 +24,7 @@ from cairn.rooms.model import (
 )
 from cairn.rooms.store.event_store import LIVE, kind_of
 from cairn.rooms.store.head import Tip
+from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.outline import is_plain
 from cairn.rooms.store.record import DISPLACED, KEPT, MARK, PLACED, REDACTED, UNSETTLED, Record
 from cairn.rooms.store.schema import (
@@ -33,12 +35,13 @@ from cairn.rooms.store.schema import (
     pack_numbers,
     unpack_numbers,
 )
-from cairn.rooms.write import current, redactions
+from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import current, failures, redactions
 from cairn.rooms.write.arrival import Arrival
-from cairn.rooms.write.observers import on_event, on_gap_filled, on_gap_hidden
+from cairn.runtime.errors import Unavailable
 
-if TYPE_CHECKING:
-    from cairn.rooms.room import Room
+T = TypeVar("T")
+Ts = TypeVarTuple("Ts")
 
 NEAR = 64
 """A cut finds children this close to their parents by reading on. Farther ones are noted."""
@@ -62,7 +65,7 @@ class Outcome(Struct, gc=False):
     """Versions that hold the same state as the new current one."""
 
 
-def store(room: "Room", arrival: Arrival) -> Record:
+def store(room: StoredRoom, arrival: Arrival) -> Record:
     """Store the body, with an outlier's record that the caller saves."""
     event, events, old = arrival.event, room.events, arrival.record
     redacted_by = 0
@@ -87,14 +90,30 @@ def store(room: "Room", arrival: Arrival) -> Record:
     return record
 
 
-def store_outlier(room: "Room", arrival: Arrival) -> Record:
+def store_outlier(room: StoredRoom, arrival: Arrival) -> Record:
+    return _whole(room, arrival, _store_outlier)
+
+
+def _store_outlier(room: StoredRoom, arrival: Arrival) -> Record:
     record = store(room, arrival)
     room.events.save(record)
     room.save_head()
     return record
 
 
-def admit(room: "Room", arrival: Arrival, moves_tips: bool = True, is_own: bool = False) -> Record:
+def _whole(
+    room: StoredRoom, arrival: Arrival, write: Callable[[StoredRoom, Arrival, *Ts], T], *args: *Ts
+) -> T:
+    try:
+        return room.shard.atomically(write, room, arrival, *args)
+    except Unavailable as failure:
+        failures.note(failures.write_of(arrival.event), failure)
+        raise
+
+
+def admit(
+    room: StoredRoom, arrival: Arrival, moves_tips: bool = True, is_own: bool = False
+) -> Record:
     event, head = arrival.event, room.head
     is_state = event.state_key is not None and arrival.verdict is not REJECTED
     outcome = Outcome(arrival.before, _covered(room, arrival))
@@ -103,22 +122,24 @@ def admit(room: "Room", arrival: Arrival, moves_tips: bool = True, is_own: bool 
         outcome.is_tip = not (outcome.tips and arrival.children and _has_heir(room, arrival))
     if outcome.is_tip and not outcome.tips and arrival.before == head.current:
         # The usual case: nothing to resolve, so nothing to pause for.
-        record = store(room, arrival)
         if is_state:
-            outcome.changes[event.key] = record.number
+            is_stored = arrival.record is not None and arrival.record.flags & KEPT
+            outcome.changes[event.key] = (
+                arrival.record.number if arrival.record and is_stored else head.last + 1
+            )
             outcome.after = head.current + 1
-        return commit(room, arrival, record, outcome, is_own)
+        return _whole(room, arrival, commit, outcome, is_own)
     if outcome.is_tip and _only_lags(room, arrival, outcome):
-        return commit(room, arrival, store(room, arrival), outcome, is_own)
+        return _whole(room, arrival, commit, outcome, is_own)
     if is_state:
         number = store_outlier(room, arrival).number
         outcome.after = room.history.derive(arrival.before, {event.key: number})
     if outcome.tips is not None:
         _resolve_tips(room, outcome, outcome.tips)
-    return commit(room, arrival, store(room, arrival), outcome, is_own)
+    return _whole(room, arrival, commit, outcome, is_own)
 
 
-def _only_lags(room: "Room", arrival: Arrival, outcome: Outcome) -> bool:
+def _only_lags(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> bool:
     """Fill in the outcome, if the event's state and the other extremities' only lag."""
     event, lag = arrival.event, arrival.lag
     if lag is None:
@@ -129,7 +150,7 @@ def _only_lags(room: "Room", arrival: Arrival, outcome: Outcome) -> bool:
         if room.lags.union(states, lag) != (room.head.current, 0):
             return False
     if event.state_key is not None:
-        number = store(room, arrival).number
+        number = store_outlier(room, arrival).number
         if (after := room.lags.after_step(arrival.before, lag, event.key, number)) is None:
             return False
         outcome.after, outcome.changes = after, {event.key: number}
@@ -137,7 +158,7 @@ def _only_lags(room: "Room", arrival: Arrival, outcome: Outcome) -> bool:
     return True
 
 
-def _covered(room: "Room", arrival: Arrival) -> set[int]:
+def _covered(room: StoredRoom, arrival: Arrival) -> set[int]:
     """Parents, and the extremities behind any parents that were refused."""
     covered = set()
     for parent in arrival.parents:
@@ -147,12 +168,12 @@ def _covered(room: "Room", arrival: Arrival) -> set[int]:
     return covered
 
 
-def _has_heir(room: "Room", arrival: Arrival) -> bool:
+def _has_heir(room: StoredRoom, arrival: Arrival) -> bool:
     records = map(room.events.record, arrival.children)
     return any(child is None or child.verdict is ACCEPTED for child in records)
 
 
-def _resolve_tips(room: "Room", outcome: Outcome, staying: list[Tip]) -> None:
+def _resolve_tips(room: StoredRoom, outcome: Outcome, staying: list[Tip]) -> None:
     states = {tip.state for tip in staying}
     if outcome.is_tip:
         states.add(outcome.after)
@@ -165,11 +186,9 @@ def _resolve_tips(room: "Room", outcome: Outcome, staying: list[Tip]) -> None:
         outcome.target = equal[0] if equal else room.history.derive(room.current, changes)
 
 
-def commit(
-    room: "Room", arrival: Arrival, record: Record, outcome: Outcome, is_own: bool
-) -> Record:
-    """The one step that gives a stored event its place. It never pauses."""
-    head, events = room.head, room.events
+def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome, is_own: bool) -> Record:
+    """The one step that stores an event, gives it its place and indexes it. Run it atomically."""
+    head, events, record = room.head, room.events, store(room, arrival)
     is_shown = arrival.verdict is ACCEPTED
     is_news = arrival.cursor is None and (is_shown or bool(arrival.absent_parents))
     if is_news or outcome.changes or outcome.target is not None:
@@ -194,8 +213,7 @@ def commit(
     if is_shown:
         _announce(room, arrival, record, cursor)
     elif is_news:
-        for observer in on_gap_hidden.observers:
-            observer(room)
+        INDEXERS.gap_hidden.run(room)
     room.save_head()
     return record
 
@@ -208,7 +226,7 @@ def _stored_verdict(arrival: Arrival, record: Record) -> Verdict:
 
 
 def _move_tips(
-    room: "Room", arrival: Arrival, number: int, outcome: Outcome, is_own: bool
+    room: StoredRoom, arrival: Arrival, number: int, outcome: Outcome, is_own: bool
 ) -> list[StateChange]:
     head, event = room.head, arrival.event
     if outcome.tips is None:
@@ -234,7 +252,9 @@ def _move_tips(
     return changes
 
 
-def _place(room: "Room", arrival: Arrival, record: Record, slot: int, outcome: Outcome) -> Cursor:
+def _place(
+    room: StoredRoom, arrival: Arrival, record: Record, slot: int, outcome: Outcome
+) -> Cursor:
     head, cursor = room.head, arrival.cursor
     if cursor is None:
         cursor, head.last_slot = slot.to_bytes(NUMBER_BYTES) + LIVE, slot
@@ -253,7 +273,7 @@ def _place(room: "Room", arrival: Arrival, record: Record, slot: int, outcome: O
     return cursor
 
 
-def _announce(room: "Room", arrival: Arrival, record: Record, cursor: Cursor) -> None:
+def _announce(room: StoredRoom, arrival: Arrival, record: Record, cursor: Cursor) -> None:
     event = arrival.event
     entry: Entry | None
     if record.flags & (DISPLACED | REDACTED):
@@ -266,8 +286,6 @@ def _announce(room: "Room", arrival: Arrival, record: Record, cursor: Cursor) ->
     if event.redacts is not None:
         redactions.on_redaction_accepted(room, entry, event.redacts)
     if arrival.cursor is None:
-        for observer in on_event.observers:
-            observer(room, entry)
+        INDEXERS.event_added.run(room, entry)
     elif not room.order.is_behind_cut(cursor):
-        for observer in on_gap_filled.observers:
-            observer(room, entry)
+        INDEXERS.gap_filled.run(room, entry)

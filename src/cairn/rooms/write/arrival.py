@@ -1,7 +1,6 @@
 """An event on its way into a room: what is known of it, and how it is judged."""
 
 from collections.abc import Mapping
-from typing import TYPE_CHECKING
 
 from lru import LRU
 from msgspec import Struct
@@ -21,9 +20,7 @@ from cairn.rooms.store.ground import GROUND_KEYS
 from cairn.rooms.store.outline import outline
 from cairn.rooms.store.record import AUTH, KIND, PLACED, Record
 from cairn.rooms.store.schema import ANCHORS, PREFIX_BYTES
-
-if TYPE_CHECKING:
-    from cairn.rooms.room import Room
+from cairn.rooms.stored_room import StoredRoom
 
 MAX_PRECEDENTS = 8192
 
@@ -69,7 +66,7 @@ class _Precedent(Struct, gc=False):
 _precedents: "LRU[tuple[int, str], _Precedent]" = LRU(MAX_PRECEDENTS)
 
 
-def identify(room: "Room", event: Event) -> Arrival | None:
+def identify(room: StoredRoom, event: Event) -> Arrival | None:
     """None if the event, or in old room versions its ID, belongs to another room."""
     fingerprint = room.events.fingerprint(event.event_id)
     anchor = ANCHORS.get(room.shard, fingerprint)
@@ -79,7 +76,7 @@ def identify(room: "Room", event: Event) -> Arrival | None:
 
 
 def find_parents(
-    room: "Room", arrival: Arrival, supplied: Mapping[str, StateVersion]
+    room: StoredRoom, arrival: Arrival, supplied: Mapping[str, StateVersion]
 ) -> set[StateVersion] | None:
     """The parents' states, or None if one of them is neither known nor supplied."""
     states, is_complete, event_ids = set(), True, arrival.event.prev_events
@@ -97,14 +94,14 @@ def find_parents(
     return states if is_complete else None
 
 
-def _state_after(room: "Room", record: Record) -> StateVersion:
+def _state_after(room: StoredRoom, record: Record) -> StateVersion:
     for tip in reversed(room.head.tips):
         if tip.number == record.number:
             return tip.state
     return record.after
 
 
-def check_auth_events(room: "Room", arrival: Arrival) -> list[str]:
+def check_auth_events(room: StoredRoom, arrival: Arrival) -> list[str]:
     """Judge the event by what it cites. Gives the auth events that are missing, if any are."""
     event = arrival.event
     is_usual = arrival.record is None and is_judged_by_sender(event, room.version)
@@ -131,7 +128,7 @@ def check_auth_events(room: "Room", arrival: Arrival) -> list[str]:
     return []
 
 
-def _follows(room: "Room", arrival: Arrival, precedent: _Precedent | None) -> bool:
+def _follows(room: StoredRoom, arrival: Arrival, precedent: _Precedent | None) -> bool:
     event = arrival.event
     if (
         precedent is None
@@ -145,7 +142,7 @@ def _follows(room: "Room", arrival: Arrival, precedent: _Precedent | None) -> bo
 
 
 def _check_other_citations(
-    room: "Room", arrival: Arrival, current: dict[StateKey, Event]
+    room: StoredRoom, arrival: Arrival, current: dict[StateKey, Event]
 ) -> list[str] | str | None:
     """The auth events that are missing, or else the reason for rejecting the event."""
     event, cited = arrival.event, {each.event_id: each for each in current.values()}
@@ -166,7 +163,7 @@ def _check_other_citations(
     return check_against_auth_events(event, room.version, cited.__getitem__, _never)
 
 
-def _cited_from_current(room: "Room", arrival: Arrival) -> dict[StateKey, Event]:
+def _cited_from_current(room: StoredRoom, arrival: Arrival) -> dict[StateKey, Event]:
     """Nearly every event cites the current state, which takes no anchor or record to recognise."""
     event, auth, cited, is_all = arrival.event, arrival.auth, {}, True
     for key in auth_keys(event, room.version):
@@ -189,7 +186,9 @@ def _cited_from_current(room: "Room", arrival: Arrival) -> dict[StateKey, Event]
     return cited
 
 
-def check_state(room: "Room", arrival: Arrival, state: StateVersion, otherwise: Verdict) -> None:
+def check_state(
+    room: StoredRoom, arrival: Arrival, state: StateVersion, otherwise: Verdict
+) -> None:
     """Judge by some state an event that its own auth events allow."""
     is_same = arrival.cites_current and (
         state == room.head.current or (state == arrival.before and _has_caught_up(room, arrival))
@@ -199,7 +198,7 @@ def check_state(room: "Room", arrival: Arrival, state: StateVersion, otherwise: 
         arrival.refuse(otherwise, reason)
 
 
-def _has_caught_up(room: "Room", arrival: Arrival) -> bool:
+def _has_caught_up(room: StoredRoom, arrival: Arrival) -> bool:
     """Whether the state before it lags only under keys that do not bear on it."""
     if (lag := arrival.lag) is None:
         return False
@@ -211,7 +210,7 @@ def _has_caught_up(room: "Room", arrival: Arrival) -> bool:
     return True
 
 
-def authorities(room: "Room", state: StateVersion) -> StateLookup:
+def authorities(room: StoredRoom, state: StateVersion) -> StateLookup:
     """A state as authorisation needs it, with outlines for members."""
 
     def lookup(key: StateKey) -> Event | None:
@@ -221,7 +220,7 @@ def authorities(room: "Room", state: StateVersion) -> StateLookup:
     return lookup
 
 
-def _authority(room: "Room", key: StateKey, number: int) -> Event:
+def _authority(room: StoredRoom, key: StateKey, number: int) -> Event:
     if key[0] == MEMBER:
         return outline(room.room_id, key[1], room.history.membership(key, number))
     return room.events.event(number)

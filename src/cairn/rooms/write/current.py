@@ -1,22 +1,19 @@
 """Changing a room's current state, and everything that follows it."""
 
 from collections.abc import Callable, Iterable, Mapping
-from typing import TYPE_CHECKING
 
 from cairn.protocol.names import StateKey
 from cairn.rooms.model import StateChange, StateVersion
 from cairn.rooms.store.ground import GROUND_KEYS
-from cairn.rooms.write.observers import on_state_change
-
-if TYPE_CHECKING:
-    from cairn.rooms.room import Room
+from cairn.rooms.store.indexing import INDEXERS
+from cairn.rooms.stored_room import StoredRoom
 
 MAX_STEP_CHANGES = 128
 """More than this are applied in slices, during which the room cannot be opened."""
 
 
 def apply(
-    room: "Room", changes: Mapping[StateKey, int], event_id: Callable[[int], str]
+    room: StoredRoom, changes: Mapping[StateKey, int], event_id: Callable[[int], str]
 ) -> list[StateChange]:
     """Move the trunk and its indexes. The caller saves the head, and then calls `announce`."""
     applied = room.history.advance(changes, event_id)
@@ -31,12 +28,11 @@ def apply(
     return applied
 
 
-def announce(room: "Room", changes: list[StateChange]) -> None:
-    for observer in on_state_change.observers:
-        observer(room, changes)
+def announce(room: StoredRoom, changes: list[StateChange]) -> None:
+    INDEXERS.state_changed.run(room, changes)
 
 
-def repoint_tips(room: "Room", equal: Iterable[StateVersion]) -> None:
+def repoint_tips(room: StoredRoom, equal: Iterable[StateVersion]) -> None:
     """Give the current state's own version to extremities that hold an equal one."""
     for version in equal:
         for tip in room.head.tips:

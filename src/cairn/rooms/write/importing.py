@@ -1,7 +1,6 @@
 """States that other servers give us: across a gap, and in answer to a join."""
 
 from collections.abc import Iterable, Iterator
-from typing import TYPE_CHECKING
 
 from cairn.cluster.shard.tables import PAGE_ROWS, key_of
 from cairn.protocol.auth import check_against_state
@@ -12,16 +11,14 @@ from cairn.rooms.model import Entry, Received, StateVersion, Verdict
 from cairn.rooms.store.head import IMPORTED, save_head
 from cairn.rooms.store.record import KEPT, PLACED
 from cairn.rooms.store.schema import NUMBER_BYTES, STAGED
+from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import ingest
 from cairn.rooms.write.arrival import check_auth_events, identify
 from cairn.rooms.write.settling import settle, towards_import
 from cairn.storage.engine import prefix_end
 
-if TYPE_CHECKING:
-    from cairn.rooms.room import Room
 
-
-def state_from_ids(room: "Room", event_ids: Iterable[str]) -> StateVersion:
+def state_from_ids(room: StoredRoom, event_ids: Iterable[str]) -> StateVersion:
     settle(room)
     wanted = {key: number for key, number, _ in _entries(room, event_ids)}
     for key, number in room.state_items():
@@ -31,7 +28,7 @@ def state_from_ids(room: "Room", event_ids: Iterable[str]) -> StateVersion:
     return room.history.derive(room.current, wanted)
 
 
-def begin(room: "Room", join_id: str) -> None:
+def begin(room: StoredRoom, join_id: str) -> None:
     settle(room)
     room.head.importing = None
     save_head(room.shard, room.prefix, room.head)
@@ -42,14 +39,14 @@ def begin(room: "Room", join_id: str) -> None:
     save_head(room.shard, room.prefix, room.head)
 
 
-def add_state(room: "Room", join_id: str, event_ids: Iterable[str]) -> None:
+def add_state(room: StoredRoom, join_id: str, event_ids: Iterable[str]) -> None:
     _require_import(room, join_id)
     for key, number, event_id in _entries(room, event_ids):
         value = number.to_bytes(NUMBER_BYTES) + event_id.encode()
         STAGED.put(room.shard, room.prefix + key_of(*key), value)
 
 
-def finish(room: "Room", join: Event) -> Entry:
+def finish(room: StoredRoom, join: Event) -> Entry:
     settle(room)
     arrival = identify(room, join)
     if arrival is None or join.membership is None or join.state_key is None:
@@ -75,12 +72,12 @@ def finish(room: "Room", join: Event) -> Entry:
     return entry
 
 
-def _require_import(room: "Room", join_id: str) -> None:
+def _require_import(room: StoredRoom, join_id: str) -> None:
     if room.head.importing != join_id:
         raise MatrixError(409, "M_UNKNOWN", "Another join to this room has overtaken this one")
 
 
-def _entries(room: "Room", event_ids: Iterable[str]) -> Iterator[tuple[StateKey, int, str]]:
+def _entries(room: StoredRoom, event_ids: Iterable[str]) -> Iterator[tuple[StateKey, int, str]]:
     for event_id in event_ids:
         room.shard.pause()
         record = room.events.find(event_id)
@@ -90,12 +87,12 @@ def _entries(room: "Room", event_ids: Iterable[str]) -> Iterator[tuple[StateKey,
             yield room.graph.node(record.number).key, record.number, event_id
 
 
-def _staged_event(room: "Room", key: StateKey) -> Event | None:
+def _staged_event(room: StoredRoom, key: StateKey) -> Event | None:
     number = STAGED.get(room.shard, room.prefix + key_of(*key))
     return None if number is None else room.event(int.from_bytes(number[:NUMBER_BYTES]))
 
 
-def clear_some_staged(room: "Room", start: bytes) -> bytes | None:
+def clear_some_staged(room: StoredRoom, start: bytes) -> bytes | None:
     """Gives the last key that was deleted, or None if there are no more."""
     rows = STAGED.scan(room.shard, max(start, room.prefix), prefix_end(room.prefix), PAGE_ROWS)
     for key, _ in rows:
@@ -103,7 +100,7 @@ def clear_some_staged(room: "Room", start: bytes) -> bytes | None:
     return rows[-1][0] if rows else None
 
 
-def _join_beside_our_members(room: "Room", join: Event) -> None:
+def _join_beside_our_members(room: StoredRoom, join: Event) -> None:
     """Another join finished first. Replacing the state could undo it, so this is only a gap."""
     changes = {key: number for key, number, _ in towards_import(room)}
     states = dict.fromkeys(join.prev_events, room.history.derive(room.current, changes))

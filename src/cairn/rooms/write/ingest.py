@@ -2,7 +2,6 @@
 
 import heapq
 from collections.abc import Mapping, Sequence
-from typing import TYPE_CHECKING
 
 from cairn.protocol.events import Event
 from cairn.rooms.model import (
@@ -17,6 +16,8 @@ from cairn.rooms.model import (
 )
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.store.timeline import GapFiller
+from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import failures
 from cairn.rooms.write.admission import admit, store_outlier
 from cairn.rooms.write.arrival import (
     Arrival,
@@ -28,16 +29,13 @@ from cairn.rooms.write.arrival import (
 from cairn.rooms.write.restored import reconsider
 from cairn.rooms.write.settling import settle
 
-if TYPE_CHECKING:
-    from cairn.rooms.room import Room
-
 _FOREIGN = "The event belongs to another room"
 
 States = Mapping[str, StateVersion]
 
 
 def receive(
-    room: "Room", event: Event, supplied: States, is_own: bool = False
+    room: StoredRoom, event: Event, supplied: States, is_own: bool = False
 ) -> Received | Missing:
     """An event of our own that is refused is not stored."""
     if room.head.target is not None:
@@ -59,7 +57,7 @@ def receive(
 
 
 def backfill(
-    room: "Room", events: Sequence[Event], supplied: States
+    room: StoredRoom, events: Sequence[Event], supplied: States
 ) -> dict[str, Received | Missing]:
     settle(room)
     ordered = _oldest_first(events, by_parents=True)
@@ -80,7 +78,7 @@ def backfill(
     return results
 
 
-def add_outliers(room: "Room", events: Sequence[Event]) -> dict[str, Received | Missing]:
+def add_outliers(room: StoredRoom, events: Sequence[Event]) -> dict[str, Received | Missing]:
     settle(room)
     results: dict[str, Received | Missing] = {}
     for event in _oldest_first(events, by_parents=False):
@@ -89,7 +87,7 @@ def add_outliers(room: "Room", events: Sequence[Event]) -> dict[str, Received | 
     return results
 
 
-def missing_for(room: "Room", events: Sequence[Event]) -> Missing:
+def missing_for(room: StoredRoom, events: Sequence[Event]) -> Missing:
     find = room.events.find
 
     def is_placed(event_id: str) -> bool:
@@ -105,24 +103,28 @@ def missing_for(room: "Room", events: Sequence[Event]) -> Missing:
     )
 
 
-def _add_outlier(room: "Room", event: Event) -> Received | Missing:
+def _add_outlier(room: StoredRoom, event: Event) -> Received | Missing:
     arrival = identify(room, event)
     if arrival is None:
         return Received(REJECTED, 0, _FOREIGN)
     if arrival.record is not None:
         return Received(arrival.record.verdict, arrival.record.number, None, True)
+    if failures.failures and failures.is_hopeless(failures.write_of(event)):
+        return Received(REJECTED, 0, failures.REASON)
     if missing := check_auth_events(room, arrival):
         return Missing([], missing)
     return Received(arrival.verdict, store_outlier(room, arrival).number, arrival.reason)
 
 
-def _judge(room: "Room", event: Event, supplied: States) -> Arrival | Received | Missing:
+def _judge(room: StoredRoom, event: Event, supplied: States) -> Arrival | Received | Missing:
     """Check an event against its auth events and the state before it. Stores no event."""
     arrival = identify(room, event)
     if arrival is None:
         return Received(REJECTED, 0, _FOREIGN)
     if (record := arrival.record) is not None and record.flags & PLACED:
         return Received(record.verdict, record.number, None, True)
+    if failures.failures and failures.is_hopeless(failures.write_of(event)):
+        return Received(REJECTED, 0, failures.REASON)
     states = find_parents(room, arrival, supplied)
     missing_auth = check_auth_events(room, arrival)
     if states is None or missing_auth:
@@ -139,7 +141,7 @@ def _judge(room: "Room", event: Event, supplied: States) -> Arrival | Received |
     return arrival
 
 
-def _find_state_before(room: "Room", arrival: Arrival, states: set[StateVersion]) -> None:
+def _find_state_before(room: StoredRoom, arrival: Arrival, states: set[StateVersion]) -> None:
     if len(states) == 1:
         (before,) = states
         arrival.lag = (before, 0) if before == room.head.current else room.lags.union(states)
@@ -152,7 +154,7 @@ def _find_state_before(room: "Room", arrival: Arrival, states: set[StateVersion]
     arrival.before = before
 
 
-def state_before(room: "Room", states: set[StateVersion]) -> StateVersion:
+def state_before(room: StoredRoom, states: set[StateVersion]) -> StateVersion:
     if len(states) <= 1:
         return next(iter(states), 0)
     if states == {tip.state for tip in room.head.tips}:
@@ -161,14 +163,16 @@ def state_before(room: "Room", states: set[StateVersion]) -> StateVersion:
     return room.resolvers.resolve(states) if lag is None else room.lags.name(lag)
 
 
-def _state_for_soft_failure(room: "Room", arrival: Arrival) -> StateVersion:
+def _state_for_soft_failure(room: StoredRoom, arrival: Arrival) -> StateVersion:
     """Across a gap our own state may be the stale one, so the sender's counts too."""
     if not arrival.absent_parents or arrival.verdict is not ACCEPTED:
         return room.head.current
     return state_before(room, {arrival.before, *(tip.state for tip in room.head.tips)})
 
 
-def _take_place(room: "Room", arrival: Arrival, filler: GapFiller, planned: Cursor | None) -> None:
+def _take_place(
+    room: StoredRoom, arrival: Arrival, filler: GapFiller, planned: Cursor | None
+) -> None:
     child = min(map(room.order.cursor_of, arrival.children), default=None)
     if child is not None and (planned is None or planned > child):
         planned = filler.reserve(filler.latest_of(arrival.event.prev_events), child)
@@ -177,7 +181,7 @@ def _take_place(room: "Room", arrival: Arrival, filler: GapFiller, planned: Curs
         filler.pull_ancestors(arrival.event, planned)
 
 
-def _plan_places(room: "Room", ordered: list[Event], filler: GapFiller) -> dict[str, Cursor]:
+def _plan_places(room: StoredRoom, ordered: list[Event], filler: GapFiller) -> dict[str, Cursor]:
     """Places are found newest first, though states can only be found oldest first."""
     floors: dict[str, Cursor] = {}
     for event in ordered:

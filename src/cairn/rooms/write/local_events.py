@@ -1,26 +1,21 @@
 """Making our own events. They are stored unsigned, and a front signs them after the commit."""
 
-from typing import TYPE_CHECKING
-
 from cairn.cluster.shard.shard import now_ms
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.building import MAX_CITED_PARENTS, build_event
 from cairn.protocol.canonical import JsonObject
-from cairn.protocol.errors import bad_json, forbidden
+from cairn.protocol.errors import MatrixError, bad_json, forbidden
 from cairn.protocol.events import Event
-from cairn.protocol.local_checks import check_local_event
-from cairn.protocol.names import CREATE, CREATE_KEY, StateKey
+from cairn.protocol.names import CREATE, StateKey
 from cairn.rooms.model import Entry, Received, StateVersion, Verdict
 from cairn.rooms.store.head import Head, Tip
-from cairn.rooms.write import ingest
+from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import failures, ingest, local_policy
 from cairn.rooms.write.arrival import authorities, check_auth_events, identify
 from cairn.rooms.write.settling import settle
 
-if TYPE_CHECKING:
-    from cairn.rooms.room import Room
 
-
-def found(room: "Room", create: Event) -> None:
+def found(room: StoredRoom, create: Event) -> None:
     arrival = identify(room, create)
     if arrival is None or check_auth_events(room, arrival) or arrival.reason:
         raise bad_json((arrival and arrival.reason) or "That is not this room's create event")
@@ -28,7 +23,7 @@ def found(room: "Room", create: Event) -> None:
 
 
 def build(
-    room: "Room",
+    room: StoredRoom,
     sender: str,
     type: str,
     content: JsonObject,
@@ -43,7 +38,7 @@ def build(
 
 
 def _draft(
-    room: "Room",
+    room: StoredRoom,
     sender: str,
     type: str,
     content: JsonObject,
@@ -76,12 +71,12 @@ def _draft(
         origin_server_ts=now_ms() if origin_server_ts is None else origin_server_ts,
         state_id=state_id,
     )
-    check_local_event(event, room.version, room.state_event(CREATE_KEY))
+    local_policy.check(room, event)
     return event, before
 
 
 def send(
-    room: "Room",
+    room: StoredRoom,
     sender: str,
     type: str,
     content: JsonObject,
@@ -94,6 +89,8 @@ def send(
         raise RuntimeError(f"Our own event in {room.room_id} lacks {outcome}")
     entry = room.entry(outcome.number) if outcome.verdict is Verdict.ACCEPTED else None
     if entry is None:
+        if outcome.reason == failures.REASON:
+            raise MatrixError(500, "M_UNKNOWN", failures.REASON)
         raise forbidden(outcome.reason or "The event was refused")
     return entry
 

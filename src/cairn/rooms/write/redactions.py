@@ -1,7 +1,5 @@
 """Applying redactions, whichever of the redaction and its target comes first."""
 
-from typing import TYPE_CHECKING
-
 import msgspec
 from msgspec import Struct
 
@@ -9,14 +7,12 @@ from cairn.cluster.shard.shard import now_ms
 from cairn.protocol.events import Event, redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE, MEMBER
-from cairn.protocol.power import MalformedLevelsError, PowerLevels
+from cairn.protocol.power import LenientLevels
 from cairn.rooms.model import Entry
+from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import AUTH, KIND, REDACTED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES, ORIGINALS, REDACTED_BY, WAITING_REDACTIONS
-from cairn.rooms.write.observers import on_redaction
-
-if TYPE_CHECKING:
-    from cairn.rooms.room import Room
+from cairn.rooms.stored_room import StoredRoom
 
 
 class Claim(Struct, array_like=True):
@@ -33,7 +29,7 @@ class Claim(Struct, array_like=True):
 decode_claims = msgspec.msgpack.Decoder(list[Claim]).decode
 
 
-def on_redaction_accepted(room: "Room", redaction: Entry, target_id: str) -> None:
+def on_redaction_accepted(room: StoredRoom, redaction: Entry, target_id: str) -> None:
     claim = Claim(redaction.number, _reach(room, redaction.event))
     record = room.events.find(target_id)
     if record is None:
@@ -44,11 +40,10 @@ def on_redaction_accepted(room: "Room", redaction: Entry, target_id: str) -> Non
         record = room.events.kept_record(record.number)
         redact(room, record, target.event, claim.number)
         room.events.save(record)
-        for observer in on_redaction.observers:
-            observer(room, target, redaction)
+        INDEXERS.redacted.run(room, target, redaction)
 
 
-def take_waiting(room: "Room", event: Event, fingerprint: bytes) -> int:
+def take_waiting(room: StoredRoom, event: Event, fingerprint: bytes) -> int:
     """The number of an earlier redaction that applies to a new event, or 0."""
     key = room.prefix + fingerprint
     if (data := WAITING_REDACTIONS.get(room.shard, key)) is None:
@@ -58,7 +53,7 @@ def take_waiting(room: "Room", event: Event, fingerprint: bytes) -> int:
     return next((claim.number for claim in decode_claims(data) if claim.applies_to(event)), 0)
 
 
-def redact(room: "Room", record: Record, event: Event, by: int) -> None:
+def redact(room: StoredRoom, record: Record, event: Event, by: int) -> None:
     """The caller saves the record and the head."""
     room.events.replace_body(record, redact_event(event, room.version))
     room.ground.forget()
@@ -76,18 +71,15 @@ def _is_plain_member_event(event: Event) -> bool:
     return event.membership is not None and not any(field in event.json for field in fields)
 
 
-def _reach(room: "Room", redaction: Event) -> str | None:
+def _reach(room: StoredRoom, redaction: Event) -> str | None:
     numbers = map(room.events.require, redaction.auth_events)
     keys = {number: room.graph.node(number).key for number in numbers}
     cited = {key: room.event(number) for number, key in keys.items() if key[0] != MEMBER}
-    try:
-        is_moderator = PowerLevels.of(room.version, cited.get).may(redaction.sender, "redact")
-    except MalformedLevelsError:
-        is_moderator = False
+    is_moderator = LenientLevels.of(room.version, cited.get).may(redaction.sender, "redact")
     return None if is_moderator else server_of(redaction.sender)
 
 
-def _wait(room: "Room", key: bytes, claim: Claim) -> None:
+def _wait(room: StoredRoom, key: bytes, claim: Claim) -> None:
     data = WAITING_REDACTIONS.get(room.shard, key)
     claims = [] if data is None else decode_claims(data)
     if all(other.server not in (None, claim.server) for other in claims):

@@ -4,17 +4,13 @@ The states between the join and then were stored without them, and are not rewri
 is built on such a state is given the ones that it cites, before it is rejected for their lack.
 """
 
-from typing import TYPE_CHECKING
-
 import msgspec
 
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.names import MEMBER
 from cairn.rooms.model import StateVersion, Verdict
+from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.arrival import Arrival, check_state
-
-if TYPE_CHECKING:
-    from cairn.rooms.room import Room
 
 
 class Join(msgspec.Struct, array_like=True):
@@ -32,7 +28,7 @@ RESTORED = Records(
 )
 
 
-def reconsider(room: "Room", arrival: Arrival) -> None:
+def reconsider(room: StoredRoom, arrival: Arrival) -> None:
     """For an event that its auth events allow, but the state before it has just rejected."""
     lacking = {
         key: number
@@ -47,7 +43,7 @@ def reconsider(room: "Room", arrival: Arrival) -> None:
         check_state(room, arrival, arrival.before, Verdict.REJECTED)
 
 
-def _follows(room: "Room", state: StateVersion, join: Join) -> bool:
+def _follows(room: StoredRoom, state: StateVersion, join: Join) -> bool:
     """A state from before the join may rightly lack the event. Only our own word is taken."""
     member = room.state_event((MEMBER, join.user_id), state)
     return member is not None and member.sender == join.user_id and member.depth >= join.depth

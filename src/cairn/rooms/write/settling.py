@@ -6,19 +6,19 @@ cannot be opened or written to. After a crash, the next to try either finishes t
 
 from collections.abc import Iterator
 from itertools import islice
-from typing import TYPE_CHECKING
 
 from cairn.cluster.shard.tables import key_of, parts_of
+from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import StateKey
+from cairn.rooms.model import StateVersion
 from cairn.rooms.store.head import IMPORTED, save_head
 from cairn.rooms.store.record import MARK
 from cairn.rooms.store.schema import NUMBER_BYTES, STAGED
-from cairn.rooms.write import current
+from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import current, failures
 from cairn.rooms.write.admission import Outcome, commit, store
 from cairn.rooms.write.arrival import check_auth_events, find_parents, identify
-
-if TYPE_CHECKING:
-    from cairn.rooms.room import Room
+from cairn.runtime.errors import Unavailable
 
 _Change = tuple[StateKey, int, str]
 """A key, with its new event's number and ID."""
@@ -29,7 +29,7 @@ class Writing:
 
     __slots__ = ("_is_taken", "_room")
 
-    def __init__(self, room: "Room") -> None:
+    def __init__(self, room: StoredRoom) -> None:
         self._room = room
 
     def __enter__(self) -> None:
@@ -53,19 +53,36 @@ class Writing:
             self._room.shard.release(self._room.prefix)
 
 
-def settle(room: "Room") -> None:
+def settle(room: StoredRoom) -> None:
     head, target = room.head, room.head.target
     if target is None:
         return
-    if target == IMPORTED:
-        _apply_in_slices(room, towards_import(room))
-        _place_join(room)
-        return
+    write = room.room_id, target, head.importing
+    if failures.is_hopeless(write):
+        raise MatrixError(500, "M_UNKNOWN", failures.REASON)
+    try:
+        if target == IMPORTED:
+            _apply_in_slices(room, towards_import(room))
+            room.shard.atomically(_place_join, room)
+        else:
+            _move_to(room, target)
+    except Unavailable as failure:
+        failures.note(write, failure)
+        raise
+
+
+def _move_to(room: StoredRoom, target: StateVersion) -> None:
+    head = room.head
     difference = room.history.difference(head.current, target)
     by_number = sorted(difference.items(), key=lambda item: item[1][1])
     _apply_in_slices(
         room, ((key, new, (new and room.event_id(new)) or "") for key, (_, new) in by_number)
     )
+    room.shard.atomically(_arrive, room, target)
+
+
+def _arrive(room: StoredRoom, target: StateVersion) -> None:
+    head = room.head
     head.target, head.position = None, room.shard.next_position()
     current.repoint_tips(room, [target])
     room.events.save(room.events.new_record(MARK))
@@ -73,17 +90,21 @@ def settle(room: "Room") -> None:
     current.announce(room, [])
 
 
-def _apply_in_slices(room: "Room", remaining: Iterator[_Change]) -> None:
+def _apply_in_slices(room: StoredRoom, remaining: Iterator[_Change]) -> None:
     while batch := list(islice(remaining, current.MAX_STEP_CHANGES)):
-        room.head.position = room.shard.next_position()
-        ids = {number: event_id for _, number, event_id in batch}
-        changes = current.apply(room, {key: number for key, number, _ in batch}, ids.__getitem__)
-        save_head(room.shard, room.prefix, room.head)
-        current.announce(room, changes)
+        room.shard.atomically(_apply_slice, room, batch)
         room.shard.pause()
 
 
-def towards_import(room: "Room") -> Iterator[_Change]:
+def _apply_slice(room: StoredRoom, batch: list[_Change]) -> None:
+    room.head.position = room.shard.next_position()
+    ids = {number: event_id for _, number, event_id in batch}
+    changes = current.apply(room, {key: number for key, number, _ in batch}, ids.__getitem__)
+    save_head(room.shard, room.prefix, room.head)
+    current.announce(room, changes)
+
+
+def towards_import(room: StoredRoom) -> Iterator[_Change]:
     shard, prefix, version = room.shard, room.prefix, room.head.current
     for key, _ in room.state_items(version):
         shard.pause()
@@ -99,7 +120,7 @@ def towards_import(room: "Room") -> Iterator[_Change]:
             yield key, number, value[NUMBER_BYTES:].decode()
 
 
-def _place_join(room: "Room") -> None:
+def _place_join(room: StoredRoom) -> None:
     """The imported state is current. The join goes on top of it as the only extremity."""
     join = room.head.join
     arrival = None if join is None else identify(room, join)
@@ -112,4 +133,4 @@ def _place_join(room: "Room") -> None:
     record = store(room, arrival)
     room.head.join = room.head.importing = None
     outcome = Outcome(room.current + 1, tips=[], is_tip=True, changes={join.key: record.number})
-    commit(room, arrival, record, outcome, is_own=True)
+    commit(room, arrival, outcome, is_own=True)

@@ -1,0 +1,42 @@
+"""Everything that follows a room's writes, in the order in which it runs.
+
+To keep a table or a cache in step with rooms, write a function and add it here. The rules are in
+`rooms.store.indexing`. Modules in higher layers add their own to `INDEXERS`, after these.
+"""
+
+from cairn.rooms.actions import listings
+from cairn.rooms.client import cards, companions, handed, leaves, spans, standing, unread
+from cairn.rooms.compaction import lapsing
+from cairn.rooms.relations import index as relations
+from cairn.rooms.room import Room
+from cairn.rooms.store.indexing import INDEXERS, Indexers
+
+_indexers: Indexers[Room] = INDEXERS
+
+_indexers.state_changed.indexers[:0] = [
+    cards.note_state,
+    standing.track_local_members,
+    companions.track_members,
+    lapsing.revive,
+    listings.doubt_listing,
+]
+_indexers.event_added.indexers[:0] = [
+    cards.note_event,
+    relations.add_relation,
+    spans.note_event,
+]
+_indexers.gap_filled.indexers[:0] = [
+    relations.add_relation,
+    relations.adopt_edits,
+    spans.forget_span,
+]
+_indexers.redacted.indexers[:0] = [
+    relations.remove_relation,
+    leaves.forget_redacted,
+    unread.forget_redacted,
+]
+_indexers.cut.indexers[:0] = [
+    relations.note_cut,
+    handed.drop_handed,
+    spans.drop_spans,
+]

@@ -1,0 +1,72 @@
+"""The kinds of change that other tables and caches follow. `rooms.indexers` lists the followers.
+
+An indexer runs in the same step as the write, with the room locked and already showing the change.
+It may read and write, but it may not refuse the event or add another.
+"""
+
+import logging
+from collections.abc import Callable
+from typing import Any, Concatenate, Generic, ParamSpec, Protocol, TypeVar
+
+from cairn.cluster.shard.shard import Shard
+from cairn.rooms.model import Checkpoint, Entry, StateChange
+from cairn.runtime.errors import Unavailable
+from cairn.storage.vault import BlobMissing
+
+logger = logging.getLogger(__name__)
+
+PASSING_FAULTS = (Unavailable, BlobMissing, OSError, MemoryError)
+"""They say nothing of the event, so the write is tried again in full."""
+
+
+class _OnShard(Protocol):
+    shard: Shard
+    room_id: str
+
+
+R = TypeVar("R", bound=_OnShard)
+P = ParamSpec("P")
+
+
+class Change(Generic[R, P]):
+    """One kind of change, with its indexers in the order in which they run."""
+
+    __slots__ = ("indexers",)
+
+    def __init__(self) -> None:
+        self.indexers: list[Callable[Concatenate[R, P], None]] = []
+
+    def run(self, room: R, /, *args: P.args, **kwargs: P.kwargs) -> None:
+        """An indexer that fails before it writes has left nothing half done, so the rest go on."""
+        store = room.shard.store
+        for indexer in self.indexers:
+            writes = store.write_count
+            try:
+                indexer(room, *args, **kwargs)
+            except Exception as failure:
+                if isinstance(failure, PASSING_FAULTS) or store.write_count != writes:
+                    raise
+                logger.exception("%s could not index a change in %s", indexer, room.room_id)
+
+
+class Indexers(Generic[R]):
+    def __init__(self) -> None:
+        self.state_changed: Change[R, [list[StateChange]]] = Change()
+        """The current state changed, at `room.position`. Comes before `event_added`.
+
+        Resolution alone and imports call it too, with no event to follow. A large change comes in
+        several calls, and `room.is_settled` is true in the last.
+        """
+        self.event_added: Change[R, [Entry]] = Change()
+        """An accepted event joined the end of the timeline. `entry.position` is new."""
+        self.gap_filled: Change[R, [Entry]] = Change()
+        """An accepted event went into a gap, or before the oldest event we had."""
+        self.gap_hidden: Change[R, []] = Change()
+        """An event that no reader sees joined the end without a parent. `room.position` is new."""
+        self.redacted: Change[R, [Entry, Entry]] = Change()
+        """A stored event was redacted: the target as it was until now, and the redaction."""
+        self.cut: Change[R, [Checkpoint]] = Change()
+        """A checkpoint was made. Rows about events up to `checkpoint.cut` can go."""
+
+
+INDEXERS: Indexers[Any] = Indexers()

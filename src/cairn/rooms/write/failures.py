@@ -1,0 +1,40 @@
+"""Events whose write has closed the shard. They are refused, so that none can keep closing it.
+
+Only a bug gets an event here. The record is the process's own, as the shard's writes were dropped.
+"""
+
+import logging
+from collections.abc import Hashable
+
+from lru import LRU
+
+from cairn.protocol.canonical import encode_canonical
+from cairn.protocol.events import Event
+from cairn.rooms.store.indexing import PASSING_FAULTS
+
+logger = logging.getLogger(__name__)
+
+ATTEMPTS = 2
+"""The first failure may have had another cause than the event."""
+REASON = "This server could not store the event. Its log has the cause"
+
+failures: "LRU[Hashable, int]" = LRU(1024)
+
+
+def note(write: Hashable, failure: BaseException) -> None:
+    """For a failure that has closed the shard, or is about to."""
+    if isinstance(failure.__cause__ or failure, PASSING_FAULTS):
+        return
+    failures[write] = failures.get(write, 0) + 1
+    if is_hopeless(write):
+        logger.error("A write has closed its shard %d times, and is now refused", ATTEMPTS)
+
+
+def is_hopeless(write: Hashable) -> bool:
+    return failures.get(write, 0) >= ATTEMPTS
+
+
+def write_of(event: Event) -> Hashable:
+    """Not its ID, since a member's retry makes a new one."""
+    content = hash(encode_canonical(event.content))
+    return event.room_id, event.sender, event.type, event.state_key, event.redacts, content

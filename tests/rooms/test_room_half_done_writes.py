@@ -1,0 +1,97 @@
+"""A write that fails half way commits nothing, and no event can keep closing its shard."""
+
+import pytest
+
+from cairn.protocol.errors import MatrixError, forbidden
+from cairn.rooms.compaction.operations import verify_room
+from cairn.rooms.model import Unknown, Verdict
+from cairn.rooms.registry import open_room
+from cairn.rooms.store.indexing import INDEXERS
+from cairn.rooms.store.schema import PINS
+from cairn.rooms.write import failures
+from cairn.runtime.errors import Unavailable
+from tests.rigs.local import LocalCluster
+from tests.rooms.room_rig import Branch, new_room, receive, say, whole_timeline
+
+
+@pytest.fixture
+def plant(monkeypatch):
+    """Adds an indexer that fails on any message that says "bad"."""
+    monkeypatch.setattr(INDEXERS.event_added, "indexers", list(INDEXERS.event_added.indexers))
+    failures.failures.clear()
+
+    def add(error, writes):
+        def indexer(room, entry):
+            if entry.event.content.get("body") == "bad":
+                if writes:
+                    PINS.put(room.shard, b"half done", b"")
+                raise error
+
+        INDEXERS.event_added.indexers.insert(0, indexer)
+
+    yield add
+    failures.failures.clear()
+
+
+def bodies(room):
+    return [body for each in whole_timeline(room)[0] if (body := each.event.content.get("body"))]
+
+
+async def closes_the_shard(local, work):
+    shard = await local.on_shard(0, lambda shard: shard)
+    with pytest.raises(Unavailable):
+        await shard.run(lambda: work(shard))
+    assert not shard.is_open
+
+
+@pytest.mark.parametrize("error", [forbidden("No"), KeyError("body")])
+async def test_an_indexer_that_fails_after_writing_commits_nothing(tmp_path, plant, error):
+    plant(error, writes=True)
+    async with LocalCluster(tmp_path, shards=1) as local:
+        room_id = await local.on_shard(0, lambda shard: new_room(shard).room_id)
+        bad = await local.on_shard(0, lambda s: Branch(open_room(s, room_id)).say(body="bad"))
+        for _ in range(failures.ATTEMPTS):
+            await closes_the_shard(local, lambda shard: receive(open_room(shard, room_id), bad))
+
+        def check(shard):
+            room = open_room(shard, room_id)
+            (outcome,) = receive(room, bad)
+            assert (outcome.verdict, outcome.number) == (Verdict.REJECTED, 0)
+            with pytest.raises(MatrixError) as refusal:
+                say(room, "bad")
+            assert refusal.value.status == 500
+            say(room, "good")
+            assert isinstance(room.lookup(bad.event_id), Unknown)
+            assert (bodies(room), PINS.get(shard, b"half done")) == (["good"], None)
+            assert verify_room(shard, room_id).problems == []
+
+        await local.on_shard(0, check)
+
+
+async def test_a_passing_fault_never_gets_an_event_refused(tmp_path, plant):
+    plant(Unavailable("The vault is away"), writes=False)
+    async with LocalCluster(tmp_path, shards=1) as local:
+        room_id = await local.on_shard(0, lambda shard: new_room(shard).room_id)
+        for _ in range(failures.ATTEMPTS + 1):
+            await closes_the_shard(local, lambda shard: say(open_room(shard, room_id), "bad"))
+        del INDEXERS.event_added.indexers[0]
+        await local.on_shard(0, lambda shard: say(open_room(shard, room_id), "bad"))
+        assert await local.on_shard(0, lambda shard: bodies(open_room(shard, room_id))) == ["bad"]
+
+
+def test_an_indexer_that_fails_before_writing_holds_up_nothing(on_shard, plant):
+    plant(forbidden("No"), writes=False)
+    seen, rooms = [], []
+    INDEXERS.event_added.indexers.append(lambda _, entry: seen.append(entry.event.type))
+
+    def write(shard):
+        rooms.append((room := new_room(shard)).room_id)
+        say(room, "bad")
+        assert seen[-1] == "m.room.message"
+
+    def after_a_restart(shard):
+        say(room := open_room(shard, rooms[0]), "good")
+        assert bodies(room) == ["bad", "good"]
+        assert verify_room(shard, room.room_id).problems == []
+
+    on_shard(write, after_a_restart)
