@@ -9,16 +9,12 @@ from types import SimpleNamespace
 import pytest
 import uvloop
 
-from cairn.api import tls, turnstile
-from cairn.api.federation import intake
-from cairn.api.router import Router
-from cairn.api.server import HttpServer
 from cairn.cluster import admission_queue as lobby
-from cairn.cluster.client import Cluster
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.net.rpc.peers import Dialer
+from cairn.net.http import tls
 from cairn.protocol.errors import MatrixError
+from tests.rigs.http import bare_server
 from tests.rigs.local import LocalCluster
 
 RAN = []
@@ -96,98 +92,14 @@ async def test_a_long_line_refuses_newcomers_with_a_retry_and_then_recovers(tmp_
         await local.call(flood_in, 0, BATCH)
 
 
-async def test_transactions_past_the_limit_are_held_and_one_origin_cannot_take_it_all():
-    door, size = intake.Intake(None), intake.SHARE_BYTES
-    origins = ["a", "a", "b", "c", "d", "e", "f"]
-    tasks = [asyncio.create_task(door.enter(origin, size)) for origin in origins]
-
-    async def admitted():
-        await asyncio.sleep(0.01)
-        return [n for n, task in enumerate(tasks) if task.done() and not task.cancelled()]
-
-    assert await admitted() == [0, 2, 3, 4]
-    tasks[5].cancel()
-    assert await admitted() == [0, 2, 3, 4]
-    door.leave("b", size)
-    assert await admitted() == [0, 2, 3, 4, 6]
-    door.leave("a", size)
-    assert await admitted() == [0, 1, 2, 3, 4, 6]
-
-
-async def test_a_transaction_is_refused_only_after_the_longest_hold(monkeypatch):
-    monkeypatch.setattr(intake, "HOLD_S", 0.01)
-    door = intake.Intake(None)
-    await door.enter("a", 50 * intake.SHARE_BYTES)
-    await door.enter("b", 1)
-    with pytest.raises(MatrixError) as refusal:
-        await door.enter("a", 1)
-    assert refusal.value.status == 429
-    door.leave("a", 50 * intake.SHARE_BYTES)
-    await door.enter("a", 1)
-
-
-async def test_a_turn_starts_few_requests_and_writes_go_ahead_of_reads():
-    turn, started, count = 0, [], 300
-
-    async def count_turns():
-        nonlocal turn
-        while True:
-            turn += 1
-            await asyncio.sleep(0)
-
-    async def endpoint(request):
-        started.append((turn, request.method))
-        return {}
-
-    front = SimpleNamespace(cluster=Cluster("", 1, Dialer(None)))
-    server = HttpServer(front, Router([("GET", "/x", endpoint), ("PUT", "/x", endpoint)]))
-    listener = socket.create_server(("127.0.0.1", 0))
-    address = listener.getsockname()
-    server.serve(listener, None)
-    streams = [await asyncio.open_connection(*address) for _ in range(count)]
-    await asyncio.sleep(0.1)
-    counting = asyncio.create_task(count_turns())
-    for number, (_, writer) in enumerate(streams):
-        writer.write(b"%b /x HTTP/1.1\r\n\r\n" % (b"PUT" if number % 2 else b"GET"))
-    for reader, writer in streams:
-        assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
-        writer.close()
-    counting.cancel()
-    await server.drain(1)
-    turns = [at for at, _ in started]
-    assert max(map(turns.count, set(turns))) <= 2 * turnstile.TURN_US / turnstile.REQUEST_US + 2
-    assert {method for _, method in started[-count // 6 :]} == {"GET"}
-
-
-@pytest.mark.parametrize(
-    ("waited_s", "fewest", "most"),
-    [(0, 200, 300), (2, 5, 20), (turnstile.LONGEST_DEFERRAL_S + 1, 200, 300)],
-)
-async def test_polls_give_way_to_writes_that_have_waited_but_not_for_ever(
-    monkeypatch, waited_s, fewest, most
-):
-    started, clock = [], SimpleNamespace(monotonic=lambda: 0.0)
-    monkeypatch.setattr(turnstile, "time", clock)
-    door = turnstile.Turnstile(lambda request: started.append(request.method))
-    common = {"headers": {}, "connection": SimpleNamespace(is_open=True)}
-    for method, path in [("PUT", "/send")] * 550 + [("GET", "/sync")] * 500:
-        door.enter(SimpleNamespace(method=method, path=path, **common))
-    clock.monotonic = lambda: waited_s
-    while door.waiting:
-        await asyncio.sleep(0)
-    polls_after_the_last_write = started[::-1].index("PUT")
-    assert len(started) == 1050
-    assert fewest <= 500 - polls_after_the_last_write <= most
-
-
 def test_a_front_takes_many_waiting_connections_in_a_turn():
     async def turns_to_accept(count):
-        server = HttpServer(None, Router([]))
+        server = bare_server()
         listener = socket.create_server(("127.0.0.1", 0), backlog=count)
         clients = [socket.create_connection(listener.getsockname()) for _ in range(count)]
         server.serve(listener, None)
         turns = 0
-        while len(server._connections) < count:
+        while len(server.connections) < count:
             turns += 1
             await asyncio.sleep(0)
         await server.drain(1)
@@ -202,7 +114,7 @@ async def test_a_client_that_gave_up_in_line_gets_no_handshake(authority, monkey
     line, identity = [], authority.issue()
     queue = SimpleNamespace(join=line.append, leave=line.remove)
     monkeypatch.setattr(tls, "handshakes", lambda: queue)
-    server, listener = HttpServer(None, Router([])), socket.create_server(("127.0.0.1", 0))
+    server, listener = bare_server(), socket.create_server(("127.0.0.1", 0))
     client = socket.create_connection(listener.getsockname())
     server.serve(listener, (identity.certificate, identity.key))
     async with asyncio.timeout(10):
@@ -210,7 +122,7 @@ async def test_a_client_that_gave_up_in_line_gets_no_handshake(authority, monkey
             client.send(b"\x16\x03\x01")
             while not line:
                 await asyncio.sleep(0.01)
-        while server._connections:
+        while server.connections:
             await asyncio.sleep(0.01)
     assert line == []
     await server.drain(1)
@@ -219,7 +131,7 @@ async def test_a_client_that_gave_up_in_line_gets_no_handshake(authority, monkey
 async def test_a_hello_in_two_packets_is_answered_only_in_its_turn(authority, monkeypatch):
     line, identity = asyncio.Queue(), authority.issue()
     monkeypatch.setattr(tls, "handshakes", lambda: SimpleNamespace(join=line.put_nowait))
-    server, listener = HttpServer(None, Router([])), socket.create_server(("127.0.0.1", 0))
+    server, listener = bare_server(), socket.create_server(("127.0.0.1", 0))
     reader, writer = await asyncio.open_connection(*listener.getsockname())
     server.serve(listener, (identity.certificate, identity.key))
     hello = ssl.MemoryBIO()

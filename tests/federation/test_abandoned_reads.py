@@ -5,11 +5,10 @@ import socket
 from types import SimpleNamespace
 
 from cairn.api.federation import room_history
-from cairn.api.router import Router
-from cairn.api.server import HttpServer
 from cairn.cluster.client import Cluster
 from cairn.net.rpc.peers import Dialer
 from cairn.services.federation import history
+from tests.rigs.http import bare_server
 from tests.rigs.waiting import eventually
 
 PATH = "/_matrix/federation/v1/state_ids/{room_id}"
@@ -39,7 +38,7 @@ async def test_reads_that_were_given_up_never_reach_the_shard(monkeypatch):
     front.cluster.call = call
     service = history.History(front)
     front.service = lambda _: service
-    server = HttpServer(front, Router([("GET", PATH, room_history.state_ids)]))
+    server = bare_server([("GET", PATH, room_history.state_ids)], front)
     listener = socket.create_server(("127.0.0.1", 0))
     address = listener.getsockname()
     server.serve(listener, None)

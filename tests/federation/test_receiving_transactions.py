@@ -61,6 +61,11 @@ async def test_oversized_and_unsigned_transactions_are_refused(scene, peers):
     impostor.close()
 
 
+async def test_a_signature_covers_a_question_mark_with_no_query(scene):
+    transaction = {"origin": scene.peer.name, "origin_server_ts": 1, "pdus": []}
+    assert (await scene.link.request("PUT", "/v1/send/bare?", transaction)).status == 200
+
+
 async def test_a_large_transaction_is_taken_in_parts(scene):
     events = [scene.say(f"{number:02}" * 20_000) for number in range(50)]
     message = {scene.alice.user_id: {"*": {"n": 1}}}

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import socket
 import ssl
 from types import SimpleNamespace
@@ -12,11 +13,11 @@ import pytest
 
 from cairn.api.http import Response
 from cairn.api.router import Router
-from cairn.api.server import HttpServer
 from cairn.cluster.client import Cluster
 from cairn.net.rpc.peers import Dialer
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.runtime.errors import Unavailable
+from tests.rigs.http import bare_server
 
 V3 = "/_matrix/client/v3"
 
@@ -89,7 +90,7 @@ async def serve(request, authority):
     def start(method, path, endpoint):
         listener = socket.create_server(("127.0.0.1", 0))
         url = f"{request.param}://127.0.0.1:{listener.getsockname()[1]}{path}"
-        servers.append(HttpServer(front, Router([(method, path, endpoint)])))
+        servers.append(bare_server([(method, path, endpoint)], front))
         servers[-1].serve(listener, tls)
         return url
 
@@ -103,7 +104,7 @@ async def test_a_shared_listener_never_blocks_while_another_front_starts():
     """The flag belongs to every copy, and a front that accepted then would stop altogether."""
     with socket.create_server(("127.0.0.1", 0)) as in_use:
         in_use.setblocking(False)
-        server = HttpServer(SimpleNamespace(), Router([]))
+        server = bare_server()
         server.serve(socket.socket(fileno=os.dup(in_use.fileno())), None)
         assert not os.get_blocking(in_use.fileno())
         await server.drain(1)
@@ -287,7 +288,8 @@ async def test_pipelined_requests_are_answered_in_order_and_share_nothing(serve)
         "Content-Length: 3\r\nTransfer-Encoding: chunked\r\n",
         "Content-Length: 3\r\nContent-Length: 4\r\n",
         "Content-Length: -1\r\n",
-        "Connection: upgrade\r\nUpgrade: h2c\r\nContent-Length: 3\r\n",
+        "Connection: upgrade\r\nUpgrade: h2c\r\nContent-Length: 3\r\n"
+        "Transfer-Encoding: chunked\r\n",
         f"X-Note: {'a' * 200_000}\r\n",
     ],
     ids=range(5),
@@ -296,6 +298,36 @@ async def test_an_ambiguous_or_huge_head_reaches_no_handler(serve, headers):
     reader, writer = await connect(serve("PUT", "/x", None), "PUT", headers)
     assert (await reader.readline()).split()[1] in (b"400", b"431")
     writer.close()
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [b"Content-Length: 3\r\n\r\none", b"Transfer-Encoding: chunked\r\n\r\n3\r\none\r\n0\r\n\r\n"],
+)
+async def test_an_offer_to_upgrade_is_ignored(serve, rest):
+    reader, writer = await connect(serve("PUT", "/x", echo_body), "PUT")
+    for _ in range(2):
+        writer.write(b"PUT /x HTTP/1.1\r\nConnection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\n")
+        writer.write(b"HTTP2-Settings: AAEAAEAA\r\nX-Note: n\r\n" + rest)
+        assert b"400" not in await reader.readuntil(b"<one|n>")
+    writer.close()
+
+
+@pytest.mark.parametrize("count", [1, 3000])
+async def test_any_number_of_pipelined_requests_are_answered_before_a_malformed_one(serve, count):
+    reader, writer = await connect(serve("PUT", "/x", echo_body), "PUT")
+    request = b"PUT /x HTTP/1.1\r\nContent-Length: 4\r\n\r\n%04d"
+    writer.write(b"".join(request % number for number in range(count)) + b"nonsense\r\n\r\n")
+    replies = await reader.read()
+    assert re.findall(rb"<(\d+)\|>", replies) == [b"%04d" % number for number in range(count)]
+    assert replies.rpartition(b">")[2].startswith(b"HTTP/1.1 400 ")
+    writer.close()
+
+
+async def test_an_unsupported_endpoint_says_so(serve):
+    status, _, body = await fetch("GET", serve("GET", "/x", None) + "yz?access_token=secret")
+    reason = "This server does not support that feature (GET /xyz)."
+    assert (status, json.loads(body)) == (404, {"errcode": "M_UNRECOGNIZED", "error": reason})
 
 
 async def test_a_client_that_waits_for_leave_to_send_gets_it(serve):

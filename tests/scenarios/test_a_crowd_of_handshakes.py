@@ -10,11 +10,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.api import handshakes as pacing
-from cairn.api import tls
-from cairn.api.handshakes import Handshakes
-from cairn.api.router import Router
-from cairn.api.server import HttpServer
+from cairn.net.http import handshakes as pacing
+from cairn.net.http import tls
+from cairn.net.http.handshakes import Handshakes
+from tests.rigs.http import bare_server
 
 PATIENCE_S = 20
 
@@ -55,7 +54,7 @@ def test_a_line_outlives_a_handshake_that_fails(stopped_line):
 @pytest.fixture
 async def front(authority):
     identity, listener = authority.issue(), socket.create_server(("127.0.0.1", 0))
-    server, address = HttpServer(None, Router([])), listener.getsockname()
+    server, address = bare_server(), listener.getsockname()
     server.serve(listener, (identity.certificate, identity.key))
     yield server, address
     await server.drain(1)
@@ -99,7 +98,7 @@ async def test_a_connection_may_be_closed_while_its_hello_is_being_answered(
     writer.write(hello_of(authority))
     async with asyncio.timeout(PATIENCE_S):
         (await line.get())()
-        (connection,) = server._connections
+        (connection,) = server.connections
         connection.close()
         assert await reader.read() == b""
     writer.close()
@@ -115,7 +114,7 @@ async def test_a_hello_that_never_ends_is_cut_off_while_it_waits(front, monkeypa
         while not line._waiting:
             await asyncio.sleep(0.01)
         writer.write(bytes(tls.MAX_HELLO_BYTES))
-        while server._connections:
+        while server.connections:
             await asyncio.sleep(0.01)
     assert not line._waiting
     may_go_on.set()

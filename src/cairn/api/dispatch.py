@@ -2,8 +2,6 @@
 
 import logging
 import math
-from collections.abc import AsyncIterator
-from time import perf_counter
 
 import msgspec
 
@@ -11,15 +9,14 @@ from cairn.api.admission import PACED_BELOW_BYTES, admit, charge
 from cairn.api.http import Reply, Request, Response
 from cairn.api.router import Router
 from cairn.monitoring.activity import COUNTS
+from cairn.net.http.responses import Answer
 from cairn.protocol.errors import MatrixError, retry_later
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 
 UNAVAILABLE_RETRY_MS = 1000
-
-Headers = list[tuple[str, str]]
-Answer = tuple[int, Headers, bytes | AsyncIterator[bytes]]
 
 _CORS = [("access-control-allow-origin", "*")]
 _JSON = [("content-type", "application/json"), ("cache-control", "no-store"), *_CORS]
@@ -35,7 +32,7 @@ _encode = msgspec.json.Encoder().encode
 async def dispatch(router: Router, request: Request) -> Answer:
     if request.method == "OPTIONS":
         return 204, _PREFLIGHT, b""
-    kind, began = "other", perf_counter()
+    kind, began = "other", monotonic_s()
     try:
         route, arguments = router.find(request.method, request.path)
         kind = route.kind
@@ -54,7 +51,7 @@ async def dispatch(router: Router, request: Request) -> Answer:
         # The query is left out, as it may hold an access token.
         logger.exception("Failed to answer %s %s", request.method, request.path)
         answer = refusal(MatrixError(500, "M_UNKNOWN", "Internal server error"))
-    COUNTS.requests[kind].note(perf_counter() - began, answer[0])
+    COUNTS.requests[kind].note(monotonic_s() - began, answer[0])
     return answer
 
 

@@ -6,15 +6,13 @@ end, with their calls relayed under the same IDs, so that each command still hap
 
 import asyncio
 import math
-import random
-import time
 from collections.abc import AsyncIterator
 from contextvars import ContextVar
 
 from msgspec import Raw
 
 from cairn.api.admin.monitoring import HEALTH
-from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, Answer, dispatch, refusal
+from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, dispatch, refusal
 from cairn.api.http import MAX_JSON_BYTES, Request
 from cairn.api.router import Router
 from cairn.cluster.client import CALL_PATIENCE_S, Moved
@@ -23,8 +21,12 @@ from cairn.cluster.subscriptions.topics import follow
 from cairn.move import target, tunnel
 from cairn.move.tunnel import Body, Envelope
 from cairn.move.usher import Stage, Usher
+from cairn.net.http.request import PATIENCE_S
+from cairn.net.http.responses import Answer
 from cairn.protocol.errors import MatrixError, retry_later, too_large
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.randomness import chance
 
 RETRY_S = 0.1
 SYNCS_RESUME_S = (1.0, 4.0)
@@ -47,6 +49,9 @@ class _Forwarded(Request):
         self.method = envelope.method
         self.path = envelope.path
         self.query_string = envelope.query_string
+        query = f"?{self.query_string}" if self.query_string else ""
+        self.target = envelope.target or self.path + query
+        self.deadline_s = monotonic_s() + PATIENCE_S
         self._envelope = envelope
         self._body = body
 
@@ -93,8 +98,7 @@ class Gate:
             return answer
         if request.path == HEALTH:
             return await dispatch(self._router, request)
-        deadline = time.monotonic() + CALL_PATIENCE_S
-        while time.monotonic() < deadline:
+        while monotonic_s() < request.deadline_s:
             if usher.stage is Stage.SERVING:
                 answer = await self._serve(request)
             elif usher.stage in (Stage.STANDING_BY, Stage.RETIRED):
@@ -122,6 +126,8 @@ class Gate:
         except asyncio.CancelledError:
             if task not in self._dropped or task.uncancel():
                 raise
+            # A long-poll may have spent its patience being parked.
+            request.deadline_s = monotonic_s() + PATIENCE_S
             return None
         finally:
             self._reads.discard(task)
@@ -136,8 +142,8 @@ class Gate:
         """None if it is safe to try again."""
         usher, is_sent = self._usher, False
         if request.path.endswith("/sync"):
-            resume_at = self._retired_at + random.uniform(*SYNCS_RESUME_S)
-            await asyncio.sleep(max(0.0, resume_at - time.monotonic()))
+            resume_at = self._retired_at + chance.uniform(*SYNCS_RESUME_S)
+            await asyncio.sleep(max(0.0, resume_at - monotonic_s()))
         try:
             body = await _body_of(request)
             await usher.announce()
@@ -146,7 +152,12 @@ class Gate:
             address = await peer.reach(request.header("authorization") or "")
             headers = {name: value for name in _HEADERS if (value := request.header(name))}
             envelope = Envelope(
-                request.method, request.path, request.query_string, headers, request.peer_address()
+                request.method,
+                request.path,
+                request.query_string,
+                headers,
+                request.peer_address(),
+                request.target,
             )
             is_sent = True
             return await tunnel.send(peer.dialer, address, envelope, body)
@@ -160,15 +171,15 @@ class Gate:
 
     async def _from_old_cluster(self, envelope: Envelope, body: Body) -> Answer:
         """The handover came first, so wait to see it rather than send the request back."""
-        deadline = time.monotonic() + CALL_PATIENCE_S
+        deadline = monotonic_s() + CALL_PATIENCE_S
         while self._usher.stage in (Stage.STARTING, Stage.STANDING_BY):
-            if time.monotonic() > deadline:
+            if monotonic_s() > deadline:
                 return _come_back()
             await self._usher.changed(RETRY_S)
         return await self._from_other_cluster(envelope, body)
 
     def _let_go(self) -> None:
-        self._retired_at = time.monotonic()
+        self._retired_at = monotonic_s()
         self._front.cluster.redirect(self._relay)
         self._dropped |= self._reads
         for task in self._reads:
@@ -182,13 +193,13 @@ class Gate:
 
     async def _relay(self, index: int, name: str, body: Raw) -> Raw:
         """Background work stays behind, as the new cluster does its own. So do feeds."""
-        deadline = time.monotonic() + CALL_PATIENCE_S
+        deadline = monotonic_s() + CALL_PATIENCE_S
         while _writer.get() in self._writes and name != follow.name and self._usher.peer:
             try:
                 await self._usher.announce()
                 return await self._usher.peer.call(target.relay, index, name, body)
             except Unavailable:
-                if time.monotonic() > deadline:
+                if monotonic_s() > deadline:
                     raise
             await asyncio.sleep(RETRY_S)
         await asyncio.sleep(0)

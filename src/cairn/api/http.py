@@ -9,22 +9,23 @@
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
 from typing import Any, TypeVar
 from urllib.parse import unquote_plus
 
 import msgspec
 
 from cairn.cluster.front import Front
+from cairn.net.http.request import MAX_BODY_BYTES
 from cairn.protocol.errors import MatrixError, bad_json, invalid_param, missing_param
 from cairn.protocol.numbers import parse_count
+from cairn.runtime.cache import cached
+from cairn.runtime.memory import MIB, MemoryClass
 
 T = TypeVar("T")
 
-MAX_JSON_BYTES = 1 << 20
-MAX_REMEMBERED_CHARS = 2048
+MAX_JSON_BYTES = MAX_BODY_BYTES
 
-_unquote_again = lru_cache(maxsize=256)(unquote_plus)
+_unquote_again = cached(MemoryClass("decoded queries", MIB))(unquote_plus)
 """Clients repeat the same inline filter in every `/sync`."""
 
 
@@ -45,9 +46,15 @@ Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Reply]])
 class Request(ABC):
     front: Front
     method: str
+    target: str
+    """The path and the query, exactly as sent."""
     path: str
-    """As sent, still percent-encoded."""
+    """Still percent-encoded."""
     query_string: str
+    deadline_s: float
+    """On the monotonic clock. Whatever makes it wait before it is worked on gives up by then."""
+    sender = ""
+    """The user or server that it is from, once that is known."""
     is_dispensable = False
     """Its task is cancelled if the client leaves."""
     _query: dict[str, list[str]] | None = None
@@ -75,8 +82,7 @@ class Request(ABC):
             for field in filter(None, self.query_string.split("&")):
                 name, _, value = field.partition("=")
                 if "%" in field or "+" in field:
-                    unquote = _unquote_again if len(field) < MAX_REMEMBERED_CHARS else unquote_plus
-                    name, value = unquote(name), unquote(value)
+                    name, value = _unquote_again(name), _unquote_again(value)
                 self._query.setdefault(name, []).append(value)
         return self._query
 

@@ -59,7 +59,8 @@ class Router:
         route = self._match("GET" if method == "HEAD" else method, segments)
         if route is None:
             is_known = any(self._match(other, segments) for other in self._methods)
-            raise MatrixError(405 if is_known else 404, "M_UNRECOGNIZED", "Unrecognized request")
+            reason = f"This server does not support that feature ({method} {path[:200]})."
+            raise MatrixError(405 if is_known else 404, "M_UNRECOGNIZED", reason)
         try:
             return route, {
                 name: unquote(segments[index], errors="strict") for name, index in route.parameters

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 
+from cairn.net.http.responses import Answer
 from cairn.net.rpc.peers import Dialer, remote
 from cairn.runtime.errors import Unavailable
 
@@ -14,7 +15,6 @@ PIECE_PATIENCE_S = 120.0
 MAX_STREAMS = 4096
 
 Body = bytes | AsyncIterator[bytes]
-Answer = tuple[int, list[tuple[str, str]], Body]
 
 
 class Envelope(msgspec.Struct, array_like=True, frozen=True):
@@ -23,6 +23,8 @@ class Envelope(msgspec.Struct, array_like=True, frozen=True):
     query_string: str
     headers: dict[str, str]
     peer_address: str
+    target: str = ""
+    """As sent, with any `?` that has no query after it. Releases before 0.4 leave it out."""
 
 
 Serve = Callable[[Envelope, Body], Awaitable[Answer]]
@@ -69,9 +71,9 @@ async def submit(
             if queue.full():
                 queue.get_nowait()
     if isinstance(reply, bytes):
-        return status, headers, reply
+        return status, list(headers), reply
     end.keep(stream, reply)
-    return status, headers, None
+    return status, list(headers), None
 
 
 @remote

@@ -9,7 +9,7 @@ from pathlib import Path
 from cairn.api.gate import Gate
 from cairn.api.http import ROUTES
 from cairn.api.router import Router
-from cairn.api.server import HttpServer
+from cairn.api.serving import http_server
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.scratch import Scratch
@@ -51,9 +51,7 @@ async def serve(assignment: Assignment) -> None:
     front = Front(name, charter.server_name, access.home.key_file, settings, cluster)
     front.service(Site).access = access
     front.service(Scratch)  # Clears what an earlier run left.
-    router = Router(ROUTES)
-    server = HttpServer(front, router)
-    server.dispatch = Gate(front, router, usher).answer
+    server = http_server(front, Gate(front, Router(ROUTES), usher).answer)
     follower = ViewFollower(cluster, name, _seeds(assignment, access))
 
     # Until it can answer, a front leaves new connections to the others.

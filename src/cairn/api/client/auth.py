@@ -33,6 +33,7 @@ async def authenticate(request: Request, rate: Rate | None = None) -> Requester:
         raise expired_token()
     if now_s > session.seen_s + SEEN_INTERVAL_S:
         authenticator.note_seen(session, request.peer_address())
+    request.sender = session.requester.user_id
     if rate is not None:
         limit_rate(request.front, rate, session.requester.user_id)
     return session.requester

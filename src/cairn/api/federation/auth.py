@@ -44,10 +44,14 @@ async def identify(request: Request) -> tuple[Claim, bytes]:
     claim = parse_authorisation(request.header("authorization"))
     if claim.destination not in (None, front.server_name):
         raise unauthorised("The request is addressed to another server")
+    request.sender = claim.origin
     keyring, now = front.service(Keyring), now_ms()
     key = keyring.cached(claim.origin, claim.key_id, now)
     if key is None:
+        # Anyone can make it wait here, and nothing has been written yet.
+        was_dispensable, request.is_dispensable = request.is_dispensable, True
         is_settled = await keyring.find(claim.origin, [claim.key_id], now)
+        request.is_dispensable = was_dispensable
         key = keyring.cached(claim.origin, claim.key_id, now)
         if key is None and not is_settled:
             # A 401 would make the sender give up on us for ten minutes, over a passing fault.
@@ -65,8 +69,9 @@ async def check_signature(request: Request, claim: Claim, key: bytes, body: byte
     else:
         content = decode_object(body) if body else {}
         canonical = encode_canonical(content) if body else b""
-    uri = f"{request.path}?{request.query_string}" if request.query_string else request.path
-    signed = request_bytes(request.method, uri, claim.origin, front.server_name, canonical)
+    signed = request_bytes(
+        request.method, request.target, claim.origin, front.server_name, canonical
+    )
     if not verify_signature(key, signed, claim.signature):
         raise unauthorised("The request's signature is wrong")
     front.service(Sightings).note(claim.origin)

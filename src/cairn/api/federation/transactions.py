@@ -3,7 +3,6 @@
 import orjson
 
 from cairn.api.federation.auth import check_signature, identify
-from cairn.api.federation.intake import Intake
 from cairn.api.http import MAX_JSON_BYTES, Reply, Request, route
 from cairn.federation.inbound.receiver import Receiver
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS
@@ -16,15 +15,11 @@ MAX_TRANSACTION_BYTES = (MAX_PDUS + MAX_EDUS + 50) * MAX_EVENT_BYTES
 @route("PUT", "/_matrix/federation/v1/send/{transaction_id}/")
 async def send(request: Request, transaction_id: str) -> Reply:
     claim, key = await identify(request)
-    body, intake = await request.body(MAX_TRANSACTION_BYTES), request.front.service(Intake)
-    await intake.enter(claim.origin, len(body))
-    try:
-        signed = await check_signature(request, claim, key, body)
-        receiver = request.front.service(Receiver)
-        if len(body) > MAX_JSON_BYTES:
-            results = await receiver.receive_in_parts(signed.origin, body)
-        else:
-            results = await receiver.receive(signed.origin, signed.content)
-    finally:
-        intake.leave(claim.origin, len(body))
+    body = await request.body(MAX_TRANSACTION_BYTES)
+    signed = await check_signature(request, claim, key, body)
+    receiver = request.front.service(Receiver)
+    if len(body) > MAX_JSON_BYTES:
+        results = await receiver.receive_in_parts(signed.origin, body)
+    else:
+        results = await receiver.receive(signed.origin, signed.content)
     return orjson.dumps({"pdus": results})

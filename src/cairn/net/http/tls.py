@@ -8,28 +8,30 @@ large as the most that they ever held. So bytes go through those a slice at a ti
 import asyncio
 import contextlib
 import ssl
-from collections.abc import Callable
+from pathlib import Path
 
-from cairn.api.handshakes import handshakes
-from cairn.api.wire import Connection, WireRequest
-from cairn.cluster.front import Front
+from cairn.net.http.connection import Connection, Host
+from cairn.net.http.handshakes import handshakes
 
 RECORD_BYTES = 16 << 10
-MAX_HELLO_BYTES = 64 << 10
+MAX_HELLO_BYTES = 20 << 10
 WRITE_SLICE_BYTES = 4 << 10
+
+
+def server_context(certificate: Path, key: Path) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.load_cert_chain(certificate, key)
+    context.set_alpn_protocols(["http/1.1"])
+    context.options |= ssl.OP_NO_RENEGOTIATION
+    context.num_tickets = 1  # One resumes only at this front, so a second is seldom used.
+    return context
 
 
 class SecureConnection(Connection):
     is_secure = True
 
-    def __init__(
-        self,
-        context: ssl.SSLContext,
-        front: Front,
-        begin: Callable[[WireRequest], None],
-        everyone: set[Connection],
-    ) -> None:
-        super().__init__(front, begin, everyone)
+    def __init__(self, host: Host, context: ssl.SSLContext) -> None:
+        super().__init__(host)
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
         self._is_greeted = self._is_agreed = False
@@ -37,6 +39,7 @@ class SecureConnection(Connection):
         self._hello = b""
         """While this awaits its answer, the TLS object and its buffers are another thread's."""
         self._after_hello = b""
+        self._hello_bytes = 0
 
     def write(self, data: bytes) -> None:
         if not self.is_open or self.transport.is_closing():
@@ -44,13 +47,13 @@ class SecureConnection(Connection):
         try:
             if len(data) <= WRITE_SLICE_BYTES:
                 self._tls.write(data)
-                self.transport.write(self._outgoing.read())
+                super().write(self._outgoing.read())
                 return
             whole, records = memoryview(data), []
             for start in range(0, len(data), WRITE_SLICE_BYTES):
                 self._tls.write(whole[start : start + WRITE_SLICE_BYTES])
                 records.append(self._outgoing.read())
-            self.transport.write(b"".join(records))
+            super().write(b"".join(records))
         except ssl.SSLError:
             self.transport.abort()
 
@@ -73,7 +76,8 @@ class SecureConnection(Connection):
             self._take(data)
             return
         # Reading goes on, or a client that has given up would be answered all the same.
-        if len(self._hello) + len(self._after_hello) + len(data) > MAX_HELLO_BYTES:
+        self._hello_bytes += len(data)
+        if self._hello_bytes > MAX_HELLO_BYTES:
             self.transport.abort()
         elif self._hello:
             self._after_hello += data
@@ -96,6 +100,7 @@ class SecureConnection(Connection):
 
     def _send_greeting(self, is_sound: bool) -> None:
         later, self._hello, self._after_hello = self._after_hello, b"", b""
+        self._hello_bytes -= len(later)
         self._is_greeted = bool(self._outgoing.pending)
         if not is_sound:
             self.close()  # With an alert, which tells the client why.

@@ -1,0 +1,33 @@
+"""Joining a front to the HTTP server: its kind of request, and the lanes in which they wait."""
+
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from cairn.api.http import Request
+from cairn.cluster.front import Front
+from cairn.net.http.admission_queue import Lane
+from cairn.net.http.request import HttpRequest
+from cairn.net.http.responses import Answer
+from cairn.net.http.server import HttpServer
+
+LONG_POLL = "/sync"
+_FEDERATION = "/_matrix/federation/"
+
+
+def http_server(owner: Front, answer: Callable[[Request], Awaitable[Answer]]) -> HttpServer[Any]:
+    class FrontRequest(HttpRequest, Request):
+        front = owner
+
+    lanes = Lane("sends", 2), Lane("transactions", 2), Lane("syncs", 2), Lane("reads", 1)
+    sends, transactions, syncs, reads = lanes
+
+    def lane_of(request: FrontRequest) -> Lane:
+        if request.path.endswith(LONG_POLL):
+            # Any other handler runs to its end, so that no write is left half done.
+            request.is_dispensable = request.method == "GET"
+            return syncs
+        if request.path.startswith(_FEDERATION):
+            return transactions if request.method == "PUT" else reads
+        return reads if request.method == "GET" else sends
+
+    return HttpServer(FrontRequest, answer, lanes, lane_of)

@@ -1,0 +1,142 @@
+"""Where requests wait until the process can work on them, in a lane for each kind.
+
+Time: a pass of the event loop would otherwise take up every request that has arrived. Leases,
+replies and pushes each cross the loop several times, so they would wait for seconds behind new
+work. Here a turn starts only a few milliseconds of it. Lanes share the time that their handlers
+are measured to take, and within a lane the peers take turns.
+
+Bytes: a parsed body takes about ten times its size, so each lane has a window for the large bodies
+that are being worked on. The rest wait unparsed. Another server has one transaction in flight, so
+waiting slows it down and loses nothing, where a refusal would make it back off for minutes.
+"""
+
+import asyncio
+from collections import OrderedDict, deque
+from collections.abc import Callable, Sequence
+from operator import attrgetter
+from typing import Generic, TypeVar
+
+from cairn.net.http.connection import busy, party_of
+from cairn.net.http.request import HttpRequest
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.eager import Meter
+from cairn.runtime.memory import MIB, MemoryClass, Reservation
+
+R = TypeVar("R", bound=HttpRequest)
+
+TURN_S = 0.008
+TURN_BYTES = 48 << 10
+"""The signatures in this much take about a turn to check."""
+LEAST_COST_S = 0.0001
+AVERAGED_REQUESTS = 16
+WINDOW_BYTES = 8 * MIB
+_SERVED = attrgetter("served_s")
+
+
+class Lane(Meter):
+    def __init__(self, name: str, share: int) -> None:
+        self.share = share
+        self.served_s = 0.0
+        """What it has been charged, over its share. The lane with the least goes next."""
+        self._typical_s = 0.0
+        self.waiting: OrderedDict[str, deque[HttpRequest]] = OrderedDict()
+        """By peer, and the next to be served first."""
+        self.inside: dict[HttpRequest, Reservation] = {}
+        self._window = MemoryClass(f"bodies of {name}", WINDOW_BYTES)
+        self._at_window: dict[HttpRequest, asyncio.Future[None]] = {}
+
+    def charge(self, size: int) -> float:
+        """A request's cost is known only once it ends, so it pays the lane's recent average."""
+        self._typical_s += (self.used_s - self._typical_s) / AVERAGED_REQUESTS
+        self.used_s = 0.0
+        cost_s = max(self._typical_s, LEAST_COST_S, TURN_S * min(1.0, size / TURN_BYTES))
+        self.served_s += cost_s / self.share
+        return cost_s
+
+    async def enter_window(self, request: HttpRequest) -> None:
+        """Wait until this body may be parsed, or fail at the request's deadline."""
+        self._at_window[request] = turn = asyncio.get_running_loop().create_future()
+        try:
+            self._let_in()
+            if not turn.done():
+                await asyncio.wait([turn], timeout=request.deadline_s - monotonic_s())
+            if not turn.done():
+                raise busy()
+        finally:
+            if self._at_window.pop(request, None):
+                self._let_in()
+
+    def leave_window(self, request: HttpRequest) -> None:
+        self.inside.pop(request).release()
+        self._let_in()
+
+    def _let_in(self) -> None:
+        """First come, first served, but a sender that has its share is passed over."""
+        window, entered = self._window, []
+        for request, turn in self._at_window.items():
+            # No body counts for more than a share, so none shuts all the others out.
+            size = min(request.unread_bytes, window.owner_bytes)
+            owner = (party_of(request.peer_address()), request.sender)
+            if window.held_by(owner) + size <= window.owner_bytes:
+                if (reservation := window.try_reserve(owner, size)) is None:
+                    break
+                self.inside[request] = reservation
+                entered.append(request)
+                turn.set_result(None)
+        for request in entered:
+            del self._at_window[request]
+
+
+class AdmissionQueue(Generic[R]):
+    def __init__(
+        self, lanes: Sequence[Lane], lane_of: Callable[[R], Lane], start: Callable[[R], None]
+    ) -> None:
+        self.waiting = 0
+        self._lanes, self._lane_of, self._start = lanes, lane_of, start
+        self._loop = asyncio.get_running_loop()
+        self._left_s = TURN_S
+        """Of this turn. A new one begins only once it is used up, so a quiet loop has no timer."""
+        self._served_s = 0.0
+        """That of the lane that was served last."""
+
+    def enter(self, request: R) -> None:
+        lane = request.lane = self._lane_of(request)
+        if self._left_s > 0 and not self.waiting:
+            self._pass(request)
+            return
+        if not lane.waiting:
+            # Idleness earns no credit, and time that nobody else wanted is no debt.
+            lane.served_s = self._served_s
+        party = party_of(request.peer_address())
+        if (line := lane.waiting.get(party)) is None:
+            line = lane.waiting[party] = deque()
+        line.append(request)
+        if not self.waiting:
+            self._loop.call_soon(self._next_turn)
+        self.waiting += 1
+
+    def _pass(self, request: R) -> None:
+        lane = request.lane
+        before_s = lane.used_s
+        self._start(request)
+        first_step_s = lane.used_s - before_s
+        cost_s = lane.charge(int(request.headers.get(b"content-length", 0)))
+        self._left_s -= max(first_step_s, cost_s)
+
+    def _next_turn(self) -> None:
+        self._left_s = TURN_S
+        try:
+            while self.waiting and self._left_s > 0:
+                lane = min((lane for lane in self._lanes if lane.waiting), key=_SERVED)
+                self._served_s = lane.served_s
+                party, line = lane.waiting.popitem(last=False)
+                request = line.popleft()
+                if line:
+                    lane.waiting[party] = line
+                self.waiting -= 1
+                # A client that gave up will ask again, so working for it now would be wasted.
+                if request.connection.is_open:
+                    self._pass(request)  # type: ignore[arg-type]
+        finally:
+            if self.waiting:
+                self._loop.call_soon(self._next_turn)

@@ -1,0 +1,127 @@
+"""One request, from its head to the end of its body."""
+
+from collections.abc import AsyncIterator, Callable
+from typing import TYPE_CHECKING
+
+from cairn.protocol.errors import MatrixError, too_large
+from cairn.runtime.clock import monotonic_s
+
+if TYPE_CHECKING:
+    from cairn.net.http.admission_queue import Lane
+    from cairn.net.http.connection import Connection
+    from cairn.runtime.eager import EagerTask
+
+MAX_BODY_BYTES = 1 << 20
+"""Unless the handler allows more."""
+SMALL_BYTES = 8 << 10
+"""Input or output up to this size counts as part of its connection, and is not reserved."""
+PATIENCE_S = 50.0
+"""For all of a request's waits together. Other servers give up at 60 s."""
+PIECE_PATIENCE_S = 120.0
+"""For each piece of a body that is streamed, in either direction."""
+
+_LOOPBACK = ("127.", "::1")
+
+
+class HttpRequest:
+    sender = ""
+    """The user or server that it is from, once the handler knows."""
+    is_dispensable = False
+    """Its handler is cancelled if the client leaves."""
+    is_whole = False
+    is_answered = False
+    failure: Callable[[], MatrixError] | None = None
+    """Why the body will never be whole."""
+    expected_bytes = 0
+    """Of a body that is being gathered whole."""
+    unread_bytes = 0
+    task: "EagerTask | None" = None
+    lane: "Lane"
+    _body: bytes | None = None
+
+    def __init__(self, connection: "Connection", target: bytes, headers: dict[bytes, bytes]):
+        self.connection = connection
+        parser = connection.parser
+        self.method: str = parser.get_method().decode()
+        self.is_legacy: bool = parser.get_http_version() != "1.1"
+        self.is_last: bool = self.is_legacy or not parser.should_keep_alive()
+        text = target.decode("latin-1")
+        if text[0] == "h":
+            text = "/" + text.partition("//")[2].partition("/")[2]
+        self.target = text
+        self.path, _, self.query_string = text.partition("?")
+        self.headers = headers
+        self.deadline_s = monotonic_s() + PATIENCE_S
+        self.unread: list[bytes] = []
+
+    def header(self, name: str) -> str | None:
+        value = self.headers.get(name.encode())
+        return None if value is None else value.decode("latin-1").rstrip(" \t")
+
+    def peer_address(self) -> str:
+        host = self.connection.peer
+        # The plain port is for a reverse proxy on this machine, which appends whom it saw.
+        is_proxied = not self.connection.is_secure and host.startswith(_LOOPBACK)
+        if is_proxied and (forwarded := self.header("x-forwarded-for")):
+            return forwarded.rpartition(",")[2].strip()
+        return host
+
+    async def body(self, limit: int = MAX_BODY_BYTES) -> bytes:
+        if self._body is None:
+            if not self.is_whole or self.unread_bytes > SMALL_BYTES:
+                await self._gather(limit)
+            self._body = self._take()
+        if len(self._body) > limit:
+            raise _too_large(limit)
+        return self._body
+
+    async def chunks(self) -> AsyncIterator[bytes]:
+        while self.unread or not self.is_whole:
+            if self.unread:
+                yield self._take()
+            else:
+                await self._more(monotonic_s() + PIECE_PATIENCE_S)
+
+    def fail(self, failure: Callable[[], MatrixError]) -> None:
+        """Drop what there is of the body. A handler that has not read it yet gets `failure`."""
+        if self.unread or not self.is_whole:
+            self.failure, self.is_whole = self.failure or failure, False
+            self.unread.clear()
+            self.unread_bytes = self.expected_bytes = 0
+
+    async def _gather(self, limit: int) -> None:
+        """Reserve the body's length, wait for all of it, and then for its turn to be parsed."""
+        declared = int(self.headers.get(b"content-length", 0))
+        if declared > limit:
+            raise _too_large(limit)
+        while not self.is_whole and self.unread_bytes <= limit:
+            if self.failure is None:
+                self.expected_bytes = declared or self.unread_bytes + 1
+                self.connection.regulate()
+            await self._more(self.deadline_s)
+        if self.unread_bytes > limit:
+            raise _too_large(limit)
+        if self.unread_bytes > SMALL_BYTES:
+            await self.lane.enter_window(self)
+        if self.failure is not None:
+            raise self.failure()
+
+    async def _more(self, deadline_s: float) -> None:
+        if self.failure is None:
+            if self.headers.pop(b"expect", None) and not self.is_legacy:
+                self.connection.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            await self.connection.progress(deadline_s)
+        if self.failure is not None:
+            raise self.failure()
+
+    def _take(self) -> bytes:
+        data = b"".join(self.unread)
+        self.unread.clear()
+        self.unread_bytes = self.expected_bytes = 0
+        if self.connection.is_regulated:
+            self.connection.regulate()
+        return data
+
+
+def _too_large(limit: int) -> MatrixError:
+    return too_large(f"The body is larger than {limit} bytes")

@@ -1,0 +1,121 @@
+"""HTTP on this process's own event loop. Only `handshakes` has threads.
+
+It takes over listening sockets rather than opening them: nodes share theirs, so that one that is
+paused takes no connections. A request costs no `asyncio.Task` and no timer: its handler starts in
+the callback that read it, and one sweep looks after every connection's deadline.
+"""
+
+import asyncio
+import contextlib
+import logging
+import socket
+import ssl
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from pathlib import Path
+from typing import Generic, TypeVar
+
+from cairn.net.http.admission_queue import AdmissionQueue, Lane
+from cairn.net.http.connection import Connection
+from cairn.net.http.request import HttpRequest
+from cairn.net.http.responses import Answer, Heads, stream, whole
+from cairn.net.http.tls import SecureConnection, server_context
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.eager import EagerTask
+from cairn.runtime.tasks import Tasks
+
+logger = logging.getLogger(__name__)
+
+R = TypeVar("R", bound=HttpRequest)
+
+BACKLOG = 16384
+ACCEPTS_IN_A_TURN = 16
+"""libuv takes one connection from each listener in a turn, so it is given the socket this often.
+With one, a busy front took so few that callers timed out, and came again, for ever."""
+SWEEP_INTERVAL_S = 5.0
+
+
+class HttpServer(Generic[R]):
+    def __init__(
+        self,
+        new_request: type[R],
+        answer: Callable[[R], Awaitable[Answer]],
+        lanes: Sequence[Lane],
+        lane_of: Callable[[R], Lane],
+    ) -> None:
+        self.new_request = new_request
+        self.begin = AdmissionQueue(lanes, lane_of, self._start).enter
+        self.connections: set[Connection] = set()
+        self._answer = answer
+        self._loop = asyncio.get_running_loop()
+        self._running: set[R] = set()
+        self._heads = Heads()
+        self._listeners: list[asyncio.Server] = []
+        self._is_draining = False
+        self._tasks = Tasks()
+        self._tasks.repeat(self._sweep, SWEEP_INTERVAL_S)
+
+    def serve(self, listener: socket.socket, tls: tuple[Path, Path] | None) -> None:
+        """Take over a listening socket. `tls` names a certificate chain and its key."""
+        context = None if tls is None else server_context(*tls)
+        # Else `dup` makes it block, for every front that shares it, and one may hang in `accept`.
+        listener.setblocking(False)
+        with listener:
+            for _ in range(ACCEPTS_IN_A_TURN):
+                self._tasks.spawn(self._listen(listener.dup(), context))
+
+    async def drain(self, patience_s: float) -> None:
+        """Take no more connections, and wait for the requests that are open."""
+        self._is_draining = True
+        self._tasks.cancel()
+        for listener in self._listeners:
+            listener.close()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(patience_s):
+                # The first rest lets requests in transit arrive.
+                await asyncio.sleep(0.05)
+                while self._running or any(c.requests or c.is_full for c in self.connections):
+                    await asyncio.sleep(0.05)
+        for connection in list(self.connections):
+            connection.close()
+        await asyncio.sleep(0.01)
+
+    async def _listen(self, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
+        accept = partial(Connection, self) if tls is None else partial(SecureConnection, self, tls)
+        self._listeners.append(
+            await self._loop.create_server(accept, sock=listener, backlog=BACKLOG)
+        )
+
+    async def _sweep(self) -> None:
+        now = monotonic_s()
+        for connection in [each for each in self.connections if each.expires_s < now]:
+            connection.expire()
+
+    def _start(self, request: R) -> None:
+        self._running.add(request)
+        request.task = EagerTask(self._loop, self._handle(request), request.lane)
+        request.task.start()
+
+    async def _handle(self, request: R) -> None:
+        connection, is_sent = request.connection, False
+        try:
+            status, headers, body = await self._answer(request)
+            if self._is_draining or not request.is_whole:
+                request.is_last = True
+            head = self._heads.make(status, headers, request.is_last)
+            if isinstance(body, bytes):
+                connection.write(whole(request, status, head, body))
+            else:
+                await stream(request, head, headers, body)
+            is_sent = True
+        except Exception as error:
+            logger.info("Could not finish the reply to %s: %r", request.path, error)
+        finally:
+            self._running.remove(request)
+            request.task = None
+            if request in request.lane.inside:
+                request.lane.leave_window(request)
+            if is_sent:
+                connection.finish()
+            else:
+                connection.break_off()

@@ -1,0 +1,215 @@
+"""How a front shares its time and its memory among requests, on real sockets."""
+
+import asyncio
+import socket
+
+import pytest
+
+from cairn.api.http import Response
+from cairn.net.http import admission_queue, connection, request, server
+from cairn.net.http.connection import CONNECTIONS, INPUT, OUTPUT
+from cairn.runtime import eager
+from cairn.runtime.memory import MIB
+from tests.rigs.http import bare_server
+from tests.rigs.waiting import eventually
+
+SHARE = admission_queue.WINDOW_BYTES // 4
+
+
+@pytest.fixture
+async def serve():
+    """Gives a function that connects. Each party calls from a loopback address of its own."""
+    servers, writers = [], []
+
+    def start(endpoint):
+        routes = [(method, path, endpoint) for method in ("GET", "PUT") for path in ("/x", "/sync")]
+        listener = socket.create_server(("127.0.0.1", 0), backlog=1000)
+        address = listener.getsockname()
+        servers.append(bare_server(routes))
+        servers[-1].serve(listener, None)
+
+        async def connect(party=1):
+            local = (f"127.0.0.{party}", 0)
+            reader, writer = await asyncio.open_connection(*address, local_addr=local)
+            writers.append(writer)
+            return reader, writer
+
+        connect.server = servers[-1]
+        return connect
+
+    yield start
+    for writer in writers:
+        writer.transport.abort()
+    for each in servers:
+        await each.drain(1)
+    await eventually(lambda: INPUT.used_bytes == OUTPUT.used_bytes == CONNECTIONS.used_bytes == 0)
+
+
+def put(size, sent=None, target=b"/x"):
+    head = b"PUT %b HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % (target, size)
+    return head + bytes(size if sent is None else sent)
+
+
+async def status_of(reader):
+    head = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), 20)
+    return int(head.split()[1])
+
+
+async def measure(request):
+    return [len(await request.body(16 * MIB))]
+
+
+def shrink(monkeypatch, memory, size):
+    monkeypatch.setattr(memory, "limit_bytes", size)
+    monkeypatch.setattr(memory, "owner_bytes", size)
+
+
+@pytest.mark.parametrize("parties", [1, 10])
+async def test_unfinished_bodies_are_bounded_and_keep_nobody_else_out(serve, parties):
+    connect, hoarders = serve(measure), []
+    for number in range(20):
+        hoarders.append(await connect(2 + number % parties))
+        hoarders[-1][1].write(put(16 * MIB - 2000, sent=10))
+    await eventually(lambda: sum(bool(reader._buffer) for reader, _ in hoarders) == 12)
+    assert INPUT.limit_bytes - MIB < INPUT.used_bytes <= INPUT.limit_bytes
+    assert {await status_of(reader) for reader, _ in hoarders if reader._buffer} == {429}
+    reader, writer = await connect()
+    writer.write(put(MIB))
+    assert await status_of(reader) == 200
+
+
+async def test_unfinished_heads_are_bounded(serve, monkeypatch):
+    shrink(monkeypatch, INPUT, MIB)
+    connect = serve(measure)
+    streams = [await connect(2) for _ in range(30)]
+    for _, writer in streams:
+        writer.write(b"GET /x HTTP/1.1\r\nX-Note: " + b"a" * 100_000)
+    await eventually(lambda: sum(bool(reader._buffer) for reader, _ in streams) >= 20)
+    assert {await status_of(reader) for reader, _ in streams if reader._buffer} == {429}
+
+
+async def test_a_body_that_trickles_is_cut_off_at_its_deadline(serve, monkeypatch):
+    monkeypatch.setattr(request, "PATIENCE_S", 0.2)
+    monkeypatch.setattr(server, "SWEEP_INTERVAL_S", 0.05)
+    _, writer = await serve(measure)()
+    writer.write(put(MIB, sent=1))
+    await eventually(lambda: INPUT.used_bytes)
+    await eventually(lambda: writer.write(b" ") or not INPUT.used_bytes)
+
+
+async def test_slow_readers_are_bounded_and_keep_nobody_else_out(serve, monkeypatch):
+    async def download(request):
+        asked.append(request)
+        return Response(bytes(request.count("size", 0)))
+
+    shrink(monkeypatch, OUTPUT, 70 * MIB)
+    connect, asked = serve(download), []
+    for _ in range(6):
+        (await connect(2))[1].write(b"GET /x?size=%d HTTP/1.1\r\n\r\n" % (32 * MIB))
+    await eventually(lambda: len(asked) == 6 and len(connect.server.connections) == 2)
+    reader, writer = await connect()
+    for size in (16 * MIB, 1):
+        writer.write(b"GET /x?size=%d HTTP/1.1\r\n\r\n" % size)
+        assert await status_of(reader) == 200
+        await reader.readexactly(size)
+    assert OUTPUT.used_bytes < 33 * MIB
+
+
+async def test_idle_connections_give_way_to_another_party(serve, monkeypatch):
+    shrink(monkeypatch, CONNECTIONS, 10 * connection.CONNECTION_BYTES)
+    connect = serve(measure)
+    for _ in range(30):
+        await connect(2)
+    reader, writer = await connect()
+    writer.write(put(1))
+    assert await status_of(reader) == 200
+    assert len(connect.server.connections) == 10
+
+
+async def test_bodies_past_the_window_wait_and_one_sender_cannot_take_it_all(serve):
+    async def work(request):
+        name = request.param("name")
+        request.sender, arrived[name] = name[0], request
+        await request.body(16 * MIB)
+        inside[name] = asyncio.Event()
+        await inside[name].wait()
+        return {}
+
+    connect, inside, arrived = serve(work), {}, {}
+    for name in ["a1", "a2", "b", "c", "d", "e", "f"]:
+        (await connect())[1].write(put(3 * SHARE, target=b"/x?name=" + name.encode()))
+        await eventually(lambda name=name: name in arrived and arrived[name].is_whole)
+    assert list(inside) == ["a1", "b", "c", "d"]
+    for leaving, entering in [("b", "e"), ("a1", "a2"), ("c", "f")]:
+        before = set(inside)
+        inside[leaving].set()
+        await eventually(lambda before=before: set(inside) - before)
+        assert set(inside) - before == {entering}
+    for event in inside.values():
+        event.set()
+
+
+async def test_a_body_is_refused_only_at_its_deadline(serve, monkeypatch):
+    async def work(request):
+        await request.body(SHARE)
+        inside.append(request)
+        await may_end.wait()
+        return {}
+
+    connect, inside, may_end = serve(work), [], asyncio.Event()
+    (first, writer), (second, other) = await connect(), await connect()
+    writer.write(put(SHARE))
+    await eventually(lambda: inside)
+    monkeypatch.setattr(request, "PATIENCE_S", 0.5)
+    other.write(put(20_000))
+    assert await status_of(second) == 429
+    may_end.set()
+    assert await status_of(first) == 200
+
+
+async def offer_at_once(serve, monkeypatch, requests):
+    """Each handler takes `us` on a made-up clock. Gives the requests as started, with the turn."""
+    now_s, turn, started = 0.0, 0, []
+    monkeypatch.setattr(eager, "monotonic_s", lambda: now_s)
+
+    async def work(request):
+        nonlocal now_s
+        started.append((turn, request))
+        if request.flag("later"):
+            await asyncio.sleep(0)
+        now_s += request.count("us", 0) / 1e6
+        return {}
+
+    connect = serve(work)
+    streams = [await connect(party) for party, _ in requests]
+    await eventually(lambda: len(connect.server.connections) == len(requests))
+    for (_, writer), (_, line) in zip(streams, requests, strict=True):
+        writer.write(line + b" HTTP/1.1\r\n\r\n")
+    while len(started) < len(requests):
+        turn += 1
+        await asyncio.sleep(0)
+    return started
+
+
+async def test_a_turn_starts_few_requests_and_writes_go_ahead_of_reads(serve, monkeypatch):
+    requests = [(1, b"GET /x?us=1000"), (1, b"PUT /x?us=1000")] * 150
+    started = await offer_at_once(serve, monkeypatch, requests)
+    turns = [turn for turn, _ in started]
+    assert max(map(turns.count, set(turns))) <= admission_queue.TURN_S * 1000 + 1
+    assert {each.method for _, each in started[-50:]} == {"GET"}
+
+
+@pytest.mark.parametrize(("poll_us", "fewest", "most"), [(4000, 120, 180), (12_000, 35, 75)])
+async def test_polls_get_their_share_of_the_time_however_costly_they_turn_out(
+    serve, monkeypatch, poll_us, fewest, most
+):
+    poll = b"GET /sync?later=true&us=%d" % poll_us
+    requests = [(1, b"PUT /x?us=2000")] * 300 + [(1, poll)] * 200
+    methods = [each.method for _, each in await offer_at_once(serve, monkeypatch, requests)]
+    assert fewest <= 200 - methods[::-1].index("PUT") <= most
+
+
+async def test_one_partys_flood_does_not_queue_anothers_request(serve, monkeypatch):
+    requests = [(2, b"PUT /x?us=1000")] * 200 + [(1, b"PUT /x?us=1000")]
+    started = await offer_at_once(serve, monkeypatch, requests)
+    assert [each.peer_address() for _, each in started].index("127.0.0.1") < 30
