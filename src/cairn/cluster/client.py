@@ -3,19 +3,20 @@
 import asyncio
 import math
 import os
-import random
-import time
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Concatenate, ParamSpec, TypeVar
 
 from msgspec import Raw
 
+from cairn.cluster.admission_queue import HELD
 from cairn.cluster.ownership.directory import View
-from cairn.cluster.shard.operations import Operation, shard_of
-from cairn.net.rpc.connection import pack
+from cairn.cluster.shard.operations import OPERATIONS, Operation, shard_of
+from cairn.net.rpc.connection import LONGEST_CALL_S, pack
 from cairn.net.rpc.peers import Dialer
-from cairn.runtime.clock import elapsed_s
+from cairn.runtime.backoff import Backoff
+from cairn.runtime.clock import elapsed_s, monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.randomness import chance
 
 P = ParamSpec("P")
 R = TypeVar("R")
@@ -23,7 +24,7 @@ Sender = Callable[[int, str, Raw], Awaitable[Raw]]
 
 CALL_PATIENCE_S = 50.0
 """Peers wait 60 s for a held request, but back off for long after a refused one."""
-FIRST_RETRY_S, LAST_RETRY_S = 0.02, 0.1
+RETRY = Backoff(0.02, 0.1)
 
 
 class Moved(Unavailable):
@@ -45,7 +46,7 @@ class Cluster:
 
     def adopt(self, view: View) -> None:
         self._hang_up(self.view.workers.keys() - view.workers.keys())
-        self.view, self.heard_at = view, time.monotonic()
+        self.view, self.heard_at = view, monotonic_s()
         for index, seat in enumerate(view.plan):
             self._addresses[index] = self.address_of(seat.owner)
 
@@ -65,11 +66,11 @@ class Cluster:
         if not (nodes := {worker.node for worker in workers if worker.address == address}):
             return None
         others = [worker.address for worker in workers if worker.node not in {*nodes, self.node}]
-        return random.choice(others) if others else None
+        return chance.choice(others) if others else None
 
     def expects_failover(self) -> bool:
         """Whether calls are failing or going unanswered, so that a new view is wanted soon."""
-        if time.monotonic() < self._failed_at + 2 * LAST_RETRY_S:
+        if monotonic_s() < self._failed_at + 2 * RETRY.longest_s:
             return True
         return any(connection.is_silent for connection in self.dialer.connections.values())
 
@@ -97,7 +98,9 @@ class Cluster:
 
     async def send(self, index: int, name: str, body: Raw) -> Raw:
         """The body holds the call's ID, so a command happens once wherever it is sent."""
-        deadline, rest_s = elapsed_s() + CALL_PATIENCE_S, FIRST_RETRY_S
+        now, failures = elapsed_s(), 0
+        deadline = now + CALL_PATIENCE_S
+        is_awaited = name in HELD or OPERATIONS[name].is_once
         while True:
             try:
                 if not (address := self._addresses[index]):
@@ -105,18 +108,18 @@ class Cluster:
                 connection = self.dialer.connections.get(address)
                 if connection is None or not connection.is_open:
                     connection = await self.dialer.connect(address)
-                    if elapsed_s() > deadline:
+                    if (now := elapsed_s()) > deadline:
                         raise Unavailable(f"Shard {index} was not reached in time")
-                return await connection.call(name, body)
+                patience_s = deadline - now if is_awaited else LONGEST_CALL_S
+                return await connection.call(name, body, patience_s=patience_s)
             except Unavailable:
                 if self._successor is not None:
                     return await self._successor(index, name, body)
-                self._failed_at = time.monotonic()
-                await asyncio.sleep(rest_s)
+                self._failed_at = monotonic_s()
+                await RETRY.wait(failures := failures + 1)
                 # After the rest: a process that was paused in it may have outlived its receipt.
-                if elapsed_s() > deadline:
+                if (now := elapsed_s()) > deadline:
                     raise
-            rest_s = min(rest_s * 2, LAST_RETRY_S)
 
     async def call_all(
         self, operation: Operation[Concatenate[int, P], R], /, *args: P.args, **kwargs: P.kwargs

@@ -56,6 +56,7 @@ class Replica:
         self.on_replay: Callable[[Writes], None] | None = None
         self.is_awaited = False
         """Whether the shard cannot be served until this copy is up to date."""
+        self._per_read = RECORDS_PER_READ
         self._catching_up = asyncio.Lock()
         self._long_step = _long_steps.setdefault(engine, asyncio.Lock())
 
@@ -92,10 +93,13 @@ class Replica:
 
     async def _catch_up(self, through: int) -> None:
         while self.sequence is None or self.sequence < through:
-            tail = directory.records_after(self.index, self.sequence or 0, RECORDS_PER_READ)
+            # Large records on a slow link may not arrive in time, so a failure asks for fewer.
+            count, self._per_read = self._per_read, max(1, self._per_read // 4)
+            tail = directory.records_after(self.index, self.sequence or 0, count)
             found, records = await self._log.read(
                 [single(directory.manifest_key(self.index)), tail]
             )
+            self._per_read = min(4 * count, RECORDS_PER_READ)
             manifest = directory.parse_manifest(found)
             if self.sequence is None or self.sequence < manifest.trimmed:
                 try:
@@ -108,7 +112,7 @@ class Replica:
                 if directory.sequence_of(records[-1][0]) != first + len(records) - 1:
                     raise RuntimeError(f"Shard {self.index} lacks a record after {first}")
                 await self._replay(first, [record for _, record in records], through)
-            if len(records) < RECORDS_PER_READ:
+            if len(records) < count:
                 return
 
     async def _restore(self, manifest: Manifest, through: int) -> None:

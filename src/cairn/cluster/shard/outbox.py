@@ -3,10 +3,12 @@
 import asyncio
 import logging
 from collections import deque
+from functools import partial
 from itertools import islice
 from typing import Any, NamedTuple, ParamSpec
 
-from cairn.cluster.client import LAST_RETRY_S, Cluster
+from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.client import RETRY, Cluster
 from cairn.cluster.shard.operations import POSTABLE, Operation, operation, shard_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -17,22 +19,31 @@ logger = logging.getLogger(__name__)
 
 P = ParamSpec("P")
 
-LETTERS_PER_DELIVERY = 256
+MESSAGES_PER_DELIVERY = 256
+MOST_FAILURES = 3
+"""A message whose operation breaks this often is set aside, so that those behind it go on."""
+DEAD_LETTERS_KEPT = 100
 
 
-class Letter(NamedTuple):
+class Message(NamedTuple):
     operation: str
     arguments: bytes
 
 
-LETTERS = Records(4, "outbox", Letter, Retention(Keep.QUEUE, "Until the target has applied it."))
+OUTBOX = Records(4, "outbox", Message, Retention(Keep.QUEUE, "Until the target has applied it."))
 COUNTS = Records(5, "outbox counts", int, Retention(Keep.FLOOR, "Two rows a pair of shards."))
+DEAD_LETTERS = Records(
+    6,
+    "dead letters",
+    Message,
+    Retention(Keep.EXPIRES, f"The last {DEAD_LETTERS_KEPT} on each shard.", (WORKING,)),
+)
 
 
 def post(shard: Shard, target: Operation[P, Any], /, *args: P.args, **kwargs: P.kwargs) -> None:
     """Have another shard run `target`. The current operation replies only once it has.
 
-    Letters that a posted operation posts in turn are not waited for, as that could deadlock.
+    Messages that a posted operation posts in turn are not waited for, as that could deadlock.
     A posted operation runs again after a fault only if it pauses.
     """
     if target.stored_name is None:
@@ -40,31 +51,43 @@ def post(shard: Shard, target: Operation[P, Any], /, *args: P.args, **kwargs: P.
     index = shard_of(args[0], shard.host.shard_count)  # type: ignore[arg-type]
     number = (COUNTS.get(shard, "sent", index) or 0) + 1
     COUNTS.put(shard, "sent", index, value=number)
-    letter = Letter(target.stored_name, bytes(target.encode_arguments(args, kwargs)))
-    LETTERS.put(shard, index, number, value=letter)
+    message = Message(target.stored_name, bytes(target.encode_arguments(args, kwargs)))
+    OUTBOX.put(shard, index, number, value=message)
     shard.call.effects.append(shard.local(Courier).expect(index, number))
 
 
 @operation
-def deliver(shard: Shard, index: int, source: int, letters: list[tuple[int, Letter]]) -> None:
+def deliver(shard: Shard, index: int, source: int, messages: list[tuple[int, Message]]) -> None:
     courier = shard.local(Courier)
     with shard.lock(("deliver", source)):
         applied = COUNTS.get(shard, "applied", source) or 0
-        for number, (name, arguments) in letters:
+        for number, (name, arguments) in messages:
             if number <= applied:
                 shard.await_effects()
                 continue
             try:
                 POSTABLE[name].function(shard, *POSTABLE[name].decode_arguments(arguments))
             except MatrixError as refusal:
-                logger.info("%s refused a letter: %s", name, refusal.message)
+                logger.info("%s refused a message: %s", name, refusal.message)
             COUNTS.put(shard, "applied", source, value=number)
             shard.pause()
     shard.call.effects = [e for e in shard.call.effects if e not in courier.receipts]
 
 
+@operation
+def set_aside(shard: Shard, index: int, source: int, number: int, message: Message) -> None:
+    """Keep a message for diagnosis. It is never applied later, as that would be out of order."""
+    with shard.lock(("deliver", source)):
+        if number > (COUNTS.get(shard, "applied", source) or 0):
+            count = COUNTS.get(shard, "dead") or 0
+            DEAD_LETTERS.put(shard, count % DEAD_LETTERS_KEPT, value=message)
+            COUNTS.put(shard, "dead", value=count + 1)
+            COUNTS.put(shard, "applied", source, value=number)
+            logger.error("Shard %d cannot apply %s, and has set it aside", index, message.operation)
+
+
 class Courier:
-    """Carries a shard's letters, with one delivery under way to each target."""
+    """Carries a shard's messages, with one delivery under way to each target."""
 
     cluster: Cluster
 
@@ -76,7 +99,7 @@ class Courier:
     def resume(self, cluster: Cluster) -> None:
         """Take up what earlier owners left. Called before the shard runs any operation."""
         self.cluster = cluster
-        for key, _ in LETTERS.under(self._shard):
+        for key, _ in OUTBOX.under(self._shard):
             self.expect(*parts_of(key, int, int))
 
     def expect(self, target: int, number: int) -> asyncio.Future[None]:
@@ -90,29 +113,39 @@ class Courier:
         return receipt
 
     async def _carry(self, target: int) -> None:
-        waiting = self._waiting[target]
+        waiting, source = self._waiting[target], self._shard.index
+        failures = suspects = 0
         while waiting:
+            # After a failure, that delivery's messages go one at a time, to find the broken one.
+            count = 1 if suspects else MESSAGES_PER_DELIVERY
+            messages: list[tuple[int, Message]] = []
             try:
-                letters = await self._shard.run(lambda: self._read(target, waiting[0][0]))
-                await self.cluster.call(deliver, target, self._shard.index, letters)
+                messages = await self._shard.run(partial(self._read, target, waiting[0][0], count))
+                if failures < MOST_FAILURES:
+                    await self.cluster.call(deliver, target, source, messages)
+                else:
+                    await self.cluster.call(set_aside, target, source, *messages[0])
             except (Unavailable, MatrixError) as error:
-                logger.warning("Letters to shard %d are delayed: %s", target, error)
-                await asyncio.sleep(LAST_RETRY_S)
+                logger.warning("Messages to shard %d are delayed: %s", target, error)
+                if isinstance(error, MatrixError):
+                    failures, suspects = failures + bool(suspects), suspects or len(messages)
+                await asyncio.sleep(RETRY.longest_s)
                 continue
-            for _ in letters:
+            failures, suspects = 0, max(0, suspects - 1)
+            for _ in messages:
                 receipt = waiting.popleft()[1]
                 self.receipts.remove(receipt)
                 receipt.set_result(None)
-            self._shard.tasks.spawn(self._discard(target, [number for number, _ in letters]))
+            self._shard.tasks.spawn(self._discard(target, [number for number, _ in messages]))
         del self._waiting[target]
 
-    def _read(self, target: int, first: int) -> list[tuple[int, Letter]]:
-        rows = islice(LETTERS.under(self._shard, target, start=(first,)), LETTERS_PER_DELIVERY)
-        return [(int.from_bytes(number), letter) for number, letter in rows]
+    def _read(self, target: int, first: int, count: int) -> list[tuple[int, Message]]:
+        rows = islice(OUTBOX.under(self._shard, target, start=(first,)), count)
+        return [(int.from_bytes(number), message) for number, message in rows]
 
     async def _discard(self, target: int, numbers: list[int]) -> None:
         def delete() -> None:
             for number in numbers:
-                LETTERS.delete(self._shard, target, number)
+                OUTBOX.delete(self._shard, target, number)
 
         await self._shard.run(delete)

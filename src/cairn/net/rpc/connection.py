@@ -28,6 +28,8 @@ MAX_UNSENT_BYTES = 512 << 20
 FRAME_TARGET_BYTES = 1 << 20
 MAX_MESSAGE_BYTES = MAX_FRAME_BYTES // 2
 """A larger call or reply fails alone. Sent, it could end the connection and every call on it."""
+LONGEST_CALL_S = 3600.0
+"""The deadline of a call that names none, such as checking a room of millions of events."""
 PING_INTERVAL_S = 0.5
 PING_AFTER, SILENT_PINGS = 2, 6
 """Intervals without input after which a peer is pinged, and after which its connection is ended.
@@ -72,7 +74,9 @@ class Connection(asyncio.Protocol):
         self._is_hurrying = self._is_gathering = False
         self._flushed_at = 0.0
         self._gatherer = gatherer(self._loop)
-        self._calls: dict[int, asyncio.Future[Raw]] = {}
+        self._calls: dict[int, tuple[asyncio.Future[Raw], float]] = {}
+        """Each with its deadline, on the scale of `_watched_s`."""
+        self._watched_s = 0.0
         self._last_call = 0
         self._silent_pings = 0
         self._is_watching = False
@@ -83,8 +87,10 @@ class Connection(asyncio.Protocol):
         """Whether the peer has left a ping unanswered for a whole interval."""
         return self.is_open and self._silent_pings > PING_AFTER
 
-    def call(self, name: str, body: Raw, can_wait: bool = False) -> asyncio.Future[Raw]:
-        """The reply, or `Unavailable` if the peer goes away or silent first."""
+    def call(
+        self, name: str, body: Raw, can_wait: bool = False, patience_s: float = LONGEST_CALL_S
+    ) -> asyncio.Future[Raw]:
+        """The reply, or `Unavailable` if the peer goes away, falls silent or is too late."""
         reply: asyncio.Future[Raw] = self._loop.create_future()
         if not self.is_open:
             reply.set_exception(Unavailable("The connection is closed"))
@@ -94,7 +100,7 @@ class Connection(asyncio.Protocol):
             return reply
         self._last_call += 1
         number = -self._last_call if can_wait or name in UNHURRIED else self._last_call
-        self._calls[number] = reply
+        self._calls[number] = reply, self._watched_s + patience_s
         self._send(_CALL, number, name, body, number < 0)
         if not self._is_watching:
             self._is_watching, self._silent_pings = True, 0
@@ -148,7 +154,7 @@ class Connection(asyncio.Protocol):
             return
         self.is_open = False
         calls, self._calls = self._calls, {}
-        for reply in calls.values():
+        for reply, _ in calls.values():
             if not reply.done():
                 reply.set_exception(Unavailable("The connection was lost"))
         for callback in self.on_close:
@@ -189,7 +195,7 @@ class Connection(asyncio.Protocol):
                 self.refuse(number, error)
         elif kind == _PING:
             self._send(_PONG, 0, "", NOTHING)
-        elif (reply := self._calls.pop(number, None)) is not None and not reply.done():
+        elif (call := self._calls.pop(number, None)) and not (reply := call[0]).done():
             if kind == _REPLY:
                 reply.set_result(body)
             elif kind == _REFUSAL:
@@ -229,7 +235,14 @@ class Connection(asyncio.Protocol):
         if self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             self._loop.call_soon(self.close)
 
+    def _expire_calls(self) -> None:
+        self._watched_s += PING_INTERVAL_S
+        for number in [n for n, (_, due_s) in self._calls.items() if due_s < self._watched_s]:
+            if not (reply := self._calls.pop(number)[0]).done():
+                reply.set_exception(Unavailable("The call was not answered in time"))
+
     def _watch_peer(self) -> None:
+        self._expire_calls()
         if not self._calls:
             self._is_watching = False
         elif self._silent_pings >= SILENT_PINGS:
