@@ -6,7 +6,8 @@ from click.testing import CliRunner
 from cairn.cli.main import main
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.quantities import parse_seconds, parse_size
-from cairn.node.settings_file import load_settings
+from cairn.node.settings_checks import CHECKS
+from cairn.node.settings_file import known_sections, load_settings
 
 
 def load(tmp_path, content):
@@ -31,12 +32,42 @@ def test_usual_spellings_are_read(tmp_path):
         (b'[media]\nquota = "1,500MB"', "media.quota is wrong. Expected a size"),
         ("[media]\nquota =\u00a01".encode(), "line 2.*NO-BREAK SPACE"),
         ("[media]\nquota = “1GB”".encode(), "line 2.*LEFT DOUBLE QUOTATION MARK"),
+        (b'[registration]\nshared_secret = "none"', "'none' would be taken literally.*delete"),
+        (b'[registration]\nshared_secret = " Off "', "taken literally"),
+        (b'[registration]\nshared_secret = " "', "taken literally"),
+        (b'[registration]\nshared_secret = "s3cr3t-s3cr3t "', "Remove the space"),
+        (b'[federation]\nnotaries = ["none"]', "federation.notaries is wrong"),
+        (b'[federation]\ndelegate_to = "https://a.example"', "Give a host and port"),
+        (b'[federation]\nextra_ca = "absent.pem"', "Name a PEM file"),
+        (b'[client]\nbase_url = "a.example"', "such as https://"),
+        (b'[client]\nbase_url = "https://a.example/_matrix/client"', "such as https://"),
+        (b'[http]\ntls_host = "0.0.0.0:8448"', "with no port"),
+        (b'[http]\ntls_host = "every address"', "taken literally"),
+        (b"[media]\ncache_share = 10", "0.1 for 10%"),
+        (b"[media]\ncache_share = nan", "0.1 for 10%"),
+        (b"[media]\nmax_size = 50", "with its unit"),
+        (b'[failover]\ntimeout = "10ms"', "healthy workers lose"),
         ("[media]".encode("utf-16"), "not UTF-8"),
     ],
 )
 def test_a_doubtful_setting_is_refused_with_its_cause(tmp_path, content, message):
     with pytest.raises(SetupError, match=message):
         load(tmp_path, content)
+
+
+def test_values_with_a_meaning_pass(tmp_path):
+    overrides = [
+        "registration.shared_secret=nonesuch",
+        "http.tls_host=::",
+        "http.plain_host=lo.test",
+    ]
+    overrides += ["client.base_url=https://[::1]:8448/", "federation.delegate_to="]
+    assert load_settings(tmp_path / "cairn.toml", overrides)["http"]["tls_host"] == "::"
+
+
+def test_every_check_is_of_a_real_setting():
+    sections = known_sections().items()
+    assert set(CHECKS) <= {f"{name}.{key}" for name, s in sections for key in s.__struct_fields__}
 
 
 def test_history_is_not_dropped_for_want_of_a_unit():

@@ -11,7 +11,7 @@ from cairn.cluster.commit.log_service import RemoteLog, serve_log
 from cairn.cluster.deployment import certificates
 from cairn.cluster.deployment.home import Home
 from cairn.net.rpc.peers import Dialer, Server
-from cairn.node.etcd.program import find_etcd
+from cairn.node.etcd.binary import find_etcd
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, Change, Span, read_key
 from cairn.storage.logs.embedded import EmbeddedLog
@@ -48,7 +48,7 @@ def etcd_members(directory, count):
             "initial-cluster": ",".join(f"{each}={url}" for each, url in peers.items()),
         }
         flags = [f"--{key}={value}" for key, value in options.items()]
-        command = [find_etcd(), *flags, *REQUIRED_FLAGS, "--pre-vote", "--client-cert-auth"]
+        command = [find_etcd().path, *flags, *REQUIRED_FLAGS, "--pre-vote", "--client-cert-auth"]
         members[endpoint] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
     try:
         yield members, EtcdTls(issued.authority, issued.certificate, issued.key)

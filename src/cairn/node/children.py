@@ -13,6 +13,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO
 
+from cairn.storage.files import memory_file
+
 logger = logging.getLogger(__name__)
 
 POLL_S = 0.03
@@ -31,6 +33,8 @@ class Program:
     descriptors: Sequence[int] = ()
     environment: Mapping[str, str] = field(default_factory=dict)
     leads_group: bool = False
+    inherits: bool = True
+    """Whether it gets this process's environment too."""
 
 
 def python_module(name: str) -> list[str]:
@@ -55,16 +59,14 @@ class Child:
     def launch(self) -> asyncio.Task[int]:
         """Start the program now. The task ends with its exit code."""
         program = self.program
-        with open(os.memfd_create("input"), "w+b") as source:
-            source.write(program.input)
-            source.seek(0)
+        with memory_file(program.input) as source:
             self._process = process = subprocess.Popen(
                 [sys.executable, "-I", "-S", _TETHER, str(os.getpid()), *program.command],
                 stdin=source,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.PIPE,
                 pass_fds=program.descriptors,
-                env={**os.environ, **program.environment},
+                env={**(os.environ if program.inherits else {}), **program.environment},
                 process_group=0 if program.leads_group else None,
             )
         _read_lines(process.stdout, self._note_serving)

@@ -63,6 +63,7 @@ class NodeDirectory:
         self.run = RunDirectory(self.path)
         self.log = self.path / "log"
         self.etcd = self.log / "etcd"
+        self.etcd_release = self.log / "etcd-release"
         self.engines = self.path / "engines"
         self.vault = self.path / "vault"
         self.process_logs = self.path / "process-logs"

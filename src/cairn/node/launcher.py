@@ -79,9 +79,12 @@ class Launcher:
         self._due: dict[str, float] = {}
         self._tasks = Tasks()
         self._is_stopping = asyncio.Event()
-        self._has_refused_data = False
+        self._failed: set[str] | None = set()
+        """The nodes that have ended with an error. None once the cluster has been ready."""
+        self._failure = ""
 
-    async def run(self, alongside: Coroutine[Any, Any, None]) -> None:
+    async def run(self, starting: Coroutine[Any, Any, None]) -> None:
+        """`starting` returns once the cluster is ready."""
         loop = asyncio.get_running_loop()
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
             loop.add_signal_handler(number, self._is_stopping.set)
@@ -92,12 +95,24 @@ class Launcher:
             door.setblocking(False)
             self._tasks.repeat(lambda: self._lend(door), 0)
             self._tasks.repeat(self._start_nodes, TEND_INTERVAL_S)
-            self._tasks.spawn(alongside)
+            self._tasks.spawn(self._await_start(starting))
             await self._is_stopping.wait()
             self._tasks.cancel()
         await asyncio.gather(*[n.stop(STOP_PATIENCE_S, STOP_AT_ONCE) for n in self._nodes.values()])
-        if self._has_refused_data:
-            raise SetupError("This release cannot read the data, and has left it as it was.")
+        if self._failure:
+            raise SetupError(self._failure)
+
+    async def _await_start(self, starting: Coroutine[Any, Any, None]) -> None:
+        try:
+            await starting
+        except Exception as error:
+            self._give_up(f"The cluster could not start: {error!r}")
+            raise
+        self._failed = None
+
+    def _give_up(self, reason: str) -> None:
+        self._failure = self._failure or reason
+        self._is_stopping.set()
 
     async def _lend(self, door: socket.socket) -> None:
         line, _ = await asyncio.get_running_loop().sock_accept(door)
@@ -127,11 +142,18 @@ class Launcher:
     async def _run_node(self, name: str) -> None:
         command = [*python_module("cairn.node.start"), str(self._home.path), name]
         child = self._nodes[name] = Child(Program(name, command, leads_group=True), _echo)
-        code = await child.launch()
+        try:
+            code = await child.launch()
+        except Exception as error:
+            logger.warning("%s could not be started: %r", name, error)
+            code = 1
         logger.warning("%s ended with code %d", name, code)
         if code == os.EX_DATAERR:
-            self._has_refused_data = True
-            self._is_stopping.set()
+            self._give_up("This release cannot read the data, and has left it as it was.")
+        elif code > 0 and self._failed is not None:
+            self._failed.add(name)
+            if self._failed >= {node.name for node in self._home.read_charter().roster.nodes}:
+                self._give_up("No node could start. The reason is above.")
 
 
 def _echo(_node: str, line: bytes) -> None:

@@ -17,6 +17,7 @@ from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.settings import Section, Settings
 from cairn.node.modules import import_everything
 from cairn.node.settings import TlsSettings
+from cairn.node.settings_checks import find_mistake
 
 Tables = dict[str, dict[str, Any]]
 
@@ -138,7 +139,7 @@ def _essence(kind: inspect.Type) -> inspect.Type:
 
 def _check(settings: Settings, section: type[Section]) -> None:
     try:
-        settings.of(section)
+        values = msgspec.structs.asdict(settings.of(section))
     except msgspec.ValidationError as error:
         if not (match := _LOCATION.fullmatch(str(error))):
             raise SetupError(f"The settings under [{section.table}] are wrong: {error}.") from error
@@ -149,6 +150,9 @@ def _check(settings: Settings, section: type[Section]) -> None:
         elif isinstance(kind, inspect.BoolType):
             reason = "Write true or false"
         raise SetupError(f"The setting {section.table}.{key} is wrong. {reason}.") from error
+    for key in settings.tables.get(section.table, {}):
+        if fix := find_mistake(f"{section.table}.{key}", values[key]):
+            raise SetupError(f"The setting {section.table}.{key} is wrong. {fix}.")
 
 
 def _check_tls(tls: TlsSettings) -> None:

@@ -19,8 +19,8 @@ from cairn.cluster.deployment.home import Charter, Home, SetupError
 from cairn.cluster.deployment.roster import NodeEntry
 from cairn.cluster.ownership.directory import BUDGET_KEY
 from cairn.cluster.settings import Settings
-from cairn.node.directories import RunDirectory
-from cairn.node.etcd.binary import find_etcd
+from cairn.node.directories import NodeDirectory, RunDirectory
+from cairn.node.etcd.binary import find_etcd, stored_obstacle
 from cairn.node.founding import MAX_STORAGE_NODES, Founding, found, parse_budget
 from cairn.node.launcher import Launcher
 from cairn.node.ports import check_ports, local_node, open_lanes
@@ -85,7 +85,7 @@ def command(
         )
         charter = found(home, founding, {})
     if charter.has_etcd:
-        find_etcd()
+        _check_etcd(home, charter)
     counts = worker_counts(charter, charter.roster.nodes[0], settings.of(ProcessSettings))
     lanes = open_lanes(*ports, counts.fronts)
     RunDirectory(home.path).claim()
@@ -96,6 +96,13 @@ def command(
 
     click.echo(f"Starting {charter.server_name} from {home.path}")
     uvloop.run(run())
+
+
+def _check_etcd(home: Home, charter: Charter) -> None:
+    release = find_etcd().release
+    for node in charter.roster.storage():
+        if obstacle := stored_obstacle(NodeDirectory(home, node.name), release):
+            raise SetupError(obstacle)
 
 
 def _local_nodes(count: int) -> list[NodeEntry]:

@@ -5,7 +5,6 @@ own when it starts, so there is nothing to renew, and the dates are wide enough 
 """
 
 import ipaddress
-import os
 import ssl
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -16,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from cairn.cluster.deployment.home import Home, write_whole
+from cairn.storage.files import memory_file
 
 MEMBER_NAME = "member.cairn.invalid"
 """A name in every member's certificate."""
@@ -40,8 +40,7 @@ class Credentials:
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_verify_locations(cadata=self.authority.decode())
         # `ssl` loads keys only from files, so give it one that is not on any disk.
-        with open(os.memfd_create("credentials"), "wb", buffering=0) as file:
-            file.write(self.certificate + self.key)
+        with memory_file(self.certificate + self.key) as file:
             context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
         return context
 

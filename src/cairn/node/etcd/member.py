@@ -93,13 +93,15 @@ class Member:
 
     async def standing(self) -> Standing:
         has_leader = leads = False
+        release = ""
         if self._process.is_running:
             with contextlib.suppress(Unavailable):
                 status = await self._control.status()
                 # A learner never stands for election, so it never notices that its leader is gone.
                 has_leader = bool(status.leader) and not status.isLearner
                 leads = is_leader(status) and self.is_voting
-        return Standing(self._phase, has_leader, leads, self._access.charter.roster)
+                release = status.version
+        return Standing(self._phase, has_leader, leads, self._access.charter.roster, release)
 
     async def testimony(self) -> Testimony:
         copy = await self._process.read_copy()
@@ -153,6 +155,7 @@ class Member:
         nodes = self._access.charter.roster.storage()
         if any(each.has_leader for each in standings.values()):
             self._leader_seen_at = time.monotonic()
+            await self._process.choose_program([each.release for each in standings.values()])
             await self._join(self._leader_among(standings))
             return
         voting = sum(each.phase is Phase.VOTING for each in standings.values())
@@ -211,6 +214,7 @@ class Member:
         plan, witnesses = await self._deliberate(standings)
         if not _has_part(plan, self._entry.name):
             raise Unavailable("waiting for others to start the log")
+        await self._process.choose_program(None)
         patience_s, began = self._patience_s, time.monotonic()
         call, seconds = self._dialer.call, patience_s + ENDORSEMENT_MARGIN_S
         votes = await ask_each(witnesses, lambda at: call(at, calls.endorse, plan, seconds))
@@ -239,7 +243,8 @@ class Member:
     async def _keep_small(self) -> None:
         if self.is_voting:
             await asyncio.to_thread(purge_released_files, self._process.data)
-            await shrink_database(self._control, allowances(self._access.charter).log)
+            allowance_bytes = allowances(self._access.charter).log
+            await shrink_database(self._control, allowance_bytes, self._process.kill)
 
     async def _yield_lead_if_slow(self) -> None:
         """Every commit crosses the leader's link, and its heartbeats prevent an election.

@@ -3,17 +3,25 @@
 import asyncio
 import contextlib
 import logging
+import re
 import shutil
 import signal
 import time
-from collections.abc import Awaitable, Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.deployment.roster import ROSTER_KEY
 from cairn.node.children import Child
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd import wal
-from cairn.node.etcd.binary import find_etcd
+from cairn.node.etcd.binary import (
+    Release,
+    find_etcd,
+    note_release,
+    stored_obstacle,
+    succession_obstacle,
+)
 from cairn.node.etcd.control import Control
 from cairn.node.etcd.program import etcd_program
 from cairn.node.etcd.recovery import LogCopy
@@ -26,13 +34,15 @@ POLL_S = 0.05
 START_PATIENCE_S = 300.0
 RESIGN_PATIENCE_S = 2.0
 FAILED_STARTS_OF_A_DAMAGED_COPY = 2
+MAX_REASON_BYTES = 400
+_FATAL = re.compile(rb'^(panic:|flag provided)|"level":"(fatal|panic)"')
 
 
 class EtcdProcess:
     def __init__(
         self, access: Access, directory: NodeDirectory, on_line: Callable[[str, bytes], None]
     ) -> None:
-        find_etcd()
+        self._etcd = find_etcd()
         self.data = directory.etcd
         self._access = access
         self._directory = directory
@@ -42,10 +52,30 @@ class EtcdProcess:
         self._reading = asyncio.Lock()
         self._copy: tuple[object, LogCopy | None] = (None, None)
         self._failed_starts = 0
+        self._last_words = ""
 
     @property
     def is_running(self) -> bool:
         return self._life is not None and not self._life.done()
+
+    async def choose_program(self, peers: Iterable[str] | None) -> None:
+        """Call before anything is changed, as the program may have been replaced since it last ran.
+
+        `peers` are the releases of the members to be joined, or None for a start from the disk.
+        """
+        try:
+            etcd = await asyncio.to_thread(find_etcd)
+        except SetupError as error:
+            raise Unavailable(str(error)) from error
+        if peers is None:
+            obstacle = stored_obstacle(self._directory, etcd.release)
+        else:
+            # A cluster behaves as its oldest member does.
+            oldest = min(filter(None, map(Release.parse, peers)), default=etcd.release)
+            obstacle = succession_obstacle(oldest, etcd.release)
+        if obstacle:
+            raise Unavailable(obstacle)
+        self._etcd = etcd
 
     def has_files(self) -> bool:
         return bool(wal.files(self.data))
@@ -105,7 +135,7 @@ class EtcdProcess:
             await asyncio.sleep(POLL_S)
         code = self._life.result() if self._life and self._life.done() else None
         self._failed_starts += code is not None and code > 0
-        raise Unavailable(f"etcd did not start (exit code {code}); see the node's process log")
+        raise Unavailable(f"etcd did not start (exit code {code}): {self._last_words}")
 
     async def outlasts(self, seconds: float | None) -> bool:
         if self._life is not None:
@@ -135,7 +165,13 @@ class EtcdProcess:
 
     async def _start(self, peers: Mapping[str, str], *flags: str) -> None:
         await self.kill()
-        self._child = Child(
-            etcd_program(self._access, self._directory, peers, *flags), self._on_line
-        )
+        await asyncio.to_thread(note_release, self._directory, self._etcd.release)
+        program = etcd_program(self._etcd, self._access, self._directory, peers, *flags)
+        self._child = Child(program, self._take_line)
+        self._last_words = "see the node's process log"
         self._life = self._child.launch()
+
+    def _take_line(self, name: str, line: bytes) -> None:
+        if _FATAL.search(line):
+            self._last_words = line[:MAX_REASON_BYTES].decode(errors="replace")
+        self._on_line(name, line)

@@ -7,15 +7,25 @@ from cairn.cluster.deployment.allowances import allowances, snapshot_entries
 from cairn.cluster.deployment.home import write_whole
 from cairn.node.children import Program
 from cairn.node.directories import NodeDirectory
-from cairn.node.etcd.binary import find_etcd
+from cairn.node.etcd.binary import Etcd, etcd_environment
 from cairn.node.ports import bind_address
 from cairn.storage.logs.etcd import REQUIRED_FLAGS
 
 QUOTA_FACTOR = 2
+# Membership is shown by the certificate alone, as source addresses may be translated on the way.
+_OPTIONS_BY_MINOR_VERSION = {
+    4: {
+        "experimental-peer-skip-client-san-verification": "true",
+        "experimental-backend-bbolt-freelist-type": "map",
+        "enable-v2": "false",
+    },
+    5: {"experimental-peer-skip-client-san-verification": "true"},
+    6: {"peer-skip-client-san-verification": "true"},
+}
 
 
 def etcd_program(
-    access: Access, directory: NodeDirectory, peers: Mapping[str, str], *flags: str
+    etcd: Etcd, access: Access, directory: NodeDirectory, peers: Mapping[str, str], *flags: str
 ) -> Program:
     """`peers` gives members' names and peer addresses. It matters only on an empty directory."""
     node, charter = access.entry(), access.charter
@@ -35,22 +45,21 @@ def etcd_program(
         "snapshot-count": snapshot_entries(charter),
         # The write-ahead log makes commits durable. Each flush of the database holds them all up.
         "backend-batch-interval": "500ms",
-        "experimental-backend-bbolt-freelist-type": "map",
         "max-wals": 0,  # See `upkeep.purge_released_files`.
         "max-snapshots": 2,
-        "enable-v2": "false",
         "enable-grpc-gateway": "false",
         "logger": "zap",
         "log-level": "warn",
         **_tls_options(access, directory),
+        **_OPTIONS_BY_MINOR_VERSION[etcd.release.minor],
     }
     arguments = [f"--{name}={value}" for name, value in options.items()]
-    command = [find_etcd(), *arguments, *REQUIRED_FLAGS, *flags]
-    return Program("etcd", command, environment={"GOMAXPROCS": "4"})
+    command = [etcd.path, *arguments, *REQUIRED_FLAGS, *flags]
+    return Program("etcd", command, environment=etcd_environment(), inherits=False)
 
 
 def _quota_bytes(access: Access, directory: NodeDirectory) -> int:
-    """Not what bounds the log: etcd 3.4 exempts nested transactions. Writers hold back instead."""
+    """Not what bounds the log, as most releases exempt nested transactions. Writers hold back."""
     database = directory.etcd / "member" / "snap" / "db"
     size = database.stat().st_size if database.exists() else 0
     return QUOTA_FACTOR * max(allowances(access.charter).log, size)
@@ -58,8 +67,7 @@ def _quota_bytes(access: Access, directory: NodeDirectory) -> int:
 
 def _tls_options(access: Access, directory: NodeDirectory) -> dict[str, object]:
     own = access.credentials
-    # Membership is shown by the certificate. Source addresses may be translated on the way.
-    options: dict[str, object] = {"experimental-peer-skip-client-san-verification": "true"}
+    options: dict[str, object] = {}
     files = {"trusted-ca-file": own.authority, "cert-file": own.certificate, "key-file": own.key}
     for name, content in files.items():
         path = directory.run.path / f"etcd-{name}.pem"

@@ -30,6 +30,8 @@ class Standing(msgspec.Struct, frozen=True):
     has_leader: bool
     is_leader: bool
     roster: Roster
+    release: str = ""
+    """The version of its etcd, if that is running."""
 
 
 class Admission(msgspec.Struct, frozen=True):

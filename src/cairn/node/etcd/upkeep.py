@@ -3,8 +3,10 @@
 import fcntl
 import logging
 import random
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+from cairn.cluster.deployment.roster import ROSTER_KEY
 from cairn.node.etcd import wal
 from cairn.node.etcd.control import Control
 
@@ -12,16 +14,27 @@ logger = logging.getLogger(__name__)
 
 DEFRAGMENT_CHANCE = 0.2
 """Members grow in step, and each stalls while it shrinks. So they draw lots in each round."""
+ENTRIES_KEPT_FOR_FOLLOWERS = 5000
+"""etcd sends a snapshot only to a member that is further behind than this. One that arrives during
+a defragmentation can corrupt the member, in releases before 3.4.38, 3.5.23 and 3.6.5."""
 
 
-async def shrink_database(control: Control, allowance_bytes: int) -> None:
+async def shrink_database(
+    control: Control, allowance_bytes: int, rejoin: Callable[[], Awaitable[None]]
+) -> None:
     """Free pages are used again, so a rewrite pays only after a burst has passed."""
     status = await control.status()
     is_wasteful = status.dbSize > max(allowance_bytes // 4, 3 * status.dbSizeInUse)
     is_too_large = status.dbSize > max(allowance_bytes, 1.3 * status.dbSizeInUse)
     if (is_wasteful or is_too_large) and random.random() < DEFRAGMENT_CHANCE:
         logger.info("Shrinking the log from %d bytes to %d", status.dbSize, status.dbSizeInUse)
-        await control.defragment()
+        await control.read(ROSTER_KEY)  # Succeeds only on a member that is up to date.
+        try:
+            await control.defragment()
+        finally:
+            if (await control.status()).raftIndex >= status.raftIndex + ENTRIES_KEPT_FOR_FOLLOWERS:
+                logger.warning("The log moved far on while it shrank. Copying it afresh.")
+                await rejoin()
 
 
 def purge_released_files(data: Path) -> None:

@@ -93,7 +93,7 @@ class EtcdLog:
         self._quota_bytes = quota_bytes
         self._members: dict[str, _Member] = {}
         self._current = endpoints()[0]
-        self._term = 0
+        self._term = self._revision = 0
         self._used_bytes = 0
         self._is_led_here = False
         self._calls: set[_Call] = set()
@@ -122,7 +122,13 @@ class EtcdLog:
 
     async def _read_together(self, spans: list[Span]) -> Any:
         self._reading = None
-        return (await self._transact(read_request(spans))).responses
+        known = self._revision
+        reply = await self._transact(read_request(spans))
+        # Before 3.4.42, 3.5.28 and 3.6.9, a leader that was paused can answer from its past.
+        if reply.header.revision < known:
+            self._check_at = 0.0
+            raise Unavailable("etcd gave an answer that is older than an earlier one")
+        return reply.responses
 
     def is_crowded(self) -> bool:
         return self._used_bytes > self._quota_bytes // 2
@@ -149,6 +155,7 @@ class EtcdLog:
             failure = error
         else:
             self._term = max(self._term, reply.header.raft_term)
+            self._revision = max(self._revision, reply.header.revision)
             return reply
         finally:
             self._calls.discard(call)
