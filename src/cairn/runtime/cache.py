@@ -139,7 +139,10 @@ class Cache(Generic[K, V]):
             victim.pop(oldest[0])
 
 
-def fixed_cache(memory_class: MemoryClass, entry_bytes: int) -> "LRU[Any, Any]":
+FixedCache = LRU
+
+
+def fixed_cache(memory_class: MemoryClass, entry_bytes: int) -> "FixedCache[Any, Any]":
     """For a hot path, where no key and value together can exceed `entry_bytes`.
 
     Neither a look-up nor a put runs any Python. It has its class to itself.

@@ -11,20 +11,21 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import msgspec
-from lru import LRU
 
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, key_of_texts, parts_of
 from cairn.federation.inbound.backlog import Backlog, Hole, Waiter
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 SMALL_TRAY_BYTES, SMALLEST_QUOTA, LARGEST_QUOTA = 128 << 10, 4 << 20, 256 << 20
 QUOTAS_PER_SHARD = 4
 MAX_LINKS = 500_000
 """From a room's waiters to what they lack. Each takes about 600 bytes of memory."""
-MAX_REFUSED = 1000
-MAX_AT_HAND, MAX_AT_HAND_BYTES = 1024, 4096
+REFUSED = MemoryClass("refused events", 8 * MIB)
+AT_HAND = MemoryClass("events in inboxes", 16 * MIB)
 """In a busy room most events wait here for a moment, behind some parent that is being fetched."""
 HEARD_EVERY_S = 30.0
 
@@ -61,11 +62,11 @@ class Inbox:
     def __init__(self, shard: Shard) -> None:
         self.backlogs: dict[str, Backlog] = {}
         """There is one for just as long as the room has a tray."""
-        self.refused: LRU[str, bool] = LRU(MAX_REFUSED)
+        self.refused: Cache[str, bool] = Cache(REFUSED)
         """Events that left the inbox without being stored. Fetching them again is no use."""
         self.has_news = asyncio.Event()
         self._news = News()
-        self._at_hand: LRU[tuple[str, str, int, str], tuple[Event, bytes]] = LRU(MAX_AT_HAND)
+        self._at_hand: Cache[tuple[str, str, int, str], tuple[Event, bytes]] = Cache(AT_HAND)
         """Each with its key."""
         self._shard = shard
         self._trays: dict[str, dict[str, _Tray]] = {}
@@ -106,8 +107,7 @@ class Inbox:
         if EVENTS.table.get(self._shard, key) is None:
             EVENTS.table.put(self._shard, key, msgspec.msgpack.encode(event))
             self._resize(event.room_id, origin, len(event.json))
-            if len(event.json) <= MAX_AT_HAND_BYTES:
-                self._at_hand[place] = event, key
+            self._at_hand.put(place, (event, key), 1200 + 2 * len(event.json))
 
     def ask_to_sort(self, room_id: str) -> None:
         if room_id in self._trays:
@@ -123,7 +123,7 @@ class Inbox:
 
     def delete(self, room_id: str, origin: str, depth: int, event_id: str) -> None:
         place = room_id, origin, depth, event_id
-        held = self._at_hand.pop(place) if place in self._at_hand else None
+        held = self._at_hand.pop(place)
         if (event := held[0] if held else self.get(*place)) is not None:
             EVENTS.table.delete(self._shard, held[1] if held else _key(*place))
             self._resize(room_id, origin, -len(event.json))

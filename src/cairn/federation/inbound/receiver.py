@@ -7,7 +7,6 @@ fails the whole request, which the sender repeats; it would never repeat a per-e
 import asyncio
 import logging
 import os
-import time
 from collections import defaultdict
 from collections.abc import Coroutine, Sized
 from contextlib import suppress
@@ -15,7 +14,6 @@ from operator import attrgetter
 from typing import Any, NamedTuple
 
 import orjson
-from lru import LRU
 from msgspec import Raw
 
 from cairn.accounts.memberships import PENDING, membership_in, record_remote
@@ -43,15 +41,19 @@ from cairn.protocol.names import MEMBER
 from cairn.protocol.parsing import UnverifiedEvent, claimed_event_id, parse_pdu
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.client.receipts import ByRoom
+from cairn.runtime.cache import Cache
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.memory import MIB, MemoryClass
 
 logger = logging.getLogger(__name__)
 
-MAX_CACHED_ROOMS = 100_000
+VERSIONS = MemoryClass("versions of rooms", 24 * MIB)
+PRESSING = MemoryClass("pressing origins", MIB)
 KEY_PATIENCE_S = 3.0
 """After this an event waits for its keys in the inbox, and no longer holds up its neighbours."""
 MAX_LOOSE_HANDLERS = 2000
 MAX_ESCORT_BYTES = 32 << 10
-MANY_EVENTS, PRESSING_S, MAX_PRESSING_ORIGINS = 16, 0.25, 1000
+MANY_EVENTS, PRESSING_S = 16, 0.25
 """A server that sends so many again so soon has more waiting, which each reply's delay holds up."""
 _BY_DEPTH = attrgetter("depth")
 
@@ -87,8 +89,8 @@ class Receiver:
     def __init__(self, front: Front) -> None:
         self._front = front
         self._cluster = front.cluster
-        self._versions: LRU[str, RoomVersion] = LRU(MAX_CACHED_ROOMS)
-        self._pressing_until: LRU[str, float] = LRU(MAX_PRESSING_ORIGINS)
+        self._versions: Cache[str, RoomVersion] = Cache(VERSIONS, lambda key, _: 50 + len(key))
+        self._pressing_until: Cache[str, float] = Cache(PRESSING)
         self._loose_handlers = 0
         self._finishing: set[str] = set()
 
@@ -207,12 +209,12 @@ class Receiver:
         for each in parsed:
             shares[self._cluster.shard_of(each[0].room_id)].pdus.append(each)
         is_large = len(parsed) >= MANY_EVENTS
-        is_pressing = is_large and time.monotonic() < self._pressing_until.get(origin, 0.0)
+        is_pressing = is_large and monotonic_s() < self._pressing_until.get(origin, 0.0)
         delivery = _Delivery(origin, verifier, results, ahead, is_pressing)
         smallest_first = sorted(shares, key=lambda index: len(shares[index].pdus))
         await _all([self._store(index, shares[index], delivery) for index in smallest_first])
         if is_large:
-            self._pressing_until[origin] = time.monotonic() + PRESSING_S
+            self._pressing_until[origin] = monotonic_s() + PRESSING_S
         return results
 
     async def _verify(self, pdus: list[_Parsed], delivery: _Delivery) -> list[Event]:

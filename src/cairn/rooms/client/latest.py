@@ -4,16 +4,17 @@ from collections.abc import Iterator
 from typing import Generic, TypeVar
 
 import msgspec
-from lru import LRU
 
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Retention, Table
 from cairn.rooms.client.updates import ROOM, DeviceChange, Receipt
 from cairn.rooms.room import Room
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 T = TypeVar("T", Receipt, DeviceChange)
 
-MAX_MARKS = 8192
+MARKS = MemoryClass("newest positions of rooms", 16 * MIB)
 
 _ROW, _INDEX = b"\0", b"\1"
 _encode = msgspec.msgpack.Encoder().encode
@@ -21,7 +22,7 @@ _encode = msgspec.msgpack.Encoder().encode
 
 class _Marks:
     def __init__(self, shard: Shard) -> None:
-        self.newest: LRU[bytes, int] = LRU(MAX_MARKS)
+        self.newest: Cache[bytes, int] = Cache(MARKS, lambda key, _: 70 + len(key))
         """By table and room, a position past which there is no row. A quiet room needs no scan."""
 
 

@@ -4,11 +4,12 @@ import operator
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import lru_cache
 from typing import Any
 
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.rooms.client.default_rules import KINDS, RuleSet, default_rules
+from cairn.runtime.cache import cached
+from cairn.runtime.memory import MIB, MemoryClass
 
 SILENT, NOTIFY, HIGHLIGHT = 0, 1, 2
 Actions = list[str | JsonObject]
@@ -56,7 +57,12 @@ class Rules:
         return []
 
 
-@lru_cache(maxsize=4096)
+def _compiled_bytes(arguments: tuple[str, bytes], _: Rules) -> int:
+    """The predefined rules take 21 KiB, and each stretch of a pattern is compiled by itself."""
+    return 22_000 + 8 * len(arguments[1]) + 400 * arguments[1].count(b"*")
+
+
+@cached(MemoryClass("push rules", 64 * MIB), _compiled_bytes)
 def rules_of(user_id: str, stored: bytes) -> Rules:
     """`stored` is the user's `m.push_rules`, or empty if they have changed nothing."""
     return Rules(rule_set(user_id, stored))

@@ -17,8 +17,6 @@ the resolution is the union of the steps. That holds for resolution 2 and 2.1.
 
 from collections.abc import Iterable
 
-from lru import LRU
-
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.names import CREATE_KEY, JOIN_RULES_KEY, POWER_LEVELS_KEY, StateKey
 from cairn.protocol.versions import Resolution, RoomVersion
@@ -26,6 +24,8 @@ from cairn.rooms.model import StateVersion
 from cairn.rooms.store.auth_graph import AuthGraph
 from cairn.rooms.store.cache import new_owner
 from cairn.rooms.store.history import LAST_TRUNK_VERSION, StateHistory
+from cairn.runtime.cache import FixedCache, fixed_cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 MAX_STEPS = 4096
 """A state that is further behind goes to a resolver."""
@@ -35,8 +35,11 @@ Lag = tuple[StateVersion, int]
 """A trunk version, and a bit for each later step that the state has too. The lowest bit is 0."""
 
 _UNRECOGNISED: Lag = (-1, 0)
-_lags: "LRU[int, Lag]" = LRU(15_000)
-_names: "LRU[tuple[int, Lag], StateVersion]" = LRU(3000)
+_LAG_BYTES = 200 + MAX_STEPS // 7
+_lags: "FixedCache[int, Lag]" = fixed_cache(MemoryClass("lags", 12 * MIB), _LAG_BYTES)
+_names: "FixedCache[tuple[int, Lag], StateVersion]" = fixed_cache(
+    MemoryClass("names of lags", 3 * MIB), _LAG_BYTES
+)
 
 
 def has_step(lag: Lag, version: StateVersion) -> bool:

@@ -12,9 +12,12 @@ from dataclasses import dataclass, field, replace
 from cairn.accounts.sessions import SESSIONS, Sessions, note_seen
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.accounts.tokens import hash_token, user_named_in
 
-MAX_USERS = 100_000
+KNOWN = MemoryClass("access tokens", 192 * MIB)
+USER_BYTES, SESSION_BYTES = 1000, 700
+"""With the longest user and device IDs."""
 SEEN_INTERVAL_S = 3600.0
 
 
@@ -69,7 +72,7 @@ class Authenticator:
             await self._feed.follow([user_id])
             # Not `known`: a lease that has just lapsed says nothing against the token.
             session = self._sessions.get(hash_token(token))
-            if len(self._users) > MAX_USERS:
+            while self._weight() > KNOWN.limit_bytes:
                 self._drop(next(iter(self._users)))
             if session is not None:
                 return session
@@ -102,6 +105,10 @@ class Authenticator:
             requester = Requester(user_id, device_id, user.is_admin)
             expires_s = expires_ms / 1000 or math.inf
             self._sessions[token_hash] = Session(requester, seen_ms / 1000, expires_s, token_hash)
+
+    def _weight(self) -> int:
+        KNOWN.used_bytes = USER_BYTES * len(self._users) + SESSION_BYTES * len(self._sessions)
+        return KNOWN.used_bytes
 
     def _drop(self, user_id: str) -> None:
         self._feed.drop(user_id)

@@ -1,17 +1,17 @@
 """Rate limits. Each front counts for itself, so that checking one costs no call."""
 
 import math
-import time
 from dataclasses import dataclass
 from typing import ClassVar
-
-from lru import LRU
 
 from cairn.cluster.front import Front
 from cairn.cluster.settings import Section
 from cairn.protocol.errors import retry_later
+from cairn.runtime.cache import Cache
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.memory import MIB, MemoryClass
 
-MAX_TRACKED = 100_000
+CALLERS = MemoryClass("rate limits", 32 * MIB)
 
 
 class LimitSettings(Section, frozen=True):
@@ -44,13 +44,15 @@ LOOKUP = Rate(10, 100)
 class Limiter:
     def __init__(self, front: Front) -> None:
         self._is_on = front.settings.of(LimitSettings).rate
-        self._rested_at: LRU[tuple[Rate, str], float] = LRU(MAX_TRACKED)
+        self._rested_at: Cache[tuple[Rate, str], float] = Cache(
+            CALLERS, lambda key, _: 130 + len(key[1])
+        )
         """When each caller's whole burst will be available again."""
 
     def spend(self, rate: Rate, caller: str) -> None:
         if not self._is_on:
             return
-        now = time.monotonic()
+        now = monotonic_s()
         rested_at = max(now, self._rested_at.get((rate, caller), now)) + 1 / rate.per_second
         wait_s = rested_at - now - rate.burst / rate.per_second
         if wait_s > 1e-6:

@@ -9,7 +9,6 @@ from weakref import WeakValueDictionary
 
 import msgspec
 import orjson
-from lru import LRU
 
 from cairn.cluster.front import Front
 from cairn.cluster.shard.shard import now_ms
@@ -23,6 +22,8 @@ from cairn.rooms.answers import compacted_answer
 from cairn.rooms.model import StateVersion, Unknown
 from cairn.rooms.remote import reading
 from cairn.rooms.remote.reading import PAGE_EVENTS, Body, Reading
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 from cairn.runtime.shared_work import SharedWork
 from cairn.services.federation.read_line import ReadLine
 
@@ -30,8 +31,9 @@ T = TypeVar("T")
 
 READS_PER_ORIGIN = 3
 HEAD_START_S = 1.0
-CACHED_PAGES = 32
-CACHED_SIGNED_EVENTS, MAX_CACHED_EVENT_BYTES = 2048, 2048
+LAST_SHARDS = MemoryClass("shards last asked about", 3 * MIB)
+PAGES = MemoryClass("pages of state", 16 * MIB)
+SIGNED = MemoryClass("signed state events", 6 * MIB)
 SLICE_EVENTS = 100
 MAX_STARTS = 100
 
@@ -65,10 +67,10 @@ class History:
         self._origins: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
         self._shards = [ReadLine() for _ in range(front.cluster.shard_count)]
         """Live events reach a shard without queueing here, so they outrank history."""
-        self._last_shard: LRU[str, int] = LRU(10_000)
+        self._last_shard: Cache[str, int] = Cache(LAST_SHARDS, lambda name, _: 50 + len(name))
         self._page_reads = SharedWork[_Page]()
-        self._pages: LRU[_Key, _Page] = LRU(CACHED_PAGES)
-        self._signed: LRU[tuple[SigningKey, str, bytes], bytes] = LRU(CACHED_SIGNED_EVENTS)
+        self._pages: Cache[_Key, _Page] = Cache(PAGES)
+        self._signed: Cache[tuple[SigningKey, str, bytes], bytes] = Cache(SIGNED)
 
     async def event(self, origin: str, event_id: str) -> JsonObject:
         """The request names no room, so "not found" takes the word of every shard."""
@@ -269,8 +271,7 @@ class History:
         key = (self._signer.key, version.identifier, json)
         if (signed := self._signed.get(key)) is None:
             signed = self._signer.pdu(load_event(json, event_id, version), version)
-            if len(json) <= MAX_CACHED_EVENT_BYTES:
-                self._signed[key] = signed
+            self._signed.put(key, signed, 130 + len(json) + len(signed))
         return signed
 
     async def _listed(self, name: str, found: Reading) -> JsonObject:

@@ -5,7 +5,6 @@ import contextlib
 import time
 
 import aiohttp
-from lru import LRU
 from yarl import URL
 
 from cairn.accounts.media.files import ORIGINAL, File
@@ -14,6 +13,8 @@ from cairn.federation.errors import Unreachable
 from cairn.federation.outside import web
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, invalid_param, retry_later
+from cairn.runtime.cache import Cache, deep_size
+from cairn.runtime.memory import MIB, MemoryClass
 from cairn.runtime.shared_work import SharedWork
 from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.accounts.threads import Threads
@@ -25,7 +26,7 @@ from cairn.services.media.transfer import once, store
 MAX_URL_LENGTH = 2048
 MAX_PAGE_BYTES, MAX_IMAGE_BYTES = 512 << 10, 5 << 20
 MAX_FETCHES = 16
-MAX_REMEMBERED = 1024
+PREVIEWS = MemoryClass("previews of links", 4 * MIB)
 LIFETIME_S = 3600.0
 PATIENCE_S = 15.0
 PREVIEW = Rate(1, 60)
@@ -37,7 +38,9 @@ class Previews:
     def __init__(self, front: Front) -> None:
         self._front = front
         self._shared: SharedWork[JsonObject] = SharedWork()
-        self._known: LRU[URL, tuple[float, JsonObject]] = LRU(MAX_REMEMBERED)
+        self._known: Cache[URL, tuple[float, JsonObject]] = Cache(
+            PREVIEWS, lambda url, known: 3 * len(str(url)) + deep_size(known)
+        )
         self._fetches = asyncio.Semaphore(MAX_FETCHES)
 
     async def of(self, address: str, user_id: str) -> JsonObject:

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from lru import LRU
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -17,11 +16,13 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden, not_found
 from cairn.protocol.identifiers import is_room_id, is_server_name
 from cairn.rooms.actions.summaries import Summary, describe_room
+from cairn.runtime.cache import Cache, deep_size
+from cairn.runtime.memory import MIB, MemoryClass
 
 MAX_ROOMS_WALKED = 5000
 MAX_CHILDREN_FOR_PEER = 50
 MAX_SERVERS_ASKED = 3
-MAX_PAUSED_WALKS = 200
+PAUSED_WALKS = MemoryClass("walks through spaces", 16 * MIB)
 REMOTE_TIMEOUT_S = 10.0
 MAX_ORDER_LENGTH = 50
 
@@ -82,14 +83,16 @@ class Walks:
 
     def __init__(self, front: Front) -> None:
         self._front = front
-        self._paused: LRU[tuple[str, str, int, bool, int], Walk] = LRU(MAX_PAUSED_WALKS)
+        self._paused: Cache[tuple[str, str, int, bool, int], Walk] = Cache(
+            PAUSED_WALKS, lambda key, walk: deep_size(key, vars(walk))
+        )
 
     async def page(
         self, user_id: str, room_id: str, depth: int, only_suggested: bool, start: int, limit: int
     ) -> tuple[list[Summary], bool]:
         """Rooms from `start` on, and whether more may follow."""
         request = (user_id, room_id, depth, only_suggested)
-        walk = self._paused.pop((*request, start), None)
+        walk = self._paused.pop((*request, start))
         if walk is None:
             walk = Walk(*request)
             await walk.take(self._front, start)

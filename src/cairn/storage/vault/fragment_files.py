@@ -13,9 +13,9 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
-from lru import LRU
-
+from cairn.runtime.cache import Cache
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.memory import MIB, MemoryClass
 from cairn.storage.files import sync_directory
 from cairn.storage.vault import fragment_format
 from cairn.storage.vault.fragment import Fragment, Stripe, checked_part, split_name
@@ -26,7 +26,11 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
-CACHED_FOLDERS = 1024
+LISTINGS = MemoryClass("listings of fragments", 128 * MIB)
+_LISTED_BYTES = 400
+"""For each blob in a listing."""
+_listings_lock = threading.Lock()
+"""A cache is not safe to change from several threads."""
 MAX_WAITING_BYTES = 256 << 20
 TRIAL_WRITE_BYTES = 1 << 20
 SCRUB_BYTES_PER_S = 8 << 20
@@ -43,7 +47,7 @@ class FragmentFiles:
     def __init__(self, directory: Path) -> None:
         self._root = directory
         self._scratch = directory / ".incoming"
-        self._listings: LRU[str, _Listing] = LRU(CACHED_FOLDERS)
+        self._listings: Cache[str, _Listing] = Cache(LISTINGS)
         """Only fragments that are durable. Guarded by the folder's lock."""
         self._locks = [threading.Lock() for _ in range(256)]
         self._readers = ThreadPoolExecutor(4, "vault-read")
@@ -115,7 +119,8 @@ class FragmentFiles:
         self._scratch.mkdir(parents=True, exist_ok=True)
         sync_directory(self._root)
         sync_directory(self._root.parent)
-        self._listings.clear()
+        with _listings_lock:
+            self._listings.clear()
         self._note_loss()
 
     def _notice_erasure(self) -> None:
@@ -130,8 +135,15 @@ class FragmentFiles:
         with self._locks[hash(folder) % len(self._locks)]:
             listing = self._listings.get(folder)
             if listing is None:
-                listing = self._listings[folder] = _list(self._root / folder)
-            yield listing
+                listing = _list(self._root / folder)
+                with _listings_lock:
+                    self._listings.put(folder, listing, _LISTED_BYTES * len(listing))
+            count = len(listing)
+            try:
+                yield listing
+            finally:
+                with _listings_lock:
+                    self._listings.charge(folder, _LISTED_BYTES * (len(listing) - count))
 
     def _store(self, name: str, fragment: Fragment, payload: bytes) -> Fragment:
         folder, leaf = split_name(name)
@@ -219,7 +231,7 @@ class FragmentFiles:
 
     def _folders(self) -> set[str]:
         on_disk = {entry.name for entry in os.scandir(self._root) if entry.is_dir()}
-        return {*on_disk, *self._listings.keys()} - {self._scratch.name}
+        return {*on_disk, *(folder for folder, _ in self._listings.items())} - {self._scratch.name}
 
     def _inventory(self, folder: str) -> list[tuple[str, Fragment]]:
         with self._listing(folder) as listing:

@@ -9,9 +9,9 @@ import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from lru import LRU
-
+from cairn.runtime.cache import Cache
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.memory import MIB, MemoryClass
 from cairn.storage.vault import BlobMissing
 from cairn.storage.vault.fragment import Fragment, Holdings
 from cairn.storage.vault.peers import Peers
@@ -20,7 +20,7 @@ from cairn.storage.vault.reader import Reader
 from cairn.storage.vault.writer import STRAGGLER_GRACE_S, Writer
 
 SURVEY_BATCH = 64
-REMEMBERED_FOLDERS = 1024
+FINDINGS = MemoryClass("findings of repairs", 32 * MIB)
 CONCURRENT_REPAIRS = 2
 RECHECK_AFTER_S = 3600.0
 
@@ -40,7 +40,7 @@ class Mender:
         self._peers = peers
         self._reader = reader
         self._writer = writer
-        self._findings: LRU[str, _Findings] = LRU(REMEMBERED_FOLDERS)
+        self._findings: Cache[str, _Findings] = Cache(FINDINGS)
         self._repairing = asyncio.Semaphore(CONCURRENT_REPAIRS)
 
     async def mend(self, folder: str, names: Sequence[str]) -> int:
@@ -55,7 +55,8 @@ class Mender:
             raise Unavailable(f"Only {len(marks)} of {len(nodes)} storage nodes answer")
         findings, now = self._findings.get(folder), time.monotonic()
         if not findings or findings.circumstances != (nodes, marks) or findings.expires < now:
-            findings = self._findings[folder] = _Findings((nodes, marks), now + RECHECK_AFTER_S)
+            findings = _Findings((nodes, marks), now + RECHECK_AFTER_S)
+        self._findings.put(folder, findings, 2000 + 130 * len(names))
         known = findings.is_safe = {n: findings.is_safe[n] for n in names if n in findings.is_safe}
         at_risk = sum(not is_safe for is_safe in known.values())
         unknown = [name for name in dict.fromkeys(names) if name not in known]

@@ -4,16 +4,17 @@ import asyncio
 import time
 from dataclasses import dataclass
 
-from lru import LRU
 from xxhash import xxh3_64_intdigest
 
+from cairn.runtime.cache import Cache
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.memory import MIB, MemoryClass
 from cairn.storage.vault import BlobMissing, coding
 from cairn.storage.vault.fragment import Fragment, Holdings, Stripe
 from cairn.storage.vault.peers import Peers
 from cairn.storage.vault.placement import holders, readable_stripe
 
-CACHED_LOCATIONS = 16_384
+LOCATIONS = MemoryClass("locations of blobs", 16 * MIB)
 LOCATION_LIFETIME_S = 300.0
 DEGRADED_LOCATION_LIFETIME_S = 5.0
 HEDGE_AFTER_S = 0.1
@@ -36,7 +37,9 @@ class _TooFewFragments(Exception):
 class Reader:
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
-        self._locations: LRU[str, _Location] = LRU(CACHED_LOCATIONS)
+        self._locations: Cache[str, _Location] = Cache(
+            LOCATIONS, lambda name, location: 300 + len(name) + 50 * len(location.nodes)
+        )
 
     async def read(self, name: str, offset: int, length: int | None) -> bytes:
         # Nodes answer at different instants, so a survey made during a restripe can find no whole
@@ -73,7 +76,7 @@ class Reader:
         return location
 
     def forget(self, name: str) -> None:
-        self._locations.pop(name, None)
+        self._locations.pop(name)
 
     async def _survey(self, name: str, nodes: list[str]) -> Holdings:
         async def describe(node: str) -> list[Fragment]:
