@@ -14,6 +14,10 @@ def visibility_of(event: Event | None) -> str:
     return str(setting) if setting in _SETTINGS else "shared"
 
 
+def strictest(*settings: str) -> str:
+    return max(settings, key=_SETTINGS.index)
+
+
 def visible(visibility: str, membership: str | None, *, joined_later: bool) -> bool:
     """The rule for one point in a room's history, given the user's membership at that point."""
     return (

@@ -66,6 +66,8 @@ class Received(Struct, gc=False):
     """0 if it was refused without being stored."""
     reason: str | None = None
     is_duplicate: bool = False
+    state_after: StateVersion | None = None
+    """Of one that was judged but not stored, if it leaves the state as it was."""
 
 
 class Missing(Struct, gc=False):

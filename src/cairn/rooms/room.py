@@ -9,7 +9,7 @@ version. Writes need `writing()`. A write may pause before it stores its event, 
 what the caller writes next is committed together with the event.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager
 
 from cairn.protocol.canonical import JsonObject
@@ -47,22 +47,33 @@ class Room(StoredRoom):
         return ingest.receive(self, event, parent_states)
 
     def receive_in_turn(
-        self, event: Event, parent_states: Mapping[str, StateVersion] = _NO_STATES
+        self,
+        event: Event,
+        parent_states: Mapping[str, StateVersion] = _NO_STATES,
+        keeps_refused: Callable[[], bool] | None = None,
     ) -> Received | Missing:
-        """Like `receive`, but other writers may have the room while a long fork is resolved."""
+        """Like `receive`, but other writers may have the room while a long fork is resolved.
+
+        `keeps_refused` is asked before a rejected or soft-failed event is stored.
+        """
         return self.resolvers.letting_others_write(
-            lambda: ingest.receive(self, event, parent_states)
+            lambda: ingest.receive(self, event, parent_states, False, keeps_refused)
         )
 
     def backfill(
-        self, events: Sequence[Event], parent_states: Mapping[str, StateVersion] = _NO_STATES
+        self,
+        events: Sequence[Event],
+        parent_states: Mapping[str, StateVersion] = _NO_STATES,
+        unproven: Sequence[Event] = (),
     ) -> dict[str, Received | Missing]:
         """Put ancestors, in any order, into their gaps. The current state does not change.
 
         Events that lead to no gap, or only to one behind the cut, are left out of the result.
         `missing_for(events)` says beforehand what to fetch. Pauses between events.
+
+        `unproven` events only link their children to their parents. Each stays a gap.
         """
-        return ingest.backfill(self, events, parent_states)
+        return ingest.backfill(self, events, parent_states, unproven)
 
     def missing_for(self, events: Sequence[Event]) -> Missing:
         """The parents and auth events that these events need, and that are not among them."""

@@ -26,7 +26,7 @@ from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.record import KEPT
-from cairn.rooms.write.restored import RESTORED, Join
+from cairn.rooms.write.restored import RESTORED, Restored
 from cairn.rooms.write.settling import settle
 from cairn.storage.engine import prefix_end
 
@@ -126,7 +126,9 @@ def _filled(room: Room, state: StateVersion, entries: dict[StateKey, int]) -> St
 def _add_to_join(room: Room, entries: dict[StateKey, int]) -> None:
     arrival = arrival_in(room)
     for number in entries.values():
-        RESTORED.put(room.shard, room.room_id, number, value=Join(arrival.user_id, arrival.depth))
+        RESTORED.put(
+            room.shard, room.room_id, number, value=Restored(arrival.user_id, arrival.depth)
+        )
     states = {parent: _filled(room, old, entries) for parent, old in arrival.parent_states.items()}
     if states != arrival.parent_states:
         filled = msgspec.structs.replace(arrival, parent_states=states)

@@ -5,13 +5,14 @@ from msgspec import Struct
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
-from cairn.protocol.acl import server_allowed
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.client_format import stripped_event
 from cairn.rooms.actions.restricted import admitting_rooms
 from cairn.rooms.client.summary import setting
 from cairn.rooms.registry import open_room
+from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
+from cairn.rooms.write.precautions import visibility_in
 
 SPACE_CHILD = "m.space.child"
 MAX_CHILDREN = 2000
@@ -52,7 +53,7 @@ def describe_room(shard: Shard, room_id: str, viewer: str, with_children: bool) 
     summary = summarise(room)
     if viewer.startswith("@"):
         summary.membership = room.membership(viewer)
-    elif not federates(room) or not server_allowed(room.state_event(names.SERVER_ACL_KEY), viewer):
+    elif not federates(room) or not is_allowed(room, viewer):
         return None
     elif viewer in room.joined_servers:
         summary.membership = "join"
@@ -64,7 +65,7 @@ def describe_room(shard: Shard, room_id: str, viewer: str, with_children: bool) 
 
 
 def is_world_readable(room: Room) -> bool:
-    return state_text(room, names.HISTORY_VISIBILITY, "history_visibility") == "world_readable"
+    return visibility_in(room, None) == "world_readable"
 
 
 def summarise(room: Room) -> Summary:

@@ -5,10 +5,10 @@ from collections.abc import Iterable
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
-from cairn.protocol.acl import server_allowed
 from cairn.protocol.errors import forbidden
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.registry import open_room
+from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
 
 
@@ -21,13 +21,13 @@ def room_of_speaker(shard: Shard, room_id: str, user_id: str) -> Room | None:
 def speakers_among(room: Room, user_ids: Iterable[str]) -> set[str]:
     acl, newest = room.ground[names.SERVER_ACL_KEY].event, room.history.newest
     joined = {user for user in user_ids if newest((names.MEMBER, user)).membership == "join"}
-    if acl is None and room.is_joined:
+    if acl is None and room.is_joined and not room.head.precautions:
         return joined
     return {
         user
         for user in joined
         if (server := server_of(user)) == room.shard.server_name
-        or (room.is_joined and server_allowed(acl, server))
+        or (room.is_joined and is_allowed(room, server))
     }
 
 

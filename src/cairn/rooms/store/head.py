@@ -35,6 +35,17 @@ class Card(Struct, array_like=True, gc=False):
     room_type: str | None = None
 
 
+class Veil(Struct, array_like=True):
+    """A history visibility that binds states which were stored without its event."""
+
+    event_id: str
+    setting: str
+    stand_in: int
+    """The number of the event that those states have in its place, or 0."""
+    since: StateVersion
+    """The first version on the trunk from which such a state can come."""
+
+
 class Head(Struct, array_like=True):
     """Stored by position, so new fields go last and have defaults."""
 
@@ -81,6 +92,11 @@ class Head(Struct, array_like=True):
     """Kept by `client.cards`. None in a row from before this field."""
     gap_depth: int = 0
     """The greatest depth of an event that was placed without a parent."""
+    has_left_out: bool = False
+    """Some events of a peer's state await their keys."""
+    precautions: int = 0
+    """How many of those restrict the room. See `write.precautions`."""
+    veils: list[Veil] = []
 
 
 _encode = msgspec.msgpack.Encoder().encode

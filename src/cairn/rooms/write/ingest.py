@@ -1,7 +1,7 @@
 """Taking in other servers' events: live ones, ancestors for gaps, and outliers."""
 
 import heapq
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from cairn.protocol.events import Event
 from cairn.rooms.model import (
@@ -17,7 +17,7 @@ from cairn.rooms.model import (
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import failures
+from cairn.rooms.write import failures, precautions
 from cairn.rooms.write.admission import admit, store_outlier
 from cairn.rooms.write.arrival import (
     Arrival,
@@ -35,9 +35,13 @@ States = Mapping[str, StateVersion]
 
 
 def receive(
-    room: StoredRoom, event: Event, supplied: States, is_own: bool = False
+    room: StoredRoom,
+    event: Event,
+    supplied: States,
+    is_own: bool = False,
+    keeps_refused: Callable[[], bool] | None = None,
 ) -> Received | Missing:
-    """An event of our own that is refused is not stored."""
+    """A refused event is not stored if it is our own, or if `keeps_refused` says no."""
     if room.head.target is not None:
         settle(room)
     arrival = _judge(room, event, supplied)
@@ -48,19 +52,26 @@ def receive(
             check_state(room, arrival, _state_for_soft_failure(room, arrival), SOFT_FAILED)
         if arrival.lag is None:
             room.resolvers.note_state_before(arrival.before)
-    if is_own and arrival.verdict is not ACCEPTED:
-        return Received(arrival.verdict, 0, arrival.reason)
+    if room.head.precautions and arrival.verdict is ACCEPTED:
+        arrival.refuse(SOFT_FAILED, precautions.objection(room, event))
+    if arrival.verdict is not ACCEPTED and (is_own or (keeps_refused and not keeps_refused())):
+        is_void = event.state_key is None or arrival.verdict is REJECTED
+        after = arrival.before if is_void else None
+        return Received(arrival.verdict, 0, arrival.reason, state_after=after)
     if arrival.children:
         _take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
     record = admit(room, arrival, is_own=is_own)
+    if room.head.precautions and arrival.verdict is ACCEPTED:
+        precautions.note_accepted(room, event)
     return Received(arrival.verdict, record.number, arrival.reason)
 
 
 def backfill(
-    room: StoredRoom, events: Sequence[Event], supplied: States
+    room: StoredRoom, events: Sequence[Event], supplied: States, unproven: Sequence[Event] = ()
 ) -> dict[str, Received | Missing]:
     settle(room)
-    ordered = _oldest_first(events, by_parents=True)
+    ordered = _oldest_first([*unproven, *events], by_parents=True)
+    sound, states = {event.event_id for event in events}, dict(supplied)
     filler = GapFiller(room.shard, room.order, room.events)
     places = _plan_places(room, ordered, filler)
     results: dict[str, Received | Missing] = {}
@@ -69,13 +80,24 @@ def backfill(
         if event.event_id not in places:
             if (record := room.events.find(event.event_id)) and record.flags & PLACED:
                 results[event.event_id] = Received(record.verdict, record.number, None, True)
-        elif isinstance(arrival := _judge(room, event, supplied), Arrival):
+        elif event.event_id not in sound:
+            _pass_over(room, event, states)
+        elif isinstance(arrival := _judge(room, event, states), Arrival):
             _take_place(room, arrival, filler, places[event.event_id])
             number = admit(room, arrival, moves_tips=False).number
             results[event.event_id] = Received(arrival.verdict, number, arrival.reason)
         else:
             results[event.event_id] = arrival
+            _pass_over(room, event, states)
     return results
+
+
+def _pass_over(room: StoredRoom, event: Event, states: dict[str, StateVersion]) -> None:
+    """Let the children of an event that cannot be stored go on from the state before it."""
+    if event.event_id not in states and (
+        found := find_parents(room, Arrival(event, b"", None), states)
+    ):
+        states[event.event_id] = state_before(room, found)
 
 
 def add_outliers(room: StoredRoom, events: Sequence[Event]) -> dict[str, Received | Missing]:

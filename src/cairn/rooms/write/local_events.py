@@ -10,7 +10,7 @@ from cairn.protocol.names import CREATE, StateKey
 from cairn.rooms.model import Entry, Received, StateVersion, Verdict
 from cairn.rooms.store.head import Head, Tip
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import failures, ingest, local_policy
+from cairn.rooms.write import failures, ingest, local_policy, precautions
 from cairn.rooms.write.arrival import authorities, check_auth_events, identify
 from cairn.rooms.write.settling import settle
 
@@ -72,6 +72,8 @@ def _draft(
         state_id=state_id,
     )
     local_policy.check(room, event)
+    if room.head.precautions and (reason := precautions.objection_to_own(room, event)):
+        raise forbidden(reason)
     return event, before
 
 

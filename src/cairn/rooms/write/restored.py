@@ -1,6 +1,6 @@
-"""State events that a join of ours left out, and that were verified later.
+"""State events that were left out of a peer's state, and verified later.
 
-The states between the join and then were stored without them, and are not rewritten. An event that
+The states in between were stored without them, and are not rewritten. An event that
 is built on such a state is given the ones that it cites, before it is rejected for their lack.
 """
 
@@ -8,23 +8,26 @@ import msgspec
 
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.names import MEMBER
-from cairn.rooms.model import StateVersion, Verdict
+from cairn.rooms.model import Verdict
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.arrival import Arrival, check_state
 
 
-class Join(msgspec.Struct, array_like=True):
-    """The join of ours whose state should have held an event."""
-
+class Restored(msgspec.Struct, array_like=True):
     user_id: str
     depth: int
+    """Of our last join."""
+    last_number: int = 0
+    """If it was left out across a gap, the last event from before that."""
+    stand_in: int = 0
+    """The event that then held its key."""
 
 
 RESTORED = Records(
     156,
-    "events restored to joins",
-    Join,
-    Retention(Keep.FLOOR, "A row for each state event that a join left out and later verified."),
+    "events restored to states",
+    Restored,
+    Retention(Keep.FLOOR, "A row for each state event that was left out and later verified."),
 )
 
 
@@ -33,9 +36,9 @@ def reconsider(room: StoredRoom, arrival: Arrival) -> None:
     lacking = {
         key: number
         for key, number in arrival.auth.items()
-        if (join := RESTORED.get(room.shard, room.room_id, number))
-        and not room.state_number(key, arrival.before)
-        and _follows(room, arrival.before, join)
+        if (restored := RESTORED.get(room.shard, room.room_id, number))
+        and room.state_number(key, arrival.before) in (0, restored.stand_in)
+        and _follows(room, arrival, restored)
     }
     if lacking:
         arrival.before, arrival.lag = room.history.derive(arrival.before, lacking), None
@@ -43,7 +46,10 @@ def reconsider(room: StoredRoom, arrival: Arrival) -> None:
         check_state(room, arrival, arrival.before, Verdict.REJECTED)
 
 
-def _follows(room: StoredRoom, state: StateVersion, join: Join) -> bool:
-    """A state from before the join may rightly lack the event. Only our own word is taken."""
-    member = room.state_event((MEMBER, join.user_id), state)
-    return member is not None and member.sender == join.user_id and member.depth >= join.depth
+def _follows(room: StoredRoom, arrival: Arrival, restored: Restored) -> bool:
+    """An earlier state may rightly lack the event. Only our own word is taken."""
+    if restored.last_number:
+        return any(parent.number > restored.last_number for parent in arrival.parents)
+    user_id = restored.user_id
+    member = room.state_event((MEMBER, user_id), arrival.before)
+    return member is not None and member.sender == user_id and member.depth >= restored.depth
