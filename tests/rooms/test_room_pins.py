@@ -1,6 +1,14 @@
 from cairn.rooms.compaction import pins
-from cairn.rooms.compaction.operations import compact_room
-from tests.rooms.room_rig import Branch, new_room, receive, say
+from cairn.rooms.compaction.operations import (
+    compact_room,
+    expire_anchors,
+    reclaim_anchors,
+    verify_room,
+)
+from cairn.rooms.model import Unknown
+from cairn.rooms.registry import require_room
+from cairn.rooms.store import horizon
+from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 
 
 def test_a_pin_renewed_while_a_cut_forgets_old_ones_still_holds(on_shard, monkeypatch):
@@ -57,3 +65,32 @@ def test_a_parent_that_turns_up_between_two_cuts_is_pinned_by_the_second(on_shar
         assert placed.number in pins.held(room)
 
     on_shard(work)
+
+
+def test_a_pinned_message_outlasts_the_anchor_horizon_and_does_not_hold_it_back(on_shard):
+    kept = {}
+
+    def pin(room, *event_ids):
+        with room.writing():
+            room.send(ADA, "m.room.pinned_events", {"pinned": list(event_ids)}, "")
+        [say(room) for _ in range(5)]
+        compact_room(room.shard, room.room_id)
+        expire_anchors(room.shard, room.room_id, 1 << 60)
+        reclaim_anchors(room.shard, 0)
+
+    def first(shard):
+        room = new_room(shard)
+        pinned, other = (say(room).event.event_id for _ in range(2))
+        kept.update(room=room.room_id, pinned=pinned, other=other)
+        pin(room, pinned)
+
+    def second(shard):
+        room = require_room(shard, kept["room"])
+        assert isinstance(room.lookup(kept["other"]), Unknown)
+        assert room.lookup(kept["pinned"]).entry.event.content["body"] == "hi"
+        assert verify_room(shard, room.room_id).problems == []
+        pin(room)
+        assert isinstance(room.lookup(kept["pinned"]), Unknown)
+        assert not horizon.spared_in(shard, room.prefix)
+
+    on_shard(first, second)

@@ -28,6 +28,7 @@ from cairn.rooms.store.event_store import EventStore
 from cairn.rooms.store.ground import GROUND_KEYS, Ground
 from cairn.rooms.store.head import Head, Tip, head_saver
 from cairn.rooms.store.history import StateHistory
+from cairn.rooms.store.record import KEPT
 from cairn.rooms.store.roster import Roster
 from cairn.rooms.store.timeline import Timeline
 
@@ -103,6 +104,17 @@ class StoredRoom:
             return Found(entry)
         checkpoint = checkpoints.covering(self, record.number)
         return Compacted(event_id, checkpoint, record.verdict, *record.states)
+
+    def sender_of(self, event_id: str) -> str | None:
+        """Known for as long as the event has an anchor, even if its body has gone."""
+        if (record := self.events.find(event_id)) is None:
+            return None
+        if record.flags & KEPT:
+            return self.event(record.number).sender
+        if record.author:
+            return self.graph.node(record.author).key[1]
+        entry = self.entry(record.number)
+        return entry.event.sender if entry else None
 
     def unknown_among(self, event_ids: Iterable[str]) -> list[str]:
         """The IDs that have no anchor. Reads no bodies. Pauses."""

@@ -10,6 +10,7 @@ from cairn.rooms.model import Unknown
 from cairn.rooms.relations.reading import (
     RECURSION_DEPTH,
     Listed,
+    LostRoot,
     Query,
     read_relations,
     read_threads,
@@ -62,8 +63,17 @@ def _limit(request: Request) -> int:
     return max(1, min(request.count("limit", DEFAULT_LIMIT), MAX_LIMIT))
 
 
+def _shown(request: Request, room_id: str, event: bytes | LostRoot) -> Raw | JsonObject:
+    """The notice of the cut stands in for a thread's root, or clients could not list the thread."""
+    if not isinstance(event, LostRoot):
+        return Raw(event)
+    notice = markers.cut_notice(request.front, room_id, event.cut, 0)
+    unsigned = notice["unsigned"] | {"m.relations": {"m.thread": Raw(event.thread)}}
+    return notice | {"event_id": event.event_id, "unsigned": unsigned}
+
+
 def _page(request: Request, room_id: str, listed: Listed) -> JsonObject:
-    page: JsonObject = {"chunk": list(map(Raw, listed.events))}
+    page: JsonObject = {"chunk": [_shown(request, room_id, each) for each in listed.events]}
     if listed.next is not None:
         page["next_batch"] = listed.next
     if listed.cut is not None:

@@ -38,6 +38,8 @@ def is_withheld(room: Room, entry: Entry) -> bool:
     target = room.lookup(event.redacts)
     if isinstance(target, Found):
         return not target.entry.redacted_by
+    if (sender := room.sender_of(event.redacts)) and server_of(sender) == server_of(event.sender):
+        return False
     return not room.power_levels(entry.state_before).may(event.sender, "redact")
 
 

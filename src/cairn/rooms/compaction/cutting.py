@@ -8,14 +8,15 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import chain
 
 from cairn.cluster.shard.shard import now_ms
 from cairn.cluster.shard.tables import Keep, Retention, Table
-from cairn.rooms.compaction import pins
+from cairn.rooms.compaction import pins, relied_on
 from cairn.rooms.compaction.tally import digest_at_cut
 from cairn.rooms.model import END, START, Checkpoint, Cursor
 from cairn.rooms.room import Room
-from cairn.rooms.store import checkpoints, schema
+from cairn.rooms.store import checkpoints, horizon, schema
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import KEPT, KIND, MARK, PLACED, UNSETTLED
@@ -54,7 +55,9 @@ def make_cut(room: Room, cut: int) -> Checkpoint:
     extremities = _extremities_at(room, cut, previous)
     digest, size = digest_at_cut(room, state, previous)
     held = set(pins.held(room))
-    pinned = _pin(room, pins.needed(room, cut, extremities), held)
+    seen_through, listed = room.end, relied_on.pinned_events(room)
+    relied = relied_on.keep(room, chain(listed, relied_on.thread_roots(room, _past(cut))), cut)
+    pinned = _pin(room, pins.needed(room, cut, extremities) | relied, held)
     extremity_ids = tuple(sorted(map(room.event_id, extremities)))
     with _holding(room):
         checkpoint = Checkpoint(
@@ -68,10 +71,14 @@ def make_cut(room: Room, cut: int) -> Checkpoint:
             created_ts=now_ms(),
             previous=None if previous is None else checkpoints.hash_of(previous),
         )
-        pinned |= _pin(room, pins.needed_lately(room, cut, extremities) - pinned, held)
+        new_pins = relied_on.pinned_events(room) - listed
+        new_roots = relied_on.thread_roots(room, seen_through)
+        relied |= relied_on.keep(room, chain(new_pins, new_roots), cut)
+        pinned |= _pin(room, (pins.needed_lately(room, cut, extremities) | relied) - pinned, held)
         _commit(room, checkpoint)
         for number in held - pinned:
             schema.PINNED.delete(room.shard, room.events.key(number))
+    _spare(room, relied & pinned, pinned)
     sweep(room)
     return checkpoint
 
@@ -154,6 +161,18 @@ def _pin(room: Room, numbers: set[int], held: set[int]) -> set[int]:
             pinned.add(record.number)
         room.shard.pause()
     return pinned
+
+
+def _spare(room: Room, relied: set[int], pinned: set[int]) -> None:
+    """Let the anchor horizon pass these. One that it has passed stays for as long as its body."""
+    spared = horizon.spared_in(room.shard, room.prefix)
+    for number in relied - spared:
+        horizon.SPARED.put(room.shard, room.events.key(number), b"\1")
+        room.shard.pause()
+    for number in spared - relied:
+        if number > room.head.horizon or number not in pinned:
+            horizon.SPARED.delete(room.shard, room.events.key(number))
+        room.shard.pause()
 
 
 def _commit(room: Room, checkpoint: Checkpoint) -> None:

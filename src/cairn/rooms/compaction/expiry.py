@@ -5,13 +5,14 @@ from cairn.rooms.compaction import lapsing, pins
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.head import save_head
-from cairn.rooms.store.horizon import HORIZONS
+from cairn.rooms.store.horizon import HORIZONS, spared_in
 from cairn.rooms.write.redactions import decode_claims
 
 
 def choose_horizon(room: Room, before_ms: int) -> int:
-    """Never past the cut, nor as far as a body that we hold."""
-    limits = [room.head.swept, *(number - 1 for number in pins.held(room)[:1])]
+    """Never past the cut, nor as far as a body that we hold for other servers."""
+    held = set(pins.held(room)) - spared_in(room.shard, room.prefix)
+    limits = [room.head.swept, *(number - 1 for number in held)]
     if before_ms < now_ms():
         limits.append(room.events.last_at_time(before_ms // 1000 - 1))
     return max(room.head.horizon, min(limits))

@@ -87,6 +87,15 @@ def bundle_of(room: Room, event_id: str) -> Bundle | None:
     return None if value is None else _decode_bundle(value[_NUMBER_BYTES:])
 
 
+def keep_bundle(room: Room, event_id: str, cut: int) -> int:
+    """Let an event's bundle outlast a cut. Gives the number of its latest edit, or 0."""
+    if (value := BUNDLES.get(room.shard, key := _subject(room, event_id))) is None:
+        return 0
+    if int.from_bytes(value[:_NUMBER_BYTES]) <= cut:
+        BUNDLES.put(room.shard, key, (cut + 1).to_bytes(_NUMBER_BYTES) + value[_NUMBER_BYTES:])
+    return _decode_bundle(value[_NUMBER_BYTES:]).edit
+
+
 def children_of(
     room: Room, event_id: str, low: Cursor = START, high: Cursor = END, backwards: bool = True
 ) -> Iterator[tuple[Cursor, int, Child]]:

@@ -1,6 +1,7 @@
 """Showing a user what relates to an event."""
 
 from collections.abc import Iterator
+from itertools import chain
 
 import msgspec
 
@@ -15,7 +16,7 @@ from cairn.rooms.client.rendering import annotate
 from cairn.rooms.client.sight import Sight, look_into
 from cairn.rooms.model import END, START, Checkpoint, Cursor, Entry, Found
 from cairn.rooms.relations import index
-from cairn.rooms.relations.index import ANNOTATION, THREAD, Bundle, children_of
+from cairn.rooms.relations.index import ANNOTATION, REPLACE, THREAD, Bundle, children_of
 from cairn.rooms.room import Room
 
 RECURSION_DEPTH = 3
@@ -33,8 +34,17 @@ class Query(msgspec.Struct, array_like=True):
     recurse: bool = False
 
 
+class LostRoot(msgspec.Struct, array_like=True):
+    """A thread that has gone on after its root was compacted."""
+
+    event_id: str
+    cut: Checkpoint
+    thread: bytes
+    """The JSON of its `m.thread` bundle."""
+
+
 class Listed(msgspec.Struct, array_like=True):
-    events: list[bytes]
+    events: list[bytes | LostRoot]
     next: str | None
     cut: Checkpoint | None
     """Set if compaction may have shortened the list."""
@@ -46,7 +56,11 @@ def read_relations(
 ) -> tuple[Listed | None, Absent | None]:
     sight, _ = look_into(shard, room_id, viewer)
     room, parent = sight.room, find_visible(sight, event_id)
-    if not isinstance(parent, Entry):
+    if isinstance(parent, Entry):
+        cut = room.checkpoint if parent.number <= room.head.cut else None
+    elif parent.checkpoint and any(children_of(room, event_id, room.cut)):
+        cut = room.checkpoint
+    else:
         return None, parent
     tokens = (query.stop, query.start) if query.backwards else (query.start, query.stop)
     low = cursor_from(room, tokens[0]) if tokens[0] else START
@@ -54,8 +68,8 @@ def read_relations(
     if query.recurse:
         found = (c for c in _descendants(room, event_id, query.backwards) if low <= c[0] < high)
     else:
-        found = (c for c in children_of(room, event_id, low, high, query.backwards))
-    listed = Listed([], None, room.checkpoint if parent.number <= room.head.cut else None)
+        found = (c for c in _children(room, event_id, low, high, query.backwards))
+    listed = Listed([], None, cut)
     for cursor, number, child in found:
         shard.pause()
         if query.rel_type not in (None, child.rel_type) or query.type not in (None, child.type):
@@ -74,16 +88,15 @@ def read_threads(
     shard: Shard, room_id: str, viewer: Viewer, only_own: bool, start: str | None, limit: int
 ) -> Listed:
     sight, _ = look_into(shard, room_id, viewer)
-    room, events = sight.room, list[bytes]()
+    room, events = sight.room, list[bytes | LostRoot]()
     for cursor, root_id in index.threads_of(room, cursor_from(room, start) if start else END):
         shard.pause()
-        root, bundle = find_visible(sight, root_id), index.bundle_of(room, root_id)
-        if not isinstance(root, Entry) or bundle is None or root.event.sender in viewer.ignored:
-            continue
-        if not only_own or _took_part(viewer.user_id, root, bundle):
+        if cursor < room.cut:
+            break
+        if (root := _show_root(sight, root_id, only_own)) is not None:
             if len(events) == limit:
                 return Listed(events, cursor_token(cursor + b"\0"), None)
-            events.append(sight.render(root))
+            events.append(root)
     return Listed(events, None, room.checkpoint)
 
 
@@ -107,20 +120,54 @@ def _bundle(room: Room, entry: Entry, user_id: str, unsigned: JsonObject) -> Non
     sight = Sight(room, Viewer(user_id))
     shown: JsonObject = {}
     edit = room.entry(bundle.edit) if bundle.edit and not entry.redacted_by else None
-    if edit is not None and sight.sees(edit):
+    if edit is not None and not edit.redacted_by and sight.sees(edit):
         shown["m.replace"] = msgspec.Raw(sight.render(edit))
     if bundle.references:
         shown["m.reference"] = {"chunk": [{"event_id": known} for known in bundle.references]}
     # Only a root shows a thread, which also bounds the nesting of bundles.
     is_root = bundle.replies and index.relation_of(event) is None
-    if is_root and (latest := _latest_reply(sight, event.event_id)):
-        shown["m.thread"] = {
-            "latest_event": msgspec.Raw(sight.render(latest)),
-            "count": bundle.replies,
-            "current_user_participated": _took_part(user_id, entry, bundle),
-        }
+    if is_root and (thread := _thread(sight, event.event_id, event.sender, bundle)):
+        shown["m.thread"] = thread
     if shown:
         unsigned["m.relations"] = shown
+
+
+def _show_root(sight: Sight, root_id: str, only_own: bool) -> bytes | LostRoot | None:
+    room, viewer = sight.room, sight.viewer
+    root, bundle = find_visible(sight, root_id), index.bundle_of(room, root_id)
+    sender = root.event.sender if isinstance(root, Entry) else room.sender_of(root_id)
+    if bundle is None or sender in viewer.ignored:
+        return None
+    if only_own and not _took_part(viewer.user_id, sender, bundle):
+        return None
+    if isinstance(root, Entry):
+        return sight.render(root)
+    if (cut := root.checkpoint) and (thread := _thread(sight, root_id, sender, bundle)):
+        return LostRoot(root_id, cut, msgspec.json.encode(thread))
+    return None
+
+
+def _thread(sight: Sight, root_id: str, sender: str | None, bundle: Bundle) -> JsonObject | None:
+    if (latest := _latest_reply(sight, root_id)) is None:
+        return None
+    return {
+        "latest_event": msgspec.Raw(sight.render(latest)),
+        "count": bundle.replies,
+        "current_user_participated": _took_part(sight.viewer.user_id, sender, bundle),
+    }
+
+
+def _children(
+    room: Room, event_id: str, low: Cursor, high: Cursor, backwards: bool
+) -> Iterator[tuple[Cursor, int, index.Child]]:
+    """Behind the cut the index has gone, and only the latest edit is kept."""
+    kept, bundle = [], index.bundle_of(room, event_id)
+    edit = room.entry(bundle.edit) if bundle and bundle.edit else None
+    if edit and edit.cursor and not edit.redacted_by and low <= edit.cursor < min(high, room.cut):
+        child = index.Child(REPLACE, edit.event.type, edit.event.sender)
+        kept.append((edit.cursor, edit.number, child))
+    listed = children_of(room, event_id, max(low, room.cut), high, backwards)
+    return chain(listed, kept) if backwards else chain(kept, listed)
 
 
 def _latest_reply(sight: Sight, root_id: str) -> Entry | None:
@@ -131,8 +178,8 @@ def _latest_reply(sight: Sight, root_id: str) -> Entry | None:
     return None
 
 
-def _took_part(user_id: str, root: Entry, bundle: Bundle) -> bool:
-    return user_id == root.event.sender or user_id in bundle.local_repliers
+def _took_part(user_id: str, root_sender: str | None, bundle: Bundle) -> bool:
+    return user_id == root_sender or user_id in bundle.local_repliers
 
 
 def _descendants(
@@ -142,7 +189,7 @@ def _descendants(
     level = [event_id]
     for _ in range(RECURSION_DEPTH):
         parents, level = level, []
-        for row in (row for parent in parents for row in children_of(room, parent)):
+        for row in (row for parent in parents for row in _children(room, parent, START, END, True)):
             if len(found) == MAX_DESCENDANTS:
                 raise MatrixError(400, "M_TOO_LARGE", "Too many relations to list recursively")
             found.append(row)

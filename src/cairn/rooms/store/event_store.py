@@ -18,7 +18,7 @@ from cairn.rooms.packs.abridging import abridge
 from cairn.rooms.store import schema
 from cairn.rooms.store.cache import Cache, new_owner
 from cairn.rooms.store.head import Head
-from cairn.rooms.store.horizon import HORIZONS
+from cairn.rooms.store.horizon import HORIZONS, SPARED
 from cairn.rooms.store.record import (
     AUTH,
     DISPLACED,
@@ -152,7 +152,9 @@ class EventStore:
                 return None
             record = decode_record(number, data)
             _records[self._owner + number] = record
-        return record if number > self._head.horizon or record.flags & KEPT else None
+        if number > self._head.horizon or record.flags & KEPT:
+            return record
+        return None if SPARED.get(self._shard, self.key(number)) is None else record
 
     def kept_record(self, number: int) -> Record:
         if (record := self.record(number)) is None:

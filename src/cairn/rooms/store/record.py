@@ -25,7 +25,8 @@ OTHER: Final = 0xC0
 KEPT: Final = 0x80
 """The bit that both kinds of state event have."""
 
-_LAYOUT = struct.Struct(">BQQQQI")
+_LAYOUT = struct.Struct(">BQQQQIQ")
+_LAYOUT_BEFORE_FORMAT_4 = struct.Struct(">BQQQQI")
 _VERDICTS = tuple(Verdict)
 
 
@@ -38,6 +39,9 @@ class Record(Struct, gc=False):
     """The room's state once the event was in. With the last two, it never falls as numbers rise."""
     position: int
     received_s: int
+    author: int = 0
+    """For a message, its sender's member event, which decides who may redact it once it is
+    compacted. Zero if it was stored before format 4."""
 
     @property
     def verdict(self) -> Verdict:
@@ -49,9 +53,16 @@ class Record(Struct, gc=False):
 
     def encode(self) -> bytes:
         return _LAYOUT.pack(
-            self.flags, self.before, self.after, self.current, self.position, self.received_s
+            self.flags,
+            self.before,
+            self.after,
+            self.current,
+            self.position,
+            self.received_s,
+            self.author,
         )
 
 
 def decode_record(number: int, data: bytes) -> Record:
-    return Record(number, *_LAYOUT.unpack(data))
+    layout = _LAYOUT if len(data) == _LAYOUT.size else _LAYOUT_BEFORE_FORMAT_4
+    return Record(number, *layout.unpack(data))

@@ -11,7 +11,7 @@ from typing import TypeVar, TypeVarTuple
 from msgspec import Struct
 
 from cairn.protocol.building import MAX_CITED_PARENTS
-from cairn.protocol.names import CREATE, StateKey
+from cairn.protocol.names import CREATE, MEMBER, StateKey
 from cairn.rooms.model import (
     ACCEPTED,
     REJECTED,
@@ -83,6 +83,8 @@ def store(room: StoredRoom, arrival: Arrival) -> Record:
         room.resolvers.note_cited(room.graph.add(record.number, event, arrival.auth, plain))
         if event.type == CREATE:
             room.head.create_id = event.event_id
+    else:
+        record.author = arrival.auth.get((MEMBER, event.sender), 0)
     if room.head.waiting_redactions and not redacted_by:
         redacted_by = redactions.take_waiting(room, event, arrival.fingerprint)
     if redacted_by:

@@ -6,8 +6,7 @@ Every local event passes here, whichever endpoint it came by.
 from cairn.protocol.errors import forbidden
 from cairn.protocol.events import Event
 from cairn.protocol.local_checks import check_local_event
-from cairn.protocol.names import CREATE, CREATE_KEY
-from cairn.rooms.model import Found
+from cairn.protocol.names import CREATE_KEY
 from cairn.rooms.stored_room import StoredRoom
 
 
@@ -22,10 +21,7 @@ def _check_redaction(room: StoredRoom, sender: str, target_id: str) -> None:
     """Other servers would trust us here, since they compare only the senders' server names."""
     if room.membership(sender) != "join":
         return  # The auth rules refuse it, in words that say nothing of the target.
-    found = room.lookup(target_id)
-    target = found.entry.event if isinstance(found, Found) else None
-    if target is not None and target.type == CREATE:
+    if target_id == room.head.create_id:
         raise forbidden("The create event cannot be redacted")
-    is_own = target is not None and target.sender == sender
-    if not is_own and not room.power_levels().may(sender, "redact"):
-        raise forbidden("You may redact only your own events that this server still holds")
+    if not room.power_levels().may(sender, "redact") and room.sender_of(target_id) != sender:
+        raise forbidden("You may redact only events that this server knows to be your own")

@@ -1,0 +1,42 @@
+"""The messages that members still need after a cut has passed them.
+
+Those are the ones in `m.room.pinned_events` and the roots of threads with a reply after the cut,
+each with its latest edit.
+"""
+
+from collections.abc import Iterable, Iterator
+
+from cairn.protocol.identifiers import is_event_id
+from cairn.rooms.model import END, Cursor
+from cairn.rooms.relations import index
+from cairn.rooms.room import Room
+from cairn.rooms.store.record import KEPT
+
+PINNED_EVENTS_KEY = ("m.room.pinned_events", "")
+
+
+def pinned_events(room: Room) -> set[str]:
+    event = room.state_event(PINNED_EVENTS_KEY)
+    pinned = event.content.get("pinned") if event else None
+    return set(filter(is_event_id, pinned)) if isinstance(pinned, list) else set()
+
+
+def thread_roots(room: Room, replied_since: Cursor) -> Iterator[str]:
+    for cursor, root_id in index.threads_of(room, END):
+        if cursor < replied_since:
+            return
+        yield root_id
+        room.shard.pause()
+
+
+def keep(room: Room, event_ids: Iterable[str], cut: int) -> set[int]:
+    """The numbers of the bodies to keep behind a cut. Their bundles are made to outlast it."""
+    numbers = set()
+    for event_id in event_ids:
+        record = room.events.find(event_id)
+        if record is not None and record.number <= cut and not record.flags & KEPT:
+            numbers.add(record.number)
+            if edit := index.keep_bundle(room, event_id, cut):
+                numbers.add(edit)
+        room.shard.pause()
+    return {number for number in numbers if number <= cut}
