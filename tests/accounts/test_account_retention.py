@@ -12,6 +12,8 @@ from cairn.accounts.lifecycle import create_account, deactivate
 from cairn.accounts.media import cache, files, writing
 from cairn.accounts.sessions import MAX_DEVICES, list_devices
 from cairn.accounts.users import Account
+from cairn.cluster.budget.classes import TO_DEVICE
+from cairn.cluster.budget.payers import Payer
 from cairn.cluster.shard.blobs import listed_blobs
 from cairn.cluster.shard.shard import now_ms
 from cairn.cluster.shard.tables import TABLES
@@ -21,6 +23,7 @@ from tests.rigs.local import LocalCluster
 
 ADA = "@ada:cairn.test"
 DAY_MS = 86_400_000
+FAR = Payer(TO_DEVICE.name, "far.test")
 
 
 def device(name):
@@ -43,10 +46,9 @@ async def inbox(local):
     return (await local.call(account_changes, ADA, "A", 0)).to_device
 
 
-async def test_a_refused_delivery_is_told_and_holds_up_no_other(local, monkeypatch):
-    monkeypatch.setattr(to_device, "MAX_DELIVERY_BYTES", 3)
-    deliveries = [(ADA, message, {"A": message}) for message in (b"1", b"long", b"2")]
-    with pytest.raises(MatrixError, match="too large"):
+async def test_a_refused_delivery_is_told_and_holds_up_no_other(local):
+    deliveries = [(ADA, each[:9], {"A": each}, FAR) for each in (b"1", bytes(60_000), b"2")]
+    with pytest.raises(MatrixError, match="larger than"):
         await local.call(deliver_each, 0, deliveries, True)
     await local.call(deliver_each, 0, deliveries, False)
     assert await inbox(local) == [b"1", b"2"]
@@ -56,7 +58,7 @@ async def test_a_full_or_old_inbox_loses_its_oldest(local, monkeypatch):
     monkeypatch.setattr(to_device, "MAX_INBOX_BYTES", 3)
     for message in (b"1", b"2", b"3", b"4", b"5"):
         advance(monkeypatch, int(message) * DAY_MS)
-        await local.call(to_device.deliver_messages, ADA, message, {"A": message})
+        await local.call(to_device.deliver_messages, ADA, message, {"A": message}, FAR)
     assert await inbox(local) == [b"3", b"4", b"5"]
     advance(monkeypatch, 94 * DAY_MS + DAY_MS // 2)
     await local.on_shard(0, to_device.expire_messages)
@@ -74,7 +76,7 @@ async def test_deactivation_leaves_nothing_private(local):
     await local.call(upload_keys, ADA, "A", b'{"keys":{}}', {"a:1": b'"k"'}, {"a:2": b'"k"'})
     await local.call(write_account_data, ADA, "", "kind", b"{}")
     await local.call(store_filter, ADA, b"{}")
-    await local.call(to_device.deliver_messages, ADA, b"t", {"A": b"{}"})
+    await local.call(to_device.deliver_messages, ADA, b"t", {"A": b"{}"}, FAR)
     version = await local.call(backups.create_backup, ADA, "a", b"{}")
     key = backups.RoomKey("!r", "s", (False, 0, 0), b"{}")
     await local.call(backups.add_room_keys, ADA, version, [key])

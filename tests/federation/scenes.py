@@ -1,6 +1,7 @@
 """What the federation tests share."""
 
 from dataclasses import dataclass
+from urllib.parse import quote
 
 from sim.clients import Client
 from sim.remote.link import Link
@@ -74,3 +75,13 @@ class Scene:
         """Returns once the peer has it."""
         event_id = await self.alice.send(self.room.id, text(body))
         return await eventually(lambda: self.room.events.get(event_id))
+
+
+def to_device_edu(sender, message_id, messages):
+    content = {"sender": sender, "type": "x", "message_id": str(message_id), "messages": messages}
+    return {"edu_type": "m.direct_to_device", "content": content}
+
+
+async def invite_over_federation(link, room, invite, shown=()):
+    body = {"event": invite.pdu, "room_version": str(room.version), "invite_room_state": shown}
+    return await link.request("PUT", f"/v2/invite/{quote(room.id)}/{quote(invite.id)}", body)

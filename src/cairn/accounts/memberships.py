@@ -1,26 +1,37 @@
 """Which rooms a user is in, kept on the user's shard.
 
 A room's shard decides, and posts each change here. An invite or knock in a room that this server
-is not in has no room shard behind it, so it is recorded here directly.
+is not in has no room shard behind it, so it is recorded here directly. The server that sent such
+an invite pays for the row, until the user answers it or it expires.
 """
 
 from collections.abc import Iterator
+from functools import partial
 
 import msgspec
 
+from cairn.accounts.previews import bare_preview, preview_of
+from cairn.cluster.budget.classes import DAY_MS, INVITES, STRANGERS, WORKING, BudgetClass
+from cairn.cluster.budget.payers import Payer
+from cairn.cluster.budget.reservations import deletes
 from cairn.cluster.client import Cluster
-from cairn.cluster.shard.operations import operation, postable
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.operations import job, operation, postable
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import PagedTopic
-from cairn.protocol.canonical import JsonObject
+from cairn.protocol.canonical import JsonObject, decode_json
 from cairn.protocol.client_format import client_json, stripped_event
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
+from cairn.runtime.clock import now_ms
 
 PENDING = ("invite", "knock")
 ROW_BYTES = 256
 """About what a row takes besides `shown`."""
+MAX_PREVIEWS_BYTES = 2 << 20
+"""For each user. Further invites show only who sent them."""
+EXPIRED_KEPT_MS = 30 * DAY_MS
+"""How long a device has to learn that an invite has expired."""
 
 
 class Membership(msgspec.Struct, array_like=True, gc=False):
@@ -36,11 +47,30 @@ class Membership(msgspec.Struct, array_like=True, gc=False):
     """Where it was recorded in the user's shard."""
     is_forgotten: bool = False
     recorded_ms: int = 0
+    payer: Payer | None = None
+    is_counted: bool = False
+    """In `PREVIEW_BYTES`. A row from before format 4 is not, until it is stored again."""
+    is_revised: bool = False
+    """Only `shown` changed at `position`, so it is no new invite."""
+
+    @property
+    def size(self) -> int:
+        return ROW_BYTES + len(self.shown)
 
 
 MEMBERSHIPS = Records(
     70, "memberships", Membership, Retention(Keep.FLOOR, "One row a local user and room.")
 )
+PREVIEW_BYTES = Records(230, "bytes of previews", int, Retention(Keep.FLOOR, "A row a local user."))
+BY_PAYER = Records(
+    136,
+    "remote invites by sender",
+    int,
+    Retention(Keep.EXPIRES, "Until answered, or for the class's lifetime.", (INVITES, STRANGERS)),
+)
+"""By class, owner, user and room: when the row was last stored."""
+EXPIRED = Records(231, "expired invites", int, Retention(Keep.EXPIRES, "For 30 days.", (WORKING,)))
+"""By user and room: the position of the leave that stands for an expired invite."""
 
 
 def memberships_of(shard: Shard, user_id: str) -> Iterator[tuple[str, Membership]]:
@@ -67,7 +97,7 @@ def all_memberships(shard: Shard, user_id: str) -> dict[str, Membership]:
 
 def _entries(shard: Shard, user_id: str, after: str) -> Iterator[tuple[str, Membership, int]]:
     for key, held in MEMBERSHIPS.under(shard, user_id, start=(after + "\0",)):
-        yield parts_of(key, str)[0], held, ROW_BYTES + len(held.shown)
+        yield parts_of(key, str)[0], held, held.size
 
 
 ROOMS_OF_USER = PagedTopic("memberships", dict[str, Membership], _entries)
@@ -104,36 +134,76 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
             return
         if known.membership != "join":
             # The room has caught up with what a handshake told us. That is no news to the user.
-            known.room_position = membership.room_position
+            known.room_position, known.payer = membership.room_position, None
+            known.shown = membership.shown or known.shown
             _store(shard, user_id, room_id, known)
             return
     membership.position, membership.recorded_ms = shard.next_position(), now_ms()
     _store(shard, user_id, room_id, membership)
 
 
+@postable("accounts.memberships.revise_preview")
+@operation
+def revise_preview(shard: Shard, user_id: str, room_id: str, event_id: str, shown: bytes) -> None:
+    """Replace what an invite or knock shows, on disk and on the user's devices."""
+    known = MEMBERSHIPS.get(shard, user_id, room_id)
+    if known and known.event_id == event_id and known.shown not in (shown, bare_preview(shown)):
+        known.shown, known.position, known.is_revised = shown, shard.next_position(), True
+        _store(shard, user_id, room_id, known)
+
+
+def remote_membership(
+    event: Event, room_version: str, stripped: list[JsonObject], payer: Payer | None = None
+) -> Membership:
+    """For an invite, a knock, or the end of either, in a room that this server is not in."""
+    if event.membership in PENDING:
+        shown = preview_of([*stripped, stripped_event(event)])
+    else:
+        shown = preview_of([decode_json(client_json(event, with_room_id=False))])
+    kind = event.membership or "leave"
+    return Membership(kind, event.event_id, event.sender, 0, shown, room_version, payer=payer)
+
+
 @operation
 def record_remote(
     shard: Shard, user_id: str, event: Event, room_version: str, stripped: list[JsonObject]
 ) -> None:
-    """Record an invite, a knock, or the end of either, in a room that this server is not in."""
+    """Record a user's knock, or the end of a knock or an invite."""
     known = MEMBERSHIPS.get(shard, user_id, event.room_id)
-    if event.membership is None or (known and known.membership == "join"):
-        return
-    if event.membership in PENDING:
-        shown = msgspec.json.encode([*stripped, stripped_event(event)])
-    else:
-        shown = b"[" + client_json(event, with_room_id=False) + b"]"
-    membership = Membership(event.membership, event.event_id, event.sender, 0, shown, room_version)
-    record(shard, user_id, event.room_id, membership)
+    if event.membership is not None and not (known and known.membership == "join"):
+        # Or a server could leave any number of rows, by withdrawing each invite.
+        payer = known.payer if known and event.sender != user_id else None
+        ended = remote_membership(event, room_version, stripped, payer)
+        record(shard, user_id, event.room_id, ended)
+
+
+@operation
+def admit_invite(shard: Shard, user_id: str, room_id: str, invite: Membership) -> None:
+    """Like `record_invite`, unless its sender has no space left."""
+    known = MEMBERSHIPS.get(shard, user_id, room_id)
+    if invite.payer and not (known and known.event_id == invite.event_id):
+        invite.payer.require_room(shard, invite.size)
+    record_invite(shard, user_id, room_id, invite)
+
+
+@postable("accounts.memberships.record_invite")
+@operation
+def record_invite(shard: Shard, user_id: str, room_id: str, invite: Membership) -> None:
+    known = MEMBERSHIPS.get(shard, user_id, room_id)
+    if known is None or known.membership != "join":
+        record(shard, user_id, room_id, invite)
 
 
 @operation
 def reject_remote(shard: Shard, user_id: str, room_id: str, ts: int) -> None:
     """End an invite or knock for the user alone, when no server in the room would take a leave."""
     known = MEMBERSHIPS.get(shard, user_id, room_id)
-    if known is None or known.membership not in PENDING:
-        return
-    event_id = f"$declined-{known.event_id[1:]}"
+    if known is not None and known.membership in PENDING:
+        record(shard, user_id, room_id, _declined(user_id, known, ts))
+
+
+def _declined(user_id: str, pending: Membership, ts: int) -> Membership:
+    event_id = f"$declined-{pending.event_id[1:]}"
     leave = {
         "content": {"membership": "leave"},
         "event_id": event_id,
@@ -142,8 +212,7 @@ def reject_remote(shard: Shard, user_id: str, room_id: str, ts: int) -> None:
         "state_key": user_id,
         "type": "m.room.member",
     }
-    shown = msgspec.json.encode([leave])
-    record(shard, user_id, room_id, Membership("leave", event_id, user_id, 0, shown))
+    return Membership("leave", event_id, user_id, 0, preview_of([leave]))
 
 
 @operation
@@ -158,6 +227,65 @@ def forget(shard: Shard, user_id: str, room_id: str) -> None:
     _store(shard, user_id, room_id, known)
 
 
+def adopt(shard: Shard, user_id: str, room_id: str, old: Membership, payer: Payer | None) -> None:
+    """Bound and count a row from before format 4."""
+    old.shown, old.payer = preview_of(decode_json(old.shown)), payer
+    _store(shard, user_id, room_id, old)
+
+
+def _expire_invites(budget_class: BudgetClass, shard: Shard, owner: str, before_ms: int) -> None:
+    """Each is declined, since a row that simply went would stay on the user's devices."""
+    for key, stored_ms in BY_PAYER.under(shard, budget_class.name, owner):
+        user_id, room_id = parts_of(key, str, str)
+        if stored_ms < before_ms and stored_ms == BY_PAYER.get(
+            shard, budget_class.name, owner, user_id, room_id
+        ):
+            known = MEMBERSHIPS.get(shard, user_id, room_id)
+            if known is not None:
+                record(shard, user_id, room_id, _declined(user_id, known, now_ms()))
+                EXPIRED.put(shard, user_id, room_id, value=shard.position)
+        shard.pause()
+
+
+for _each in (INVITES, STRANGERS):
+    deletes(_each)(partial(_expire_invites, _each))
+
+
+@job(3600.0)
+def forget_expired_invites(shard: Shard) -> None:
+    for key, _ in EXPIRED.under(shard):
+        user_id, room_id = parts_of(key, str, str)
+        known = MEMBERSHIPS.get(shard, user_id, room_id)
+        if known is None or known.position != EXPIRED.get(shard, user_id, room_id):
+            EXPIRED.delete(shard, user_id, room_id)
+        elif known.recorded_ms < now_ms() - EXPIRED_KEPT_MS:
+            _count(shard, user_id, room_id, known, -1)
+            MEMBERSHIPS.delete(shard, user_id, room_id)
+            EXPIRED.delete(shard, user_id, room_id)
+        shard.pause()
+
+
 def _store(shard: Shard, user_id: str, room_id: str, membership: Membership) -> None:
+    if (old := MEMBERSHIPS.get(shard, user_id, room_id)) and old.is_counted:
+        _count(shard, user_id, room_id, old, -1)
+    if shown := membership.shown:
+        if (PREVIEW_BYTES.get(shard, user_id) or 0) + len(shown) > MAX_PREVIEWS_BYTES:
+            membership.shown = bare_preview(shown)
+        _count(shard, user_id, room_id, membership, 1)
+    membership.is_counted = bool(shown)
     MEMBERSHIPS.put(shard, user_id, room_id, value=membership)
     ROOMS_OF_USER.publish(shard, user_id, {room_id: membership}, urgent=True)
+
+
+def _count(shard: Shard, user_id: str, room_id: str, membership: Membership, sign: int) -> None:
+    if total := (PREVIEW_BYTES.get(shard, user_id) or 0) + sign * len(membership.shown):
+        PREVIEW_BYTES.put(shard, user_id, value=total)
+    else:
+        PREVIEW_BYTES.delete(shard, user_id)
+    if payer := membership.payer:
+        payer.charge(shard, sign * membership.size)
+        key = payer.class_name, payer.owner, user_id, room_id
+        if sign > 0:
+            BY_PAYER.put(shard, *key, value=now_ms())
+        else:
+            BY_PAYER.delete(shard, *key)

@@ -1,37 +1,67 @@
-"""Each device's inbox of to-device messages, kept until a sync shows that they arrived."""
+"""Each device's inbox of to-device messages, kept until a sync shows that they arrived.
 
+Every message is paid for by its sender: a local user, or another server. When space runs out, in
+one inbox or in the budget, it is taken from whoever holds the most, so nobody can flush the room
+keys that others have sent.
+"""
+
+from collections import Counter
+from functools import partial
 from itertools import islice
+
+import msgspec
 
 from cairn.accounts.sessions import DEVICES, list_devices
 from cairn.accounts.stream import announce
+from cairn.cluster.budget import reservations
+from cairn.cluster.budget.classes import DAY_MS, STRANGERS, TO_DEVICE, BudgetClass
+from cairn.cluster.budget.payers import Payer
 from cairn.cluster.shard.operations import job, operation
-from cairn.cluster.shard.shard import Shard, now_ms
-from cairn.cluster.shard.tables import Keep, Records, Retention, Table, key_of, parts_of
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, Table, parts_of
 from cairn.protocol.errors import too_large
+from cairn.runtime.clock import now_ms
 
 ALL_DEVICES = "*"
-MAX_MESSAGE_BYTES = 64 << 10
-MAX_DELIVERY_BYTES = 2 << 20
+MAX_STEP_BYTES = 2 << 20
 MAX_INBOX_BYTES = 32 << 20
 MAX_PAGE_BYTES = 1 << 20
-MESSAGE_LIFETIME_MS = 90 * 86_400_000
-TRANSACTION_LIFETIME_MS = 86_400_000
+MESSAGE_LIFETIME_MS = 90 * DAY_MS
+TRANSACTION_LIFETIME_MS = DAY_MS
+PROTECTED_MS = DAY_MS
+"""A sender who is out of space is refused, rather than lose messages that are newer than this."""
+ROW_BYTES = 48
+"""About what a row takes besides its names and its event."""
 
-MESSAGES = Records(
-    95,
-    "to-device messages",
-    tuple[int, bytes],
-    Retention(Keep.QUEUE, "Until the device has them, for up to 90 days and 32 MiB a device."),
+
+class Message(msgspec.Struct, array_like=True, gc=False):
+    sent_ms: int
+    event: bytes
+    """As clients get it."""
+    payer: Payer | None = None
+    """None if it was stored before format 4."""
+
+
+_CLASSES = (TO_DEVICE, STRANGERS)
+_UNTIL_DELIVERED = Retention(
+    Keep.QUEUE, "Until the device has them, for up to 90 days and 32 MiB a device.", _CLASSES
 )
-"""By user, device and position: when it was sent, and the event as clients get it."""
-INBOX_SIZES = Records(96, "to-device inbox sizes", int, Retention(Keep.QUEUE, "While not empty."))
-DELIVERED = Table(97, "to-device transactions", Retention(Keep.EXPIRES, "One day."))
-"""Kept beside the recipient, so that a repeat is harmless wherever the first attempt stopped."""
+MESSAGES = Records(95, "to-device messages", Message, _UNTIL_DELIVERED)
+"""By user, device and position."""
+BY_PAYER = Records(135, "to-device messages by sender", tuple[str, str], _UNTIL_DELIVERED)
+"""By class, owner and position: the user and the device."""
+INBOX_SIZES = Records(96, "to-device inbox sizes", int, _UNTIL_DELIVERED)
+DELIVERED = Table(97, "to-device transactions", Retention(Keep.EXPIRES, "One day.", _CLASSES))
+"""Kept beside the recipient, so that a repeat is harmless wherever the first attempt stopped.
+
+A row has the time in 8 bytes, and from format 4 on its `Payer`."""
+
+_decode_payer = msgspec.msgpack.Decoder(Payer).decode
 
 
 @operation
 def deliver_messages(
-    shard: Shard, user_id: str, transaction: bytes, messages: dict[str, bytes]
+    shard: Shard, user_id: str, transaction: bytes, messages: dict[str, bytes], payer: Payer
 ) -> None:
     """Put events in the inboxes of a user's devices, once for each `transaction` digest."""
     if is_repeat(shard, transaction):
@@ -39,21 +69,24 @@ def deliver_messages(
         return
     if ALL_DEVICES in messages:
         messages = dict.fromkeys(list_devices(shard, user_id), messages[ALL_DEVICES]) | messages
-    known = [device_id for device_id in messages if DEVICES.get(shard, user_id, device_id)]
-    if sum(len(messages[device_id]) for device_id in known) > MAX_DELIVERY_BYTES:
-        raise too_large("The message is too large to copy to all of that user's devices")
-    for device_id in known:
-        _append(shard, user_id, device_id, messages[device_id])
-    if known:
-        remember(shard, transaction)
+    known = {name: event for name, event in messages.items() if DEVICES.get(shard, user_id, name)}
+    most = min(MAX_STEP_BYTES, reservations.most_for_one(shard, payer.budget_class))
+    if _cost_of_all(user_id, known, payer) > most:
+        for name, event in known.items():
+            _deliver(shard, user_id, transaction + name.encode(), {name: event}, payer)
+            shard.pause()
+    elif known:
+        _deliver(shard, user_id, transaction, known, payer)
 
 
 def is_repeat(shard: Shard, transaction: bytes) -> bool:
     return DELIVERED.get(shard, transaction) is not None
 
 
-def remember(shard: Shard, transaction: bytes) -> None:
-    DELIVERED.put(shard, transaction, now_ms().to_bytes(8))
+def remember(shard: Shard, transaction: bytes, payer: Payer) -> None:
+    row = now_ms().to_bytes(8) + msgspec.msgpack.encode(payer)
+    DELIVERED.put(shard, transaction, row)
+    payer.charge(shard, len(transaction) + len(row))
 
 
 def read_messages(
@@ -66,11 +99,11 @@ def read_messages(
     rows = islice(MESSAGES.under(shard, user_id, device_id, start=(since + 1,)), limit + 1)
     events: list[bytes] = []
     size = position = 0
-    for key, (_, event) in rows:
+    for key, message in rows:
         if len(events) == limit or size > MAX_PAGE_BYTES:
             return events, position
-        events.append(event)
-        size, position = size + len(event), int.from_bytes(key)
+        events.append(message.event)
+        size, position = size + len(message.event), int.from_bytes(key)
     return events, None
 
 
@@ -78,30 +111,119 @@ def empty_inbox(shard: Shard, user_id: str, device_id: str) -> None:
     _drop_oldest(shard, user_id, device_id, through=shard.position)
 
 
-def _append(shard: Shard, user_id: str, device_id: str, event: bytes) -> None:
-    position = announce(shard, user_id, device_id)
-    MESSAGES.put(shard, user_id, device_id, position, value=(now_ms(), event))
-    size = _resize(shard, user_id, device_id, len(event))
-    while size > MAX_INBOX_BYTES:
-        key, (_, oldest) = next(MESSAGES.under(shard, user_id, device_id))
-        MESSAGES.delete(shard, user_id, device_id, int.from_bytes(key))
-        size = _resize(shard, user_id, device_id, -len(oldest))
+def _deliver(
+    shard: Shard, user_id: str, transaction: bytes, messages: dict[str, bytes], payer: Payer
+) -> None:
+    if not is_repeat(shard, transaction):
+        _find_room(shard, payer, _cost_of_all(user_id, messages, payer))
+    # Finding room may have let other operations run.
+    if is_repeat(shard, transaction):
+        shard.await_effects()
+        return
+    overfull = []
+    for device_id, event in messages.items():
+        if DEVICES.get(shard, user_id, device_id):
+            position = announce(shard, user_id, device_id)
+            MESSAGES.put(shard, user_id, device_id, position, value=Message(now_ms(), event, payer))
+            BY_PAYER.put(shard, payer.class_name, payer.owner, position, value=(user_id, device_id))
+            payer.charge(shard, _cost(user_id, device_id, event, payer))
+            if _resize(shard, user_id, device_id, len(event)) > MAX_INBOX_BYTES:
+                overfull.append(device_id)
+    remember(shard, transaction, payer)
+    for device_id in overfull:
+        _thin_inbox(shard, user_id, device_id)
+
+
+def _find_room(shard: Shard, payer: Payer, size: int) -> None:
+    """Or refuse. Messages for devices that nobody uses any more must not shut out new ones."""
+    budget_class, owner = payer.budget_class, payer.owner
+    if size > reservations.most_for_one(shard, budget_class):
+        raise too_large("The message is larger than one sender's share of this server's disk")
+    if reservations.make_room(shard, budget_class, owner, size):
+        return
+    if budget_class is TO_DEVICE and reservations.is_full(shard, budget_class, owner, size):
+        holders = reservations.holders(shard, budget_class)
+        heaviest = max(holders, key=holders.__getitem__, default=owner)
+        before_ms = now_ms() + 1
+        if holders.get(heaviest, 0) <= holders.get(owner, 0) + 2 * size:
+            heaviest, before_ms = owner, now_ms() - PROTECTED_MS
+        if _drop_sent_by(budget_class, shard, heaviest, before_ms, size) >= size:
+            return
+    raise reservations.no_room(budget_class, owner)
+
+
+def _drop_sent_by(
+    budget_class: BudgetClass, shard: Shard, owner: str, before_ms: int, enough: int | None = None
+) -> int:
+    """The oldest first. Gives the bytes that this released."""
+    released = 0
+    for key, (user_id, device_id) in BY_PAYER.under(shard, budget_class.name, owner):
+        if message := MESSAGES.get(shard, user_id, device_id, position := int.from_bytes(key)):
+            if message.sent_ms >= before_ms or (enough is not None and released >= enough):
+                break
+            released += _delete(shard, user_id, device_id, position, message)
+        shard.pause()
+    return released
+
+
+def _free(budget_class: BudgetClass, shard: Shard, owner: str, before_ms: int) -> None:
+    _drop_sent_by(budget_class, shard, owner, before_ms)
+
+
+for _each in _CLASSES:
+    reservations.deletes(_each)(partial(_free, _each))
+
+
+def _thin_inbox(shard: Shard, user_id: str, device_id: str) -> None:
+    """It makes an eighth of the inbox free, since it has to read all of it."""
+    sizes: Counter[Payer | None] = Counter()
+    queues: dict[Payer | None, list[tuple[int, int]]] = {}
+    for key, message in MESSAGES.under(shard, user_id, device_id):
+        sizes[message.payer] += len(message.event)
+        queues.setdefault(message.payer, []).append((int.from_bytes(key), len(message.event)))
+        shard.pause()
+    oldest_first = {payer: iter(queue) for payer, queue in queues.items()}
+    excess = sizes.total() - (MAX_INBOX_BYTES - MAX_INBOX_BYTES // 8)
+    while excess > 0:
+        [(heaviest, _)] = sizes.most_common(1)
+        position, size = next(oldest_first[heaviest])
+        sizes[heaviest] -= size
+        excess -= size
+        if held := MESSAGES.get(shard, user_id, device_id, position):
+            _delete(shard, user_id, device_id, position, held)
+        shard.pause()
 
 
 def _drop_oldest(
     shard: Shard, user_id: str, device_id: str, through: int = 0, sent_before_ms: int = 0
 ) -> None:
-    stem = key_of(user_id, device_id)
-    for key, _ in MESSAGES.table.under(shard, stem):
+    for key, _ in MESSAGES.under(shard, user_id, device_id):
         # Read again, since another operation may have dropped it during a pause.
-        if (row := MESSAGES.table.get(shard, key)) is None:
-            continue
-        sent_ms, event = MESSAGES.decode(row)
-        if int.from_bytes(key[len(stem) :]) > through and sent_ms >= sent_before_ms:
-            return
-        MESSAGES.table.delete(shard, key)
-        _resize(shard, user_id, device_id, -len(event))
-        shard.pause()
+        if message := MESSAGES.get(shard, user_id, device_id, position := int.from_bytes(key)):
+            if position > through and message.sent_ms >= sent_before_ms:
+                return
+            _delete(shard, user_id, device_id, position, message)
+            shard.pause()
+
+
+def _delete(shard: Shard, user_id: str, device_id: str, position: int, message: Message) -> int:
+    MESSAGES.delete(shard, user_id, device_id, position)
+    _resize(shard, user_id, device_id, -len(message.event))
+    if (payer := message.payer) is None:
+        return 0
+    BY_PAYER.delete(shard, payer.class_name, payer.owner, position)
+    payer.charge(shard, -(cost := _cost(user_id, device_id, message.event, payer)))
+    return cost
+
+
+def _cost(user_id: str, device_id: str, event: bytes, payer: Payer) -> int:
+    """Of its rows in `MESSAGES` and `BY_PAYER`."""
+    return len(event) + 2 * (ROW_BYTES + len(user_id) + len(device_id) + len(payer.owner))
+
+
+def _cost_of_all(user_id: str, messages: dict[str, bytes], payer: Payer) -> int:
+    costs = (_cost(user_id, device_id, event, payer) for device_id, event in messages.items())
+    return sum(costs) + ROW_BYTES + len(payer.owner)
 
 
 def _resize(shard: Shard, user_id: str, device_id: str, change: int) -> int:
@@ -120,7 +242,9 @@ def expire_messages(shard: Shard) -> None:
         user_id, device_id = parts_of(key, str, str)
         _drop_oldest(shard, user_id, device_id, sent_before_ms=now - MESSAGE_LIFETIME_MS)
         shard.pause()
-    for key, sent_ms in DELIVERED.under(shard):
-        if int.from_bytes(sent_ms) < now - TRANSACTION_LIFETIME_MS:
+    for key, row in DELIVERED.under(shard):
+        if int.from_bytes(row[:8]) < now - TRANSACTION_LIFETIME_MS:
             DELIVERED.delete(shard, key)
+            if row[8:]:
+                _decode_payer(row[8:]).charge(shard, -len(key) - len(row))
         shard.pause()

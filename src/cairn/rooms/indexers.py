@@ -5,7 +5,17 @@ To keep a table or a cache in step with rooms, write a function and add it here.
 """
 
 from cairn.rooms.actions import listings
-from cairn.rooms.client import cards, companions, handed, leaves, spans, standing, unread
+from cairn.rooms.client import (
+    cards,
+    companions,
+    handed,
+    leaves,
+    previews,
+    receipts,
+    spans,
+    standing,
+    unread,
+)
 from cairn.rooms.compaction import lapsing
 from cairn.rooms.relations import index as relations
 from cairn.rooms.room import Room
@@ -17,6 +27,7 @@ _indexers.state_changed.indexers[:0] = [
     cards.note_state,
     standing.track_local_members,
     companions.track_members,
+    receipts.apply_early_receipts,
     lapsing.revive,
     listings.doubt_listing,
 ]
@@ -34,6 +45,7 @@ _indexers.redacted.indexers[:0] = [
     relations.remove_relation,
     leaves.forget_redacted,
     unread.forget_redacted,
+    previews.note_redaction,
 ]
 _indexers.cut.indexers[:0] = [
     relations.note_cut,

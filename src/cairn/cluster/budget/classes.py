@@ -32,6 +32,8 @@ class ShareSettings(Section, frozen=True):
     """For events that other servers have not taken yet."""
     to_device: Fraction = 0.02
     """For to-device messages from members, and from servers that share a room with them."""
+    invites: Fraction = 0.005
+    """For invites to rooms that we are not in, from servers that share some other room."""
     strangers: Fraction = 0.01
     """For all that is sent by servers with no standing here: invites, messages and events."""
 
@@ -72,6 +74,10 @@ OUTBOUND = BudgetClass("outbound", lambda s: s.of(ShareSettings).outbound)
 """Owned by the destination, or by `EVERYONE` where destinations share a row."""
 TO_DEVICE = BudgetClass("to-device", lambda s: s.of(ShareSettings).to_device, owner_share=0.25)
 """Owned by the sender: a local user, or a server."""
+INVITES = BudgetClass(
+    "invites", lambda s: s.of(ShareSettings).invites, owner_share=0.25, lifetime_ms=365 * DAY_MS
+)
+"""Owned by the origin."""
 STRANGERS = BudgetClass(
     "strangers", lambda s: s.of(ShareSettings).strangers, owner_share=0.25, lifetime_ms=30 * DAY_MS
 )

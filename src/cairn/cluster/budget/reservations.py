@@ -19,7 +19,7 @@ from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.outbox import Courier
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table, key_of, key_of_texts, parts_of
-from cairn.protocol.errors import retry_later
+from cairn.protocol.errors import MatrixError, retry_later
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
 
@@ -51,9 +51,25 @@ def has_room(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> 
 def reserve(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> None:
     """Count bytes that are about to be written, or refuse them with a retry."""
     if not has_room(shard, budget_class, owner, size):
-        message = f"This server has no more space for {owner} in its share for {budget_class.name}"
-        raise retry_later(message, RETRY_MS)
+        raise no_room(budget_class, owner)
     charge(shard, budget_class, owner, size)
+
+
+def no_room(budget_class: BudgetClass, owner: str) -> MatrixError:
+    message = f"This server has no more space for {owner} in its share for {budget_class.name}"
+    return retry_later(message, RETRY_MS)
+
+
+def most_for_one(shard: Shard, budget_class: BudgetClass) -> int:
+    """No owner can ever hold more on this shard."""
+    return int(shard.local(Ledger).accounts[budget_class].capacity * budget_class.owner_share)
+
+
+def is_full(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:
+    """After `make_room` has failed: whether space is short, rather than the lender out of reach."""
+    if held(shard, budget_class, owner) + size > most_for_one(shard, budget_class):
+        return True
+    return shard.local(Ledger).accounts[budget_class].was_denied
 
 
 def make_room(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:
@@ -130,6 +146,8 @@ class Account:
     awaited: dict[str, tuple[int, float]] = field(default_factory=dict)
     """For owners that were refused: the size, and until when it is kept for their retry."""
     ask_after_s: float = 0.0
+    was_denied: bool = False
+    """The lender answered the last request, with less than was wanted."""
 
     def fits(self, owner: str, size: int) -> bool:
         owned, owner_share = self.owners.get(owner, 0) + size, self.budget_class.owner_share
@@ -211,7 +229,10 @@ class Ledger:
             self.asking = None
         for budget_class, account in self.accounts.items():
             account.loan = self._recorded.get(budget_class.name, account.loan)
-            if account.loan < wanted[budget_class.name]:
+            is_short = account.loan < wanted[budget_class.name]
+            if is_short or clock.monotonic_s() >= account.ask_after_s:
+                account.was_denied = is_short and bool(self._recorded)
+            if is_short:
                 account.ask_after_s = clock.monotonic_s() + ASK_AGAIN_S
                 account.awaited.clear()
 

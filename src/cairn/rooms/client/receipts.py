@@ -9,14 +9,17 @@ from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, key_of_texts, parts_of
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import server_of
+from cairn.rooms.client import early_receipts
 from cairn.rooms.client.latest import Latest
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.speakers import require_speaker, speakers_among
 from cairn.rooms.client.updates import PRIVATE_RECEIPT, ROOM, Receipt
 from cairn.rooms.hooks import Hook
-from cairn.rooms.model import Found
+from cairn.rooms.model import Found, StateChange
 from cairn.rooms.registry import open_room, require_room
+from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.outbound import broadcast_edu
+from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
 
 PUBLIC_RECEIPT = "m.read"
@@ -152,11 +155,34 @@ def receive_receipts(shard: Shard, by_room: ByRoom) -> None:
     for room_id, receipts in by_room.items():
         for start in range(0, len(receipts), MAX_IN_STEP):
             some = receipts[start : start + MAX_IN_STEP]
-            if (room := open_room(shard, room_id)) is not None:
-                readers = speakers_among(room, map(_READER, some))
-                if allowed := [receipt for receipt in some if receipt.user_id in readers]:
-                    _take(room, allowed)
+            room = open_room(shard, room_id)
+            readers = speakers_among(room, map(_READER, some)) if room else set()
+            allowed = [receipt for receipt in some if receipt.user_id in readers]
+            if room and allowed:
+                _take(room, allowed)
+            if len(allowed) < len(some):
+                _hold(shard, room_id, room, [each for each in some if each.user_id not in readers])
             shard.pause()
+
+
+def _hold(shard: Shard, room_id: str, room: Room | None, receipts: list[Receipt]) -> None:
+    """All are from one server."""
+    server = server_of(receipts[0].user_id)
+    if room is not None and room.is_joined:
+        if not is_allowed(room, server):
+            return
+    elif not join_under_way(shard, room_id):
+        return
+    for receipt in receipts:
+        is_in_room = room is not None and server in room.joined_servers
+        early_receipts.hold(shard, room_id, receipt, is_in_room)
+
+
+def apply_early_receipts(room: Room, changes: list[StateChange]) -> None:
+    for change in changes:
+        is_join = change.new_membership == "join" != change.old_membership
+        if is_join and (early := early_receipts.take(room.shard, room.room_id, change.key[1])):
+            _take(room, early)
 
 
 def _take(room: Room, receipts: list[Receipt]) -> None:

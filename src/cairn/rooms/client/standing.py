@@ -6,23 +6,14 @@ from cairn.accounts.memberships import PENDING, Membership, record
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol import names
-from cairn.protocol.client_format import gist_of, stripped_event
-from cairn.protocol.events import Event
+from cairn.protocol.client_format import gist_of
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.gists import keep_gist
+from cairn.rooms.client.previews import preview_for
 from cairn.rooms.client.successors import carry_over, predecessor
 from cairn.rooms.model import EMPTY_STATE, StateChange, StateVersion
+from cairn.rooms.remote.expected_invites import hand_over
 from cairn.rooms.room import Room
-
-STRIPPED_TYPES = (
-    names.CREATE,
-    names.JOIN_RULES,
-    "m.room.name",
-    "m.room.avatar",
-    "m.room.topic",
-    "m.room.canonical_alias",
-    "m.room.encryption",
-)
 
 
 class Standing(msgspec.Struct, array_like=True, gc=False):
@@ -53,6 +44,8 @@ def track_local_members(room: Room, changes: list[StateChange]) -> None:
         if change.new_membership == "join":
             # Every first sync shows its reader's own member event.
             keep_gist(room, user_id, change.new, gist_of(room.event(change.new)))
+    if not room.is_joined:
+        hand_over(room)
 
 
 def _move(room: Room, user_id: str, change: StateChange) -> None:
@@ -62,7 +55,7 @@ def _move(room: Room, user_id: str, change: StateChange) -> None:
     standing.membership, standing.position = change.new_membership or "leave", room.position
     STANDINGS.put(room.shard, room.room_id, user_id, value=standing)
     event = room.event(change.new or change.old)
-    shown = _stripped_state(room, event) if standing.membership in PENDING else b""
+    shown = preview_for(room, event) if standing.membership in PENDING else b""
     membership = Membership(
         standing.membership,
         event.event_id,
@@ -74,11 +67,3 @@ def _move(room: Room, user_id: str, change: StateChange) -> None:
     if standing.membership == "join" and not standing.left_position and (old := predecessor(room)):
         post(room.shard, carry_over, user_id, old, room.room_id)
     post(room.shard, record, user_id, room.room_id, membership)
-
-
-def _stripped_state(room: Room, member: Event) -> bytes:
-    keys = [(kind, "") for kind in STRIPPED_TYPES]
-    if member.sender != member.state_key:
-        keys.append((names.MEMBER, member.sender))
-    events = [*filter(None, map(room.state_event, keys)), member]
-    return msgspec.json.encode([stripped_event(event) for event in events])

@@ -5,18 +5,23 @@ from itertools import chain, islice
 
 import msgspec
 
+from cairn.accounts.memberships import Membership
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
+from cairn.protocol.auth import check_against_state
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, forbidden, not_found
 from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
 from cairn.protocol.membership import join_rule_of
 from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.restricted import admitting_rooms, local_authoriser
-from cairn.rooms.client.standing import STRIPPED_TYPES
+from cairn.rooms.client.previews import STRIPPED_TYPES
 from cairn.rooms.model import Entry, Found, Missing, StateVersion, Verdict
 from cairn.rooms.registry import open_room
+from cairn.rooms.remote import knocks
+from cairn.rooms.remote.expected_invites import expect, is_judged
 from cairn.rooms.remote.intents import intend
 from cairn.rooms.remote.publishing import publish
 from cairn.rooms.remote.servers import check_acl
@@ -102,8 +107,14 @@ def admit_join(shard: Shard, room_id: str, origin: str, join: Event, omit_member
 def admit(shard: Shard, room_id: str, origin: str, event: Event) -> list[Event]:
     """Take a leave or a knock. Gives what someone who knocks is shown of the room."""
     room = _resident_room(shard, room_id, origin)
+    is_charged = knocks.require_room(room, origin, event)
     with room.writing():
-        _admit(room, origin, event)
+        last = room.last_number
+        try:
+            _admit(room, origin, event)
+        finally:
+            if is_charged and room.last_number != last:
+                knocks.charge(shard, origin, event)
     return _preview(room, ()) if event.membership == "knock" else []
 
 
@@ -133,14 +144,17 @@ def complete_invite(shard: Shard, room_id: str, invite: Event) -> None:
 
 
 @operation
-def consider_invite(shard: Shard, room_id: str, origin: str, event_id: str, version: str) -> bool:
-    """Note an invite that we are about to sign. True if we are in the room, and so will get it."""
+def consider_invite(shard: Shard, room_id: str, invite: Event, membership: Membership) -> bool:
+    """Note an invite that we are about to sign. True if the room will show it to the user."""
     refuse_if_blocked(shard, room_id)
-    room = open_room(shard, room_id)
+    room, is_expected = open_room(shard, room_id), False
     if room is not None and room.is_joined:
-        check_acl(room, origin)
-    intend(shard, room_id, event_id, version)
-    return room is not None and room.is_joined
+        check_acl(room, server_of(invite.sender))
+        is_expected = expect(room, invite, membership)
+    if room is not None and not is_expected:
+        shard.await_effects()  # The user's shard may not have heard yet that they left.
+    intend(shard, room_id, invite.event_id, membership.room_version)
+    return is_expected
 
 
 def _resident_room(shard: Shard, room_id: str, origin: str | None) -> Room:
@@ -153,6 +167,10 @@ def _resident_room(shard: Shard, room_id: str, origin: str | None) -> Room:
 
 
 def _admit(room: Room, origin: str, event: Event) -> Entry:
+    # Otherwise it would be stored as refused, and anyone could fill the room with such events.
+    refusal = check_against_state(event, room.version, room.state_lookup())
+    if refusal is not None and not is_judged(room, event):
+        raise forbidden(refusal)
     outcome = room.receive(event)
     if isinstance(outcome, Missing):
         raise forbidden("The event cites events that this server does not have")

@@ -1,33 +1,41 @@
 """Routing to-device messages between local devices and other servers."""
 
 import asyncio
+import logging
 from collections import defaultdict
-from contextlib import suppress
 from hashlib import blake2b
+from typing import Any
 
 import msgspec
 
-from cairn.accounts.to_device import MAX_MESSAGE_BYTES, deliver_messages, is_repeat, remember
+from cairn.accounts.to_device import MAX_PAGE_BYTES, deliver_messages, is_repeat, remember
+from cairn.cluster.budget.classes import TO_DEVICE
+from cairn.cluster.budget.payers import Payer
 from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.inbound.edus import edu_handler
 from cairn.federation.inbound.releasing import is_passing
 from cairn.protocol.canonical import JsonObject, encode_checked
-from cairn.protocol.errors import MatrixError, invalid_param, too_large
+from cairn.protocol.errors import MatrixError, bad_json, invalid_param, too_large
 from cairn.protocol.identifiers import fits_identifier, is_user_id, server_of
 from cairn.protocol.signing import encode_base64
 from cairn.rooms.remote.outbound import queue_edu
 from cairn.services.accounts.authenticator import Requester
+from cairn.services.federation.strangers import Strangers
+
+logger = logging.getLogger(__name__)
 
 EDU_TYPE = "m.direct_to_device"
-MAX_RECIPIENTS = 2000
+MAX_RECIPIENTS, MAX_MESSAGE_BYTES = 2000, 64 << 10
+"""For local senders. A server cannot be refused for good without stopping all that it sends, so
+it may address any number of devices, with whatever fits a page of `/sync`."""
 EDU_TARGET_BYTES = 60 << 10
 """Other servers may refuse an EDU that is larger than the largest event."""
 
 Messages = dict[str, dict[str, JsonObject]]
 """Content by user and device."""
-Delivery = tuple[str, bytes, dict[str, bytes]]
+Delivery = tuple[str, bytes, dict[str, bytes], Payer]
 """The arguments of `deliver_messages`."""
 
 
@@ -35,7 +43,7 @@ class Edu(msgspec.Struct):
     sender: str
     type: str
     message_id: str
-    messages: Messages
+    messages: dict[str, Any]
 
 
 async def send_to_devices(
@@ -43,13 +51,22 @@ async def send_to_devices(
 ) -> None:
     if not fits_identifier(kind) or not all(map(is_user_id, messages)):
         raise invalid_param("The event type or a user ID is malformed")
-    events = _events(who.user_id, kind, messages)
+    if sum(map(len, messages.values())) > MAX_RECIPIENTS:
+        raise too_large(f"One request may reach at most {MAX_RECIPIENTS} devices")
+    events = {
+        user_id: {
+            device: _event(who.user_id, kind, content, MAX_MESSAGE_BYTES)
+            for device, content in contents.items()
+        }
+        for user_id, contents in messages.items()
+    }
     name = _digest(who.user_id, who.device_id, kind, transaction_id)
     edus = []
     for number, (server, part) in enumerate(_remote_parts(front, messages, events)):
         message_id = encode_base64(_digest(name.hex(), str(number)), url_safe=True)
         edus.append((server, msgspec.json.encode(Edu(who.user_id, kind, message_id, part))))
-    await _deliver(front, _deliveries(front, name, events), tells_refusal=True)
+    payer = Payer(TO_DEVICE.name, who.user_id)
+    await _deliver(front, _deliveries(front, name, events, payer), tells_refusal=True)
     if edus:
         await front.cluster.call(queue_messages, who.user_id, name, edus)
 
@@ -59,18 +76,22 @@ def queue_messages(shard: Shard, sender: str, name: bytes, edus: list[tuple[str,
     if not is_repeat(shard, name):
         for server, content in edus:
             queue_edu(shard, [server], EDU_TYPE, msgspec.json.decode(content))
-        remember(shard, name)
+        remember(shard, name, Payer(TO_DEVICE.name, sender))
 
 
 @edu_handler(EDU_TYPE, durable=True)
 async def receive_messages(front: Front, origin: str, contents: list[JsonObject]) -> None:
     deliveries: list[Delivery] = []
     for content in contents:
-        with suppress(msgspec.ValidationError, MatrixError):
+        try:
             edu = msgspec.convert(content, Edu)
-            if is_user_id(edu.sender) and server_of(edu.sender) == origin:
-                events = _events(edu.sender, edu.type, edu.messages)
-                deliveries += _deliveries(front, _digest(origin, edu.message_id), events)
+        except msgspec.ValidationError as error:
+            logger.warning("A to-device EDU from %s is malformed: %s", origin, error)
+            continue
+        if is_user_id(edu.sender) and server_of(edu.sender) == origin:
+            payer = await front.service(Strangers).payer(edu.sender, TO_DEVICE)
+            events = await _well_formed_events(edu)
+            deliveries += _deliveries(front, _digest(origin, edu.message_id), events, payer)
     await _deliver(front, deliveries, tells_refusal=False)
 
 
@@ -88,22 +109,35 @@ def deliver_each(shard: Shard, index: int, deliveries: list[Delivery], tells_ref
         shard.pause()
     if refusals and tells_refusal:
         raise refusals[0]
+    if refusals:
+        logger.warning("%d to-device messages were dropped: %s", len(refusals), refusals[0].message)
 
 
-def _events(sender: str, kind: str, messages: Messages) -> dict[str, dict[str, bytes]]:
-    if sum(map(len, messages.values())) > MAX_RECIPIENTS:
-        raise too_large(f"One request may reach at most {MAX_RECIPIENTS} devices")
-    return {
-        user_id: {device: _event(sender, kind, content) for device, content in contents.items()}
-        for user_id, contents in messages.items()
-        if contents
-    }
+async def _well_formed_events(edu: Edu) -> dict[str, dict[str, bytes]]:
+    """One bad message costs no other device its own."""
+    events: dict[str, dict[str, bytes]] = defaultdict(dict)
+    count, problem = 0, ""
+    for user_id, contents in edu.messages.items():
+        if not is_user_id(user_id) or not isinstance(contents, dict):
+            continue
+        for device, content in contents.items():
+            try:
+                events[user_id][device] = _event(edu.sender, edu.type, content, MAX_PAGE_BYTES)
+            except MatrixError as refusal:
+                problem = refusal.message
+            if (count := count + 1) % MAX_RECIPIENTS == 0:
+                await asyncio.sleep(0)
+    if problem:
+        logger.warning("A to-device message from %s was dropped: %s", edu.sender, problem)
+    return events
 
 
-def _event(sender: str, kind: str, content: JsonObject) -> bytes:
+def _event(sender: str, kind: str, content: object, most_bytes: int) -> bytes:
+    if not isinstance(content, dict):
+        raise bad_json("The content of a to-device message must be an object")
     event = encode_checked({"content": content, "sender": sender, "type": kind}, strict=False)
-    if len(event) > MAX_MESSAGE_BYTES:
-        raise too_large(f"A to-device message may be at most {MAX_MESSAGE_BYTES} bytes")
+    if len(event) > most_bytes:
+        raise too_large(f"A to-device message may be at most {most_bytes} bytes")
     return event
 
 
@@ -117,11 +151,13 @@ async def _deliver(front: Front, deliveries: list[Delivery], *, tells_refusal: b
     )
 
 
-def _deliveries(front: Front, name: bytes, events: dict[str, dict[str, bytes]]) -> list[Delivery]:
+def _deliveries(
+    front: Front, name: bytes, events: dict[str, dict[str, bytes]], payer: Payer
+) -> list[Delivery]:
     return [
-        (user_id, _digest(name.hex(), user_id), by_device)
+        (user_id, _digest(name.hex(), user_id), by_device, payer)
         for user_id, by_device in events.items()
-        if front.is_local(user_id)
+        if by_device and front.is_local(user_id)
     ]
 
 

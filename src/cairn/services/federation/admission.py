@@ -6,8 +6,9 @@ from typing import Any
 
 import orjson
 
-from cairn.accounts.memberships import record_remote
+from cairn.accounts.memberships import admit_invite, remote_membership
 from cairn.accounts.users import read_account
+from cairn.cluster.budget.classes import INVITES
 from cairn.cluster.front import Front
 from cairn.federation.inbound.verifier import Verifier
 from cairn.federation.signer import Signer
@@ -22,6 +23,7 @@ from cairn.rooms.remote.admission import Door
 from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.federation.history import History, stream_object
 from cairn.services.federation.previews import stripped_state
+from cairn.services.federation.strangers import Strangers
 
 INVITES_FROM_SERVER = Rate(2, 200)
 
@@ -103,8 +105,10 @@ async def accept_invite(
         raise invalid_param("The invite is not for a user of this server")
     if await call(read_account, invitee) is None:
         raise forbidden("There is no such user")
-    if not await call(admission.consider_invite, room_id, origin, event_id, version_name):
-        await call(record_remote, invitee, invite, version_name, stripped_state(preview))
+    payer = await front.service(Strangers).payer(invite.sender, INVITES)
+    membership = remote_membership(invite, version_name, stripped_state(preview), payer)
+    if not await call(admission.consider_invite, room_id, invite, membership):
+        await call(admit_invite, invitee, room_id, membership)
     return orjson.Fragment(sign_event(invite.json, version, front.service(Signer).key))
 
 

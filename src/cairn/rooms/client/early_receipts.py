@@ -1,0 +1,85 @@
+"""Receipts from remote users whose join the room has not judged yet.
+
+The join may be in the inbox, waiting for a parent or a key, or still on its way from the server
+that took it. The sender never repeats a receipt, so each waits here for its reader.
+"""
+
+from functools import partial
+
+import msgspec
+
+from cairn.cluster.budget import reservations
+from cairn.cluster.budget.classes import DAY_MS, INBOX, STRANGERS, BudgetClass
+from cairn.cluster.budget.payers import Payer
+from cairn.cluster.shard.operations import job
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.protocol.identifiers import server_of
+from cairn.rooms.client.updates import Receipt
+from cairn.runtime.clock import now_ms
+
+LIFETIME_MS = 7 * DAY_MS
+MAX_THREADS = 20
+"""For each reader, as all of them are applied in the step that stores the join."""
+ROW_BYTES = 100
+
+
+class _Waiting(msgspec.Struct, array_like=True):
+    receipts: list[Receipt]
+    payer: Payer
+    since_ms: int
+
+    def size(self, room_id: str) -> int:
+        names = (len(r.user_id) + len(r.thread_id) + len(r.event_id) for r in self.receipts)
+        return ROW_BYTES + len(room_id) + len(self.payer.owner) + 2 * sum(names)
+
+
+_CLASSES = (INBOX, STRANGERS)
+WAITING = Records(
+    139,
+    "receipts awaiting a join",
+    _Waiting,
+    Retention(Keep.QUEUE, "Until the reader joins, for up to a week.", _CLASSES),
+)
+"""By room and reader."""
+
+
+def hold(shard: Shard, room_id: str, receipt: Receipt, is_server_in_room: bool) -> None:
+    """With no space it is dropped, as a refusal would also hold up the join that it waits for."""
+    user_id = receipt.user_id
+    others = [each for each in take(shard, room_id, user_id) if each.thread_id != receipt.thread_id]
+    payer = Payer((INBOX if is_server_in_room else STRANGERS).name, server_of(user_id))
+    waiting = _Waiting([*others, receipt][-MAX_THREADS:], payer, now_ms())
+    if reservations.has_room(shard, payer.budget_class, payer.owner, size := waiting.size(room_id)):
+        WAITING.put(shard, room_id, user_id, value=waiting)
+        payer.charge(shard, size)
+
+
+def take(shard: Shard, room_id: str, user_id: str) -> list[Receipt]:
+    if (waiting := WAITING.get(shard, room_id, user_id)) is None:
+        return []
+    WAITING.delete(shard, room_id, user_id)
+    waiting.payer.charge(shard, -waiting.size(room_id))
+    return waiting.receipts
+
+
+def _drop(shard: Shard, before_ms: int, payer: Payer | None) -> None:
+    for key, _ in WAITING.under(shard):
+        waiting = WAITING.get(shard, *(place := parts_of(key, str, str)))
+        if waiting and waiting.since_ms < before_ms and payer in (None, waiting.payer):
+            take(shard, *place)
+        shard.pause()
+
+
+@job(3600.0)
+def expire_early_receipts(shard: Shard) -> None:
+    _drop(shard, now_ms() - LIFETIME_MS, None)
+
+
+def _free(budget_class: BudgetClass, shard: Shard, owner: str, before_ms: int) -> None:
+    if before_ms > now_ms() - LIFETIME_MS:  # The job has dropped anything older.
+        _drop(shard, before_ms, Payer(budget_class.name, owner))
+
+
+for _each in _CLASSES:
+    reservations.deletes(_each)(partial(_free, _each))

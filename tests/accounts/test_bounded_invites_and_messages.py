@@ -1,0 +1,166 @@
+"""What others can leave in a user's account is bounded, paid for, and goes again."""
+
+import json
+
+import pytest
+
+from cairn.accounts import memberships, to_device
+from cairn.accounts.changes import account_changes
+from cairn.accounts.devices import NewDevice, sign_in
+from cairn.accounts.lifecycle import create_account
+from cairn.accounts.memberships import MEMBERSHIPS, Membership, admit_invite, read_memberships
+from cairn.accounts.previews import MAX_PREVIEW_BYTES, preview_of
+from cairn.accounts.users import Account
+from cairn.cluster.budget import reservations
+from cairn.cluster.budget.classes import INVITES, STRANGERS, TO_DEVICE
+from cairn.cluster.budget.payers import Payer
+from cairn.protocol.errors import MatrixError
+from cairn.rooms.client import previews
+from cairn.runtime import clock
+from tests.rigs.local import LocalCluster
+from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import new_room
+
+ADA, BOB, EVE = "@ada:cairn.test", "@bob:cairn.test", "@eve:far.test"
+
+
+@pytest.fixture
+async def local(tmp_path):
+    async with LocalCluster(tmp_path, shards=1, budget=20_000_000) as local:
+        await local.call(create_account, ADA, Account(0), "Ada", NewDevice("A", b"A", None, ""))
+        yield local
+
+
+@pytest.fixture
+def advance(monkeypatch):
+    wall_s = clock.wall_s
+    return lambda days: monkeypatch.setattr(clock, "wall_s", lambda: wall_s() + days * 86_400)
+
+
+def stripped(**content):
+    content["membership"] = "invite"
+    return {"type": "m.room.member", "state_key": ADA, "sender": EVE, "content": content}
+
+
+async def held(local, budget_class):
+    return await local.on_shard(0, lambda shard: reservations.held(shard, budget_class))
+
+
+async def send(local, server, name, size):
+    event = name.encode().ljust(size)
+    payer = Payer(TO_DEVICE.name, server)
+    await local.call(to_device.deliver_messages, ADA, name.encode(), {"*": event}, payer)
+
+
+async def inbox(local):
+    events = (await local.call(account_changes, ADA, "A", 0)).to_device
+    return [event.decode().strip() for event in events]
+
+
+@pytest.mark.parametrize("letter", ["x", "\x01", "\U0001f5ff"])
+def test_a_preview_is_bounded_whatever_it_holds(letter):
+    fields = ["name", "topic", "reason", "url", "alias", "displayname", "avatar_url", "other"]
+    event = stripped(**dict.fromkeys(fields, letter * 9000), is_direct=True)
+    preview = preview_of([event] * 30)
+    assert len(preview) <= MAX_PREVIEW_BYTES
+    assert json.loads(preview)[-1]["content"].items() >= {
+        ("is_direct", True),
+        ("membership", "invite"),
+    }
+
+
+async def test_invites_past_a_users_allowance_show_only_their_sender(local, monkeypatch):
+    monkeypatch.setattr(memberships, "MAX_PREVIEWS_BYTES", 2500)
+    invite = Membership("invite", "$i", EVE, 1, preview_of([stripped(reason="r" * 1000)]))
+    for room_id in ("!a", "!b", "!c"):
+        await local.call(memberships.record, ADA, room_id, invite)
+    await local.call(memberships.record, ADA, "!a", Membership("join", "$j", ADA, 2))
+    await local.call(memberships.record, ADA, "!d", invite)
+    rows = await read_memberships(local.cluster, ADA)
+    assert [room_id for room_id, row in rows.items() if b"rrr" in row.shown] == ["!b", "!d"]
+    assert json.loads(rows["!c"].shown) == [stripped()]
+
+
+async def test_a_strangers_invite_is_declined_in_a_month_and_then_goes(local, advance):
+    payer = Payer(STRANGERS.name, "far.test")
+    invite = Membership("invite", "$i", EVE, 0, preview_of([stripped()]), payer=payer)
+    await local.call(admit_invite, ADA, "!a", invite)
+    seen = {}
+    for day in (29, 31, 60, 62):
+        advance(day)
+        await local.on_shard(0, reservations.expire_reservations)
+        await local.on_shard(0, memberships.forget_expired_invites)
+        row = await local.call(memberships.membership_in, ADA, "!a")
+        seen[day] = row and row.membership, await held(local, STRANGERS) > 0
+    assert seen == {
+        29: ("invite", True),
+        31: ("leave", False),
+        60: ("leave", False),
+        62: (None, False),
+    }
+
+
+async def test_previews_from_format_3_are_bounded_counted_and_made_again(local):
+    def store_as_before(shard):
+        room = new_room(shard)
+        with room.writing():
+            invite = room.send(ADA, "m.room.member", {"membership": "invite"}, BOB).event
+        return room.room_id, invite.event_id
+
+    def rewrite(shard):
+        shown = json.dumps([stripped(reason="SECRET" * 9000)]).encode()
+        old = {room_id: (event_id, ADA, 1), "!far": ("$i", EVE, 0)}
+        for name, fields in old.items():
+            MEMBERSHIPS.put(shard, BOB, name, value=["invite", *fields, shown, "12", 1, False, 1])
+        memberships.PREVIEW_BYTES.delete_under(shard)
+
+    room_id, event_id = await local.on_shard(0, store_as_before)
+    await local.on_shard(0, rewrite)
+    await local.on_shard(0, previews.adopt_old_previews)
+
+    async def rows():
+        found = await read_memberships(local.cluster, BOB)
+        return b"SECRET" not in found[room_id].shown and found
+
+    found = await eventually(rows)
+    assert found["!far"].membership == "invite"
+    assert await held(local, INVITES) == found["!far"].size < MAX_PREVIEW_BYTES
+
+
+async def test_a_full_inbox_loses_the_messages_of_whoever_fills_it(local, monkeypatch):
+    monkeypatch.setattr(to_device, "MAX_INBOX_BYTES", 4000)
+    await send(local, "near.test", "room key", 500)
+    for number in range(9):
+        await send(local, "far.test", str(number), 1000)
+    assert await inbox(local) == ["room key", "6", "7", "8"]
+
+
+async def test_a_sender_with_no_space_is_refused_until_its_messages_are_old(local, advance):
+    """A sender may hold 25,000 bytes here."""
+    for name in "ab":
+        await send(local, "far.test", name, 10_000)
+    with pytest.raises(MatrixError) as refusal:
+        await send(local, "far.test", "c", 9000)
+    assert refusal.value.status == 429
+    advance(2)
+    await send(local, "far.test", "c", 9000)
+    assert await inbox(local) == ["b", "c"]
+    advance(93)
+    await local.on_shard(0, to_device.expire_messages)
+    assert (await inbox(local), await held(local, TO_DEVICE)) == ([], 0)
+
+
+async def test_a_full_class_takes_space_from_the_heaviest_sender(local):
+    for number in range(4):
+        await send(local, f"{number}.test", str(number), 24_000 + number)
+    await send(local, "near.test", "room key", 5000)
+    assert await inbox(local) == ["0", "1", "2", "room key"]
+
+
+async def test_one_message_for_many_devices_reaches_each_once(local, monkeypatch):
+    monkeypatch.setattr(to_device, "MAX_STEP_BYTES", 1500)
+    await local.call(sign_in, ADA, NewDevice("B", b"B", None, ""), None)
+    for _ in range(2):
+        await send(local, "far.test", "a", 1000)
+    for device_id in "AB":
+        assert len((await local.call(account_changes, ADA, device_id, 0)).to_device) == 1
