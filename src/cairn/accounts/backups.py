@@ -7,6 +7,7 @@ import msgspec
 from cairn.accounts.purging import purge
 from cairn.accounts.quotas import Quota
 from cairn.cluster.shard.operations import command, job, operation
+from cairn.cluster.shard.restores import unused_from
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
 from cairn.protocol.errors import MatrixError, invalid_param, not_found
@@ -53,7 +54,7 @@ def create_backup(shard: Shard, user_id: str, algorithm: str, auth_data: bytes) 
     held = _backups_of(shard, user_id)
     if len(held) >= MAX_VERSIONS:
         delete_backup(shard, user_id, held[0].version)
-    version = (LAST_VERSIONS.get(shard, user_id) or 0) + 1
+    version = max(LAST_VERSIONS.get(shard, user_id) or 0, unused_from(shard)) + 1
     LAST_VERSIONS.put(shard, user_id, value=version)
     BACKUPS.put(shard, user_id, version, value=Backup(version, algorithm, auth_data))
     return version

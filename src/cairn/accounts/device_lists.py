@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from cairn.accounts.stream import announce
+from cairn.cluster.shard.restores import unused_from
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.canonical import JsonObject
@@ -32,6 +33,11 @@ OWN_CHANGES = Records(
 )
 
 
+def version_of(shard: Shard, user_id: str) -> int:
+    """The `stream_id` of the user's last change. It jumps at a restore, so peers fetch the list."""
+    return max(VERSIONS.get(shard, user_id) or 0, unused_from(shard))
+
+
 def publish_change(shard: Shard, change: Change) -> None:
     for listener in LISTENERS:
         listener(shard, change)
@@ -39,7 +45,7 @@ def publish_change(shard: Shard, change: Change) -> None:
 
 def device_changed(shard: Shard, user_id: str, device_id: str, details: JsonObject) -> None:
     """Note a change to a local user's device. `details` go in the update for other servers."""
-    previous = VERSIONS.get(shard, user_id) or 0
+    previous = version_of(shard, user_id)
     VERSIONS.put(shard, user_id, value=previous + 1)
     tell_own_devices(shard, user_id, about=user_id)
     update = {

@@ -4,7 +4,7 @@ import msgspec
 
 from cairn.accounts.cross_signing import SIGNING_KEYS
 from cairn.accounts.device_keys import DEVICE_KEYS
-from cairn.accounts.device_lists import VERSIONS
+from cairn.accounts.device_lists import version_of
 from cairn.accounts.sessions import list_devices
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
@@ -30,6 +30,6 @@ def published_keys(shard: Shard, index: int, user_ids: list[str]) -> dict[str, P
         signing = {
             parts_of(usage, str)[0]: key for usage, key in SIGNING_KEYS.under(shard, user_id)
         }
-        found[user_id] = PublishedKeys(VERSIONS.get(shard, user_id) or 0, devices, signing)
+        found[user_id] = PublishedKeys(version_of(shard, user_id), devices, signing)
         shard.pause()
     return found

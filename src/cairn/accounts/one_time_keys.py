@@ -7,6 +7,7 @@ from xxhash import xxh3_64_digest
 
 from cairn.accounts.stream import announce
 from cairn.cluster.shard.operations import command
+from cairn.cluster.shard.restores import unused_from
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError, invalid_param, too_large
@@ -32,6 +33,8 @@ class Stock(msgspec.Struct, array_like=True):
 
     counts: dict[str, int] = {}
     fallbacks: dict[str, Fallback] = {}
+    restored_ms: int = 0
+    """The shard's last restore when these keys were uploaded."""
 
     def reported_counts(self) -> dict[str, int]:
         """Some clients take a missing count for "unchanged", so zero is spelled out."""
@@ -55,12 +58,19 @@ CLAIMED = Records(
 
 
 def stock_of(shard: Shard, user_id: str, device_id: str) -> Stock:
-    return STOCKS.get(shard, user_id, device_id) or Stock()
+    """Keys from before a restore do not count, as any of them may have been handed out since."""
+    stock, restored_ms = STOCKS.get(shard, user_id, device_id) or Stock(), unused_from(shard)
+    if stock.restored_ms == restored_ms:
+        return stock
+    used = {name: Fallback(each.key_id, each.key, True) for name, each in stock.fallbacks.items()}
+    return Stock({}, used, restored_ms)
 
 
 def add_keys(shard: Shard, user_id: str, device_id: str, one_time: Keys, fallback: Keys) -> Stock:
     """Store new keys, or refuse them all."""
     stock = stock_of(shard, user_id, device_id)
+    if stock.restored_ms and not any(stock.counts.values()):
+        _discard_all(shard, user_id, device_id)
     fresh = _unseen(shard, user_id, device_id, one_time) if one_time else {}
     if not fresh and not fallback:
         return stock
@@ -107,8 +117,7 @@ def _claim(shard: Shard, user_id: str, device_id: str, algorithm: str) -> Keys:
         order, (key_id, key) = next(KEYS.under(shard, user_id, device_id, algorithm))
         KEYS.delete(shard, user_id, device_id, algorithm, *parts_of(order, int, int))
         stock.counts[algorithm] -= 1
-        claimed = [*(CLAIMED.get(shard, user_id, device_id) or []), _digest(key_id, key)]
-        CLAIMED.put(shard, user_id, device_id, value=claimed[-REMEMBERED_CLAIMS:])
+        _note_claimed(shard, user_id, device_id, [(key_id, key)])
     elif fallback := stock.fallbacks.get(algorithm):
         key_id, key = fallback.key_id, fallback.key
         if fallback.is_used:
@@ -119,6 +128,19 @@ def _claim(shard: Shard, user_id: str, device_id: str, algorithm: str) -> Keys:
     STOCKS.put(shard, user_id, device_id, value=stock)
     announce(shard, user_id, device_id)
     return {key_id: key}
+
+
+def _discard_all(shard: Shard, user_id: str, device_id: str) -> None:
+    if held := [row for _, row in KEYS.under(shard, user_id, device_id)]:
+        KEYS.delete_under(shard, user_id, device_id)
+        _note_claimed(shard, user_id, device_id, held)
+
+
+def _note_claimed(
+    shard: Shard, user_id: str, device_id: str, keys: list[tuple[str, bytes]]
+) -> None:
+    claimed = (CLAIMED.get(shard, user_id, device_id) or []) + [_digest(*key) for key in keys]
+    CLAIMED.put(shard, user_id, device_id, value=claimed[-REMEMBERED_CLAIMS:])
 
 
 def _unseen(shard: Shard, user_id: str, device_id: str, keys: Keys) -> Keys:

@@ -22,7 +22,10 @@ from cairn.storage.files import sync_directory
 
 
 def keys_for(home: Home, server_name: str, target: str, rotations: bytes | None) -> Keys:
-    content = home.key_file.read_bytes()
+    return lock_key(home.key_file.read_bytes(), server_name, target, rotations)
+
+
+def lock_key(content: bytes, server_name: str, target: str, rotations: bytes | None) -> Keys:
     key = SigningKey.from_text(server_name, content.decode())
     # Not JSON, so that no signature made for Matrix can be this one.
     grant = key.sign(f"Cairn hands {server_name} over to {target}".encode()).encode()

@@ -12,6 +12,8 @@ from cairn.cluster.deployment.certificates import create_authority
 from cairn.cluster.deployment.home import Charter, Home, SetupError, write_whole
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.cluster.quantities import parse_size
+from cairn.node.etcd.binary import find_etcd
+from cairn.node.ports import local_node
 from cairn.protocol.identifiers import is_server_name
 from cairn.protocol.signing import SigningKey
 
@@ -55,6 +57,15 @@ def found(home: Home, founding: Founding, settings: dict[str, Any]) -> Charter:
         write_whole(home.settings_file, (_SETTINGS_HEADING + tomli_w.dumps(settings)).encode())
     home.write_charter(charter)
     return charter
+
+
+def local_nodes(count: int) -> list[NodeEntry]:
+    if count > 1:
+        find_etcd()
+    nodes: list[NodeEntry] = []
+    for number in range(1, count + 1):
+        nodes.append(local_node(f"node{number}", True, nodes))
+    return nodes
 
 
 def parse_budget(text: str) -> int:

@@ -12,7 +12,7 @@ import signal
 import socket
 import sys
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
@@ -40,6 +40,8 @@ class Terms(msgspec.Struct, frozen=True):
     settings: dict[str, Any]
     working_directory: str
     """What relative paths in the settings start from."""
+    has_workers: bool = True
+    """Otherwise the nodes run only the log and the vault, so nothing is served or sent."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,7 +72,10 @@ def borrow(home: Home) -> Loan | None:
 class Launcher:
     """The caller has claimed the home's run directory."""
 
-    def __init__(self, home: Home, settings: Settings, lanes: list[Lane]) -> None:
+    def __init__(
+        self, home: Home, settings: Settings, lanes: list[Lane], has_workers: bool = True
+    ) -> None:
+        self._has_workers = has_workers
         self._home = home
         self._settings = settings
         self._lanes = lanes
@@ -110,6 +115,9 @@ class Launcher:
             raise
         self._failed = None
 
+    def stop(self) -> None:
+        self._is_stopping.set()
+
     def _give_up(self, reason: str) -> None:
         self._failure = self._failure or reason
         self._is_stopping.set()
@@ -120,7 +128,7 @@ class Launcher:
 
     async def _keep_line(self, line: socket.socket) -> None:
         loop = asyncio.get_running_loop()
-        terms = Terms(dict(self._settings.tables), os.getcwd())
+        terms = Terms(dict(self._settings.tables), os.getcwd(), self._has_workers)
         with line, contextlib.suppress(OSError):
             socket.send_fds(line, [b"\0"], [each.fileno() for lane in self._lanes for each in lane])
             await loop.sock_sendall(line, msgspec.json.encode(terms) + b"\n")
@@ -154,6 +162,26 @@ class Launcher:
             self._failed.add(name)
             if self._failed >= {node.name for node in self._home.read_charter().roster.nodes}:
                 self._give_up("No node could start. The reason is above.")
+
+
+async def run_with_storage(home: Home, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
+    """Run the log and the vault of a stopped cluster on this machine, until `work` ends."""
+    RunDirectory(home.path).claim()
+    launcher = Launcher(home, Settings({}), [], has_workers=False)
+    working = asyncio.create_task(work())
+    working.add_done_callback(lambda _: launcher.stop())
+
+    async def wait() -> None:
+        await asyncio.wait([working])
+
+    try:
+        await launcher.run(wait())
+    finally:
+        is_unfinished = working.cancel()
+        await wait()
+    if is_unfinished:
+        raise SetupError("Interrupted. Run the same command again to finish.")
+    working.result()
 
 
 def _echo(_node: str, line: bytes) -> None:

@@ -57,7 +57,7 @@ class Supervisor:
         start_logging("supervisor", settings.of(ProcessSettings).log_level, log.write)
         counts = worker_counts(self._access.charter, self._entry, settings.of(ProcessSettings))
         own_lanes = self._open_lanes(settings.of(HttpSettings), counts.fronts)
-        ports = [own_lanes, loan.lanes] if loan else [own_lanes]
+        ports = [own_lanes, loan.lanes] if loan and loan.lanes else [own_lanes]
         self._workers = Workers(self._access, directory, settings, counts, ports, log.take_line)
         self._tasks = Tasks()
         own_address = self._access.address_of(self._entry)
@@ -83,7 +83,8 @@ class Supervisor:
         self._log_part.start(self._server)
         await self._open_ports()
         self._tasks.repeat(self._follow_log, FOLLOW_INTERVAL_S)
-        self._workers.start()
+        if self._loan is None or self._loan.terms.has_workers:
+            self._workers.start()
         self._tasks.repeat(self._check_place, FOLLOW_INTERVAL_S)
         logger.info("Started as process %d", os.getpid())
 

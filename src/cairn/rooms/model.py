@@ -4,6 +4,7 @@ import enum
 
 from msgspec import Struct
 
+from cairn.cluster.shard.restores import Restore
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.events import Event
 from cairn.protocol.names import StateKey
@@ -92,9 +93,11 @@ class Checkpoint(Struct, frozen=True):
     created_ts: int
     previous: str | None
     """The hash of the checkpoint before."""
+    restore: Restore | None = None
+    """Set in the first one after a restore, which may have lost others that were signed."""
 
     def body(self) -> JsonObject:
-        return {
+        body: JsonObject = {
             "version": 1,
             "room_id": self.room_id,
             "number": self.number,
@@ -104,6 +107,10 @@ class Checkpoint(Struct, frozen=True):
             "created_ts": self.created_ts,
             "previous": self.previous,
         }
+        if restore := self.restore:
+            times = {"backup_ts": restore.backup_ms, "restored_ts": restore.restored_ms}
+            body["follows_restore"] = times
+        return body
 
 
 class Found(Struct, tag=True):
@@ -141,7 +148,7 @@ class Gap(Struct):
 
     cursor: Cursor
     missing: list[str]
-    """The parents to ask for."""
+    """The parents to ask for. None at the place where a restored backup ended."""
 
 
 class Page(Struct):

@@ -7,12 +7,13 @@ from typing import TypeVar
 
 import click
 import msgspec
-from humanfriendly import InvalidSize, format_size, format_timespan, parse_size
+from humanfriendly import format_size, format_timespan
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
 from cairn.cli import options
 from cairn.cli.connect import with_access
+from cairn.cli.rates import rate_option
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, write_whole
 from cairn.move import pairing
@@ -46,15 +47,6 @@ def _operate(directory: Path, work: Callable[[Operator], Awaitable[T]]) -> T:
     return with_access(directory, run)
 
 
-def _parse_rate(context: click.Context, parameter: click.Parameter, text: str) -> int:
-    try:
-        if (rate := int(parse_size(text.removesuffix("/s")))) > 0:
-            return rate
-    except InvalidSize:
-        pass
-    raise click.BadParameter(f"A rate is a size such as 100MB, which {text!r} is not.")
-
-
 @click.group("move")
 def command() -> None:
     """Move the server to another cluster while it runs. --dir is the old cluster."""
@@ -81,9 +73,7 @@ def invite(file: Path, directory: Path) -> None:
     metavar="NEW",
     help="The new cluster's directory, or its invitation.",
 )
-@click.option(
-    "--rate", default="100MB", callback=_parse_rate, help="The most bytes to copy each second."
-)
+@rate_option
 @options.directory_option
 @options.json_option
 def start(to: Path, rate: int, directory: Path, as_json: bool) -> None:

@@ -16,14 +16,13 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.health import examine
 from cairn.cluster.deployment.home import Charter, Home, SetupError
-from cairn.cluster.deployment.roster import NodeEntry
 from cairn.cluster.ownership.directory import BUDGET_KEY
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.binary import find_etcd, stored_obstacle
-from cairn.node.founding import MAX_STORAGE_NODES, Founding, found, parse_budget
+from cairn.node.founding import MAX_STORAGE_NODES, Founding, found, local_nodes, parse_budget
 from cairn.node.launcher import Launcher
-from cairn.node.ports import check_ports, local_node, open_lanes
+from cairn.node.ports import check_ports, open_lanes
 from cairn.node.settings import HttpSettings, ProcessSettings
 from cairn.node.settings_file import load_settings
 from cairn.node.sizing import worker_counts
@@ -79,7 +78,7 @@ def command(
             engine=engine or options.DEFAULT_ENGINE,
             shard_count=shards or options.DEFAULT_SHARDS,
             budget_bytes=budget_bytes,
-            nodes=_local_nodes(nodes or 1),
+            nodes=local_nodes(nodes or 1),
             is_local=True,
             is_standby=standby,
         )
@@ -103,15 +102,6 @@ def _check_etcd(home: Home, charter: Charter) -> None:
     for node in charter.roster.storage():
         if obstacle := stored_obstacle(NodeDirectory(home, node.name), release):
             raise SetupError(obstacle)
-
-
-def _local_nodes(count: int) -> list[NodeEntry]:
-    if count > 1:
-        find_etcd()
-    nodes: list[NodeEntry] = []
-    for number in range(1, count + 1):
-        nodes.append(local_node(f"node{number}", True, nodes))
-    return nodes
 
 
 def _check_unchanged(

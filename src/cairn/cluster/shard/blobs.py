@@ -6,6 +6,7 @@ fenced commit, so an owner may delete any unlisted blob of its own epoch or an o
 
 from itertools import count
 
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
 
@@ -63,6 +64,11 @@ def listed_blobs(shard: Shard) -> dict[str, int]:
         listed[name.decode()] = int.from_bytes(size)
         shard.pause()
     return listed
+
+
+@operation
+def catalogue_of(shard: Shard, index: int) -> dict[str, int]:
+    return listed_blobs(shard)
 
 
 class Condemned:

@@ -5,7 +5,9 @@ from hashlib import sha256
 from typing import Protocol
 
 import msgspec
+from msgspec.structs import replace
 
+from cairn.cluster.shard.restores import last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import encode_canonical
 from cairn.protocol.signing import encode_base64
@@ -30,10 +32,30 @@ def hash_of(checkpoint: Checkpoint) -> str:
     return encode_base64(sha256(encode_canonical(checkpoint.body())).digest())
 
 
+def link(room: _Room, checkpoint: Checkpoint) -> Checkpoint:
+    """Give it the next place in the chain.
+
+    After a restore, numbers jump past any that the lost future can have signed.
+    """
+    last, restore = latest(room), last_restore(room.shard)
+    number = last.number + 1 if last else 1
+    linked = replace(checkpoint, number=number, previous=hash_of(last) if last else None)
+    if restore is not None and number <= restore.restored_ms:
+        return replace(linked, number=restore.restored_ms, restore=restore)
+    return linked
+
+
+def follows(checkpoint: Checkpoint, last: Checkpoint | None) -> bool:
+    number, digest = (last.number, hash_of(last)) if last else (0, None)
+    expected = checkpoint.restore.restored_ms if checkpoint.restore else number + 1
+    return number < checkpoint.number == expected and checkpoint.previous == digest
+
+
 def append(room: _Room, checkpoint: Checkpoint) -> None:
     """The caller saves the head."""
     CHECKPOINTS.put(room.shard, room.events.key(checkpoint.cut), msgspec.msgpack.encode(checkpoint))
-    room.head.checkpoints, room.head.cut = checkpoint.number, checkpoint.cut
+    room.head.checkpoints += 1
+    room.head.cut = checkpoint.cut
 
 
 def latest(room: _Room) -> Checkpoint | None:

@@ -170,6 +170,14 @@ class Timeline:
         if not self.is_behind_cut(cursor):
             GAPS.put(self._shard, self._prefix + cursor, msgspec.msgpack.encode(missing))
 
+    def mark_loss(self, boundary: Cursor) -> None:
+        """Leave a gap that names no parents, and so stays: events here were lost by a restore."""
+        key = self._prefix + boundary
+        if not self.is_behind_cut(boundary) and GAPS.get(self._shard, key) is None:
+            GAPS.put(self._shard, key, msgspec.msgpack.encode([]))
+            self._head.gaps += 1
+            save_head(self._shard, self._prefix, self._head)
+
     def close_gap(self, event_id: str, fingerprint: bytes, children: list[int]) -> None:
         WANTED.delete(self._shard, self._prefix + fingerprint)
         self._head.gaps -= 1

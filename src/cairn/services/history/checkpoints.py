@@ -29,7 +29,7 @@ async def state_page(
     front: Front, asker: str, room_id: str, number: str, token: str | None
 ) -> JsonObject:
     await front.cluster.call(require_present, room_id, asker)
-    if (wanted := parse_count(number, most_digits=9)) is None:
+    if (wanted := parse_count(number, most_digits=16)) is None:
         raise invalid_param("A checkpoint is named by its number")
     after = _key_from(token) if token else None
     rows = await front.cluster.call(checkpoint_state, room_id, wanted, after)

@@ -9,9 +9,9 @@ from cairn.accounts.device_lists import (
     DEVICE_UPDATE,
     LISTENERS,
     SIGNING_UPDATE,
-    VERSIONS,
     Change,
     publish_change,
+    version_of,
 )
 from cairn.accounts.errands import Errand, add_errand, finish_errand
 from cairn.accounts.memberships import memberships_of, rooms_of
@@ -79,7 +79,7 @@ async def introduce_devices(front: Front, user_id: str, room_id: str) -> None:
 def queue_introduction(shard: Shard, user_id: str, servers: list[str]) -> None:
     """An update that follows no other makes its receiver fetch the whole list."""
     if device_id := next(iter(list_devices(shard, user_id)), None):
-        version = VERSIONS.get(shard, user_id) or 0
+        version = version_of(shard, user_id)
         update = {"user_id": user_id, "device_id": device_id, "stream_id": version, "prev_id": []}
         content = update | device_details(shard, user_id, device_id)
         queue_edu(shard, servers, DEVICE_UPDATE, content, subject=f"{DEVICE_UPDATE} {user_id}")

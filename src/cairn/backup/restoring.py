@@ -1,0 +1,110 @@
+"""Restoring a backup into a standby cluster, which stays sealed until the last write.
+
+It arrives as a move does, with the backup in place of the old cluster. An interrupted restore can
+simply be run again.
+"""
+
+from pathlib import Path
+
+from humanfriendly import format_size
+from msgspec.structs import replace
+
+from cairn.backup.shards import Tell, add_segment, for_each, log_rows, patiently, rebuild
+from cairn.backup.store import BlobFiles, Damaged, Point, ShardCopy
+from cairn.cluster.commit.records import encode_record
+from cairn.cluster.commit.replica import extend_digest
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import FORMAT_VERSION, SetupError
+from cairn.cluster.ownership import directory
+from cairn.cluster.ownership.directory import Head
+from cairn.cluster.shard.restores import Restore, restore_writes
+from cairn.move import custody, pairing
+from cairn.move.cutover import Handover, Refused, Swap
+from cairn.move.state import ARRIVING, carry_out, read_standing
+from cairn.runtime import clock
+from cairn.storage.errors import UnknownFormat
+from cairn.storage.log import Change
+from cairn.storage.vault import BlobMissing
+
+
+async def check_backup(point: Point, files: BlobFiles, scratch: Path | None, tell: Tell) -> None:
+    """Raises `Damaged` unless every shard opens and every blob matches its checksum."""
+    if point.data_format > FORMAT_VERSION:
+        raise UnknownFormat(f"The backup {point.name}", point.data_format, FORMAT_VERSION)
+    tell("Checking the files")
+    try:
+        await for_each(point.blobs(), files.audit)
+    except BlobMissing as error:
+        raise Damaged(f"The backup is incomplete: {error} is missing.") from error
+    if await rebuild(point.shards, files, scratch, tell) != point.shards:
+        raise Damaged("The backup's shards name other blobs than it lists.")
+
+
+async def restore_backup(access: Access, point: Point, files: BlobFiles, tell: Tell) -> Restore:
+    restore = Restore(point.taken_ms, max(clock.now_ms(), point.taken_ms + 1))
+    size = pairing.Size(point.archived_bytes(), point.catalogued_bytes())
+    try:
+        await patiently(lambda: pairing.accept(access, _terms(point, restore), size))
+    except Refused as refusal:
+        raise SetupError(str(refusal)) from refusal
+    await patiently(lambda: pairing.adopt_terms(access))
+    total = format_size(size.archived_bytes + size.blob_bytes)
+    heads = []
+    for index, copy in enumerate(point.shards):
+        tell(f"Restoring {total}: {index * 10 // len(point.shards) * 10}%")
+        heads.append(await _restore_shard(access, index, copy, files, restore))
+    await _activate(access, point, heads)
+    return restore
+
+
+def _terms(point: Point, restore: Restore) -> pairing.Terms:
+    """The server may have gone on to any epoch after the backup, but not as fast as the clock."""
+    block = max(restore.restored_ms // 1000, point.last_epoch // pairing.EPOCHS_PER_CLUSTER + 1)
+    return pairing.Terms(
+        format=directory.FORMAT_VERSION,
+        cluster_id=f"{point.cluster_id} at {point.name}",
+        server_name=point.server_name,
+        shard_count=len(point.shards),
+        first_epoch=block * pairing.EPOCHS_PER_CLUSTER,
+        addresses=[],
+        bytes_per_s=0,
+    )
+
+
+async def _restore_shard(
+    access: Access, index: int, copy: ShardCopy, files: BlobFiles, restore: Restore
+) -> Head:
+    vault = access.vault
+
+    async def put(name: str) -> None:
+        data = await files.read(name)
+        await patiently(lambda: vault.put(name, data))
+        if await patiently(lambda: vault.read(name)) != data:
+            raise RuntimeError(f"Blob {name} reads back differently")
+
+    await for_each(copy.blobs(), put)
+    record = encode_record(restore_writes(restore))
+    head = Head(copy.head.epoch, copy.head.sequence + 1, extend_digest(copy.head.digest, record))
+    manifest = await patiently(lambda: add_segment(vault, index, copy.manifest, [record], head))
+    change = Change([(directory.SEAL_KEY, ARRIVING)], log_rows(index, ShardCopy(head, manifest)))
+    if not (await patiently(lambda: access.log.commit([change])))[0]:
+        raise SetupError("Another restore into this cluster has finished first.")
+    return head
+
+
+async def _activate(access: Access, point: Point, heads: list[Head]) -> None:
+    """Lift the seal. The key goes through the log, locked, so that every machine gets it."""
+    home, log, target = access.home, access.log, access.charter.cluster_id
+    keys = custody.lock_key(point.signing_key, point.server_name, target, point.rotations)
+    handover = Handover(target, tuple((head.sequence, head.digest) for head in heads), keys.grant)
+    rows = [(directory.ROTATIONS_KEY, point.rotations)] if point.rotations else []
+
+    async def lift_seal() -> None:
+        while (arrival := (await read_standing(log)).arrival) is not None and arrival.is_sealed:
+            locked_key = custody.lock_for_log(home, keys.locked_key)
+            active = replace(arrival, locked_key=locked_key, handover=handover)
+            await carry_out(log, Swap(arrival, active), rows)
+        if arrival is not None:
+            custody.install(home, arrival)
+
+    await patiently(lift_seal)

@@ -1,0 +1,228 @@
+"""A directory of backups of one server.
+
+backup.json           the format, and which server this is
+points/TIME           one backup: each shard's head and blobs, the signing key and the settings
+blobs/CLUSTER/NAME    shared by all backups of a cluster, since a blob never changes
+
+A point is written last, so one that is there is complete. Every file ends with a checksum.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime
+from hashlib import blake2b
+from pathlib import Path
+
+import msgspec
+
+from cairn.cluster.deployment.home import SetupError, write_whole
+from cairn.cluster.ownership.directory import Head, Manifest
+from cairn.storage.errors import UnknownFormat
+from cairn.storage.files import sync_directory
+from cairn.storage.vault import BlobMissing
+
+FORMAT_VERSION = 1
+CHECKSUM_BYTES = 32
+_FOREIGN_NAMES = {"lost+found"}
+"""What a new file system starts with."""
+
+
+class ShardCopy(msgspec.Struct, frozen=True):
+    """All of a shard's records are in the manifest's blobs, so it needs no log."""
+
+    head: Head
+    manifest: Manifest
+    catalogue: dict[str, int] = {}
+    """The other blobs that the shard's rows name, and their sizes."""
+
+    def blobs(self) -> set[str]:
+        return self.manifest.blobs() | self.catalogue.keys()
+
+
+class Point(msgspec.Struct, frozen=True, kw_only=True):
+    """The server at one instant."""
+
+    data_format: int
+    """That of the cluster's directory."""
+    taken_ms: int
+    cluster_id: str
+    server_name: str
+    last_epoch: int
+    shards: list[ShardCopy]
+    signing_key: bytes
+    rotations: bytes | None
+    settings: bytes
+
+    @property
+    def name(self) -> str:
+        taken = datetime.fromtimestamp(self.taken_ms // 1000, UTC)
+        return f"{taken:%Y-%m-%dT%H%M%S}.{self.taken_ms % 1000:03d}Z"
+
+    def blobs(self) -> set[str]:
+        return set[str]().union(*(shard.blobs() for shard in self.shards))
+
+    def archived_bytes(self) -> int:
+        return sum(s.manifest.snapshot_bytes + s.manifest.segment_bytes() for s in self.shards)
+
+    def catalogued_bytes(self) -> int:
+        return sum(sum(shard.catalogue.values()) for shard in self.shards)
+
+
+class _Label(msgspec.Struct, frozen=True):
+    format: int
+    server_name: str = ""
+    key_digest: str = ""
+
+
+class Damaged(SetupError):
+    """A file of a backup is not as it was written."""
+
+
+class BlobFiles:
+    """One cluster's blobs as plain files: a `Vault`, so that the usual restore path reads it."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+
+    def parity_cost(self) -> float:
+        return 1.0
+
+    async def put(self, name: str, data: bytes) -> None:
+        await asyncio.to_thread(_write_checked, self._path / name, data)
+
+    async def read(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
+        try:
+            data = await asyncio.to_thread(_read_checked, self._path / name)
+        except FileNotFoundError:
+            raise BlobMissing(str(self._path / name)) from None
+        return data[offset : None if length is None else offset + length]
+
+    async def delete(self, names: Sequence[str]) -> None:
+        for name in names:
+            (self._path / name).unlink(missing_ok=True)
+
+    async def names(self, folder: str) -> set[str]:
+        return {f"{folder}/{path.name}" for path in (self._path / folder).glob("[!.]*")}
+
+    async def mend(self, folder: str, names: Sequence[str]) -> int:
+        return len(set(names) - await self.names(folder))
+
+    async def audit(self, name: str) -> int:
+        await self.read(name)
+        return 0
+
+
+class Store:
+    def __init__(self, path: Path) -> None:
+        self.path = path.resolve()
+        self._label_file = self.path / "backup.json"
+        self._points = self.path / "points"
+        self._blobs = self.path / "blobs"
+
+    def blobs_of(self, cluster_id: str) -> BlobFiles:
+        return BlobFiles(self._blobs / cluster_id)
+
+    @contextlib.contextmanager
+    def writing(self, server_name: str, signing_key: bytes) -> Iterator[None]:
+        """Hold the directory, which is made if need be, for a backup of this server."""
+        own = _Label(FORMAT_VERSION, server_name, blake2b(signing_key.strip()).hexdigest()[:32])
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with self._locked(fcntl.LOCK_EX):
+            if not self._label_file.exists():
+                if {path.name for path in self.path.glob("[!.]*")} - _FOREIGN_NAMES:
+                    raise SetupError(f"{self.path} holds other files. Give an empty directory.")
+                write_whole(self._label_file, msgspec.json.encode(own) + b"\n")
+            if (label := self._read_label()) != own:
+                whose = label.server_name + ", with another key" * (
+                    label.server_name == server_name
+                )
+                raise SetupError(f"{self.path} holds backups of {whose}. Give another directory.")
+            yield
+
+    @contextlib.contextmanager
+    def reading(self) -> Iterator[None]:
+        self._read_label()
+        with self._locked(fcntl.LOCK_SH):
+            yield
+
+    def point_names(self) -> list[str]:
+        """The oldest first."""
+        return sorted(path.name for path in self._points.glob("[!.]*"))
+
+    def choose(self, wanted: str | None) -> Point:
+        """The newest backup whose name starts as given."""
+        if not (names := self.point_names()):
+            raise SetupError(f"No backup in {self.path} was finished.")
+        if not (matching := [name for name in names if name.startswith(wanted or "")]):
+            raise SetupError(f"There is no backup {wanted}. Choose from: {', '.join(names)}")
+        return self._read_point(matching[-1])
+
+    def add(self, point: Point) -> None:
+        _write_checked(self._points / point.name, msgspec.msgpack.encode(point))
+
+    def prune(self, keep: int, newest: Point) -> None:
+        """Delete the oldest backups, and every file that no other one needs."""
+        others = [name for name in self.point_names() if name != newest.name]
+        kept = [newest]
+        for age, name in enumerate(reversed(others), 1):
+            if age >= keep:
+                (self._points / name).unlink()
+                continue
+            with contextlib.suppress(Damaged):
+                kept.append(self._read_point(name))
+        sync_directory(self._points)
+        needed = {self._blobs / each.cluster_id / name for each in kept for name in each.blobs()}
+        for path in self._blobs.glob("*/*/*"):
+            if path not in needed:
+                path.unlink()
+
+    def _read_point(self, name: str) -> Point:
+        return msgspec.msgpack.decode(_read_checked(self._points / name), type=Point)
+
+    def _read_label(self) -> _Label:
+        try:
+            label = msgspec.json.decode(self._label_file.read_bytes(), type=_Label)
+        except (FileNotFoundError, NotADirectoryError):
+            raise SetupError(f"{self.path} is not a directory that cairn backup made.") from None
+        except msgspec.DecodeError as error:
+            raise Damaged(f"{self._label_file} is damaged ({error}).") from error
+        if label.format != FORMAT_VERSION:
+            raise UnknownFormat(self.path, label.format, FORMAT_VERSION)
+        return label
+
+    @contextlib.contextmanager
+    def _locked(self, kind: int) -> Iterator[None]:
+        descriptor = os.open(self.path, os.O_RDONLY)
+        try:
+            try:
+                fcntl.flock(descriptor, kind | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise SetupError(f"Another backup or restore is using {self.path}.") from None
+            yield
+        finally:
+            os.close(descriptor)
+
+
+def _checksum(path: Path, content: bytes) -> bytes:
+    """It covers the name, so that a file in another's place is noticed."""
+    digest = blake2b(f"{path.parent.name}/{path.name}\0".encode(), digest_size=CHECKSUM_BYTES)
+    digest.update(content)
+    return digest.digest()
+
+
+def _write_checked(path: Path, content: bytes) -> None:
+    for folder in reversed([each for each in path.parents if not each.exists()]):
+        folder.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(folder.parent)
+    write_whole(path, content + _checksum(path, content))
+
+
+def _read_checked(path: Path) -> bytes:
+    stored = path.read_bytes()
+    content = stored[:-CHECKSUM_BYTES]
+    if stored[-CHECKSUM_BYTES:] != _checksum(path, content):
+        raise Damaged(f"{path} is damaged: it does not match its checksum.")
+    return content

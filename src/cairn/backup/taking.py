@@ -1,0 +1,211 @@
+"""Backing up a running server.
+
+Every shard commits to one log, so the heads of a single read are the whole server at one instant.
+The server goes on replacing its blobs, and may delete one before it has been copied. Then a later
+instant is chosen. Each round copies only what is new since the last, so rounds get shorter.
+"""
+
+import asyncio
+import contextlib
+import shutil
+from dataclasses import dataclass
+
+from humanfriendly import format_size
+from msgspec.structs import replace
+
+from cairn.backup.shards import RETRY_S, Tell, add_segment, for_each, patiently, rebuild
+from cairn.backup.store import BlobFiles, Damaged, Point, ShardCopy, Store
+from cairn.cluster.client import Cluster
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import SetupError
+from cairn.cluster.ownership import directory
+from cairn.cluster.ownership.directory import Head, Manifest, Tenure
+from cairn.cluster.shard.blobs import catalogue_of
+from cairn.move import pairing, source
+from cairn.move.state import parse_head
+from cairn.runtime import clock
+from cairn.runtime.tasks import Tasks
+from cairn.storage.log import read_keys
+from cairn.storage.vault import BlobMissing
+
+MAX_ROUNDS = 100
+VIEW_INTERVAL_S, PIN_INTERVAL_S, TELL_INTERVAL_S = 0.5, 10.0, 2.0
+SAMPLE_BYTES = 4096
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    point: Point
+    copied_bytes: int
+    rounds: int
+
+
+class _Overtaken(Exception):
+    """The server has dropped something that the chosen instant needs."""
+
+
+async def take_backup(
+    access: Access, store: Store, bytes_per_s: int, keep: int, tell: Tell
+) -> Outcome:
+    await patiently(lambda: pairing.adopt_terms(access))
+    try:
+        signing_key = access.home.key_file.read_bytes()
+    except FileNotFoundError:
+        raise SetupError("This cluster holds no server: it is a standby, or has moved.") from None
+    if store.path.is_relative_to(access.home.path):
+        raise SetupError("A backup must be outside the cluster's directory, on another disk.")
+    with store.writing(access.charter.server_name, signing_key):
+        for left in store.path.glob(".scratch-*"):
+            shutil.rmtree(left)
+        backup = _Backup(access, store, signing_key, bytes_per_s, tell)
+        outcome = await backup.run()
+        store.add(outcome.point)
+        store.prune(keep, outcome.point)
+    return outcome
+
+
+class _Backup:
+    def __init__(
+        self, access: Access, store: Store, signing_key: bytes, bytes_per_s: int, tell: Tell
+    ) -> None:
+        self._access = access
+        self._store = store
+        self._signing_key = signing_key
+        self._bytes_per_s = bytes_per_s
+        self._tell = tell
+        self._files: BlobFiles = store.blobs_of(access.charter.cluster_id)
+        self._cluster = Cluster("", access.charter.shard_count, access.dialer)
+        self._source = source.Source(access, self._cluster)
+        self._indexes = range(access.charter.shard_count)
+        self._held: set[str] = set()
+        """Blobs that this run has written or checked."""
+        self._copied_bytes = 0
+        self._paid_until_s = self._told_at_s = 0.0
+
+    async def run(self) -> Outcome:
+        tasks = Tasks()
+        tasks.repeat(self._refresh_view, VIEW_INTERVAL_S)
+        tasks.repeat(self._pin_snapshots, PIN_INTERVAL_S)
+        try:
+            for rounds in range(1, MAX_ROUNDS + 1):
+                with contextlib.suppress(_Overtaken):
+                    return Outcome(await self._try_an_instant(), self._copied_bytes, rounds)
+                await asyncio.sleep(RETRY_S)
+        finally:
+            tasks.cancel()
+        raise SetupError(
+            "The server kept dropping data before it was copied. Give a higher --rate, "
+            "and run cairn verify in case it has lost some. Earlier backups are unchanged."
+        )
+
+    async def _try_an_instant(self) -> Point:
+        point, tails = await patiently(self._capture)
+        await self._copy(point.blobs())
+        copies = []
+        for index, (copy, tail) in enumerate(zip(point.shards, tails, strict=True)):
+            manifest = await add_segment(self._files, index, copy.manifest, tail, copy.head)
+            self._held |= manifest.blobs()
+            self._copied_bytes += sum(map(len, tail))
+            copies.append(replace(copy, manifest=manifest))
+        point = replace(
+            point, shards=await rebuild(copies, self._files, self._store.path, self._tell)
+        )
+        # The owners' catalogues were read just after the instant. These are the exact ones.
+        await self._copy(point.blobs())
+        return point
+
+    async def _capture(self) -> tuple[Point, list[list[bytes]]]:
+        """An instant, and each shard's records that were still in the log."""
+        access, count = self._access, len(self._indexes)
+        kinds = directory.head_key, directory.manifest_key, directory.tenure_key
+        keys = [key_of(index) for key_of in kinds for index in self._indexes]
+        taken_ms = clock.now_ms()
+        rotations, *stored = await read_keys(access.log, directory.ROTATIONS_KEY, *keys)
+        heads, manifests, tenures = stored[:count], stored[count:-count], stored[-count:]
+        captured = await asyncio.gather(
+            *[
+                self._capture_shard(index, parse_head(heads[index]), manifests[index])
+                for index in self._indexes
+            ]
+        )
+        settings_file = access.home.settings_file
+        point = Point(
+            data_format=access.charter.format,
+            taken_ms=taken_ms,
+            cluster_id=access.charter.cluster_id,
+            server_name=access.charter.server_name,
+            last_epoch=max(
+                (directory.decode(t, type=Tenure).epoch for t in tenures if t), default=0
+            ),
+            shards=[copy for copy, _ in captured],
+            signing_key=self._signing_key,
+            rotations=rotations,
+            settings=settings_file.read_bytes() if settings_file.exists() else b"",
+        )
+        return point, [tail for _, tail in captured]
+
+    async def _capture_shard(
+        self, index: int, head: Head, stored: bytes | None
+    ) -> tuple[ShardCopy, list[bytes]]:
+        manifest = directory.decode(stored, type=Manifest) if stored else Manifest()
+        tail: list[bytes] = []
+        while (after := manifest.trimmed + len(tail)) < head.sequence:
+            excerpt: source.Excerpt = await source.read_log.function(self._source, index, after)
+            later = excerpt.manifest
+            if later.trimmed <= after:
+                tail += excerpt.records[: head.sequence - after]
+            elif later.trimmed <= head.sequence and later.snapshot == manifest.snapshot:
+                manifest, tail = later, []
+            else:
+                raise _Overtaken
+        return ShardCopy(head, manifest, await self._cluster.call(catalogue_of, index)), tail
+
+    async def _copy(self, names: set[str]) -> None:
+        """Copy all that can be, so that the next round has less to do."""
+
+        async def copy_one(name: str) -> None:
+            with contextlib.suppress(BlobMissing):
+                if not await self._is_already_copied(name):
+                    await self._fetch(name)
+                self._held.add(name)
+            if clock.monotonic_s() > self._told_at_s + TELL_INTERVAL_S:
+                self._told_at_s, left = clock.monotonic_s(), len(names - self._held)
+                self._tell(f"Copied {format_size(self._copied_bytes)}. {left} blobs to go.")
+
+        await for_each(names - self._held, copy_one)
+        if not names <= self._held:
+            raise _Overtaken
+
+    async def _is_already_copied(self, name: str) -> bool:
+        """A cluster whose disks were rolled back uses names again, so the ends are compared."""
+        try:
+            data = await self._files.read(name)
+        except (BlobMissing, Damaged):
+            return False
+        offset = max(0, len(data) - SAMPLE_BYTES)
+        return await self._read(name, offset, SAMPLE_BYTES + 1) == data[offset:]
+
+    async def _fetch(self, name: str) -> None:
+        pieces: list[bytes] = []
+        while not pieces or len(pieces[-1]) == source.PIECE_BYTES:
+            offset = len(pieces) * source.PIECE_BYTES
+            pieces.append(await self._read(name, offset, source.PIECE_BYTES))
+        await self._files.put(name, b"".join(pieces))
+        await self._files.audit(name)
+        self._copied_bytes += sum(map(len, pieces))
+
+    async def _read(self, name: str, offset: int, length: int) -> bytes:
+        """Within the rate."""
+        piece = await patiently(lambda: self._access.vault.read(name, offset, length))
+        now_s = clock.monotonic_s()
+        self._paid_until_s = max(self._paid_until_s, now_s) + len(piece) / self._bytes_per_s
+        await asyncio.sleep(self._paid_until_s - now_s)
+        return piece
+
+    async def _refresh_view(self) -> None:
+        (rows,) = await self._access.log.read([directory.VIEW_SPAN])
+        self._cluster.adopt(directory.parse_view(rows))
+
+    async def _pin_snapshots(self) -> None:
+        for index in self._indexes:
+            await source.pin.function(self._source, index)

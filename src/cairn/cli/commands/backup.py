@@ -1,0 +1,52 @@
+"""`cairn backup`."""
+
+from pathlib import Path
+
+import click
+from humanfriendly import format_size
+
+from cairn.backup.store import Store
+from cairn.backup.taking import take_backup
+from cairn.cli import options
+from cairn.cli.connect import with_access
+from cairn.cli.progress import show_progress
+from cairn.cli.rates import rate_option
+
+
+@click.command("backup")
+@click.option(
+    "--to",
+    required=True,
+    type=click.Path(path_type=Path, file_okay=False),
+    metavar="DIR",
+    help="An empty directory, or one with earlier backups of this server.",
+)
+@click.option("--keep", type=click.IntRange(1), default=3, help="How many backups DIR keeps.")
+@rate_option
+@options.directory_option
+@options.json_option
+def command(to: Path, keep: int, rate: int, directory: Path, as_json: bool) -> None:
+    """Back up the running server, with its signing key. Copies only what DIR lacks."""
+    store = Store(to)
+    with show_progress() as tell:
+        try:
+            done = with_access(directory, lambda at: take_backup(at, store, rate, keep, tell))
+        except OSError as error:
+            raise click.ClickException(f"{error}. Earlier backups are unchanged.") from error
+    size = done.point.archived_bytes() + done.point.catalogued_bytes()
+    if as_json:
+        options.print_json(
+            {
+                "backup": done.point.name,
+                "taken_ms": done.point.taken_ms,
+                "total_bytes": size,
+                "copied_bytes": done.copied_bytes,
+                "rounds": done.rounds,
+                "kept": store.point_names(),
+            }
+        )
+    else:
+        click.echo(
+            f"Backup {done.point.name} is in {store.path}, and has been checked: "
+            f"{format_size(size)}, of which {format_size(min(done.copied_bytes, size))} was new."
+        )

@@ -1,0 +1,141 @@
+"""`cairn restore`."""
+
+import logging
+from pathlib import Path
+
+import click
+import uvloop
+
+from cairn.backup.restoring import check_backup, restore_backup
+from cairn.backup.shards import Tell, patiently
+from cairn.backup.store import BlobFiles, Point, Store
+from cairn.cli import options
+from cairn.cli.progress import show_progress
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.health import examine
+from cairn.cluster.deployment.home import Home, SetupError, write_whole
+from cairn.node.directories import RunDirectory
+from cairn.node.founding import MAX_STORAGE_NODES, Founding, found, local_nodes, parse_budget
+from cairn.node.launcher import run_with_storage
+from cairn.runtime.errors import Unavailable
+
+
+@click.command("restore")
+@click.option(
+    "--from",
+    "origin",
+    required=True,
+    type=click.Path(path_type=Path, file_okay=False),
+    metavar="DIR",
+    help="A directory that cairn backup made.",
+)
+@click.option("--at", metavar="BACKUP", help="A backup's name or date.  [default: the newest]")
+@click.option("--dry-run", is_flag=True, help="Only check that the backup is whole.")
+@click.option("--nodes", type=click.IntRange(1, MAX_STORAGE_NODES), show_default="1")
+@options.engine_option
+@options.budget_option
+@options.directory_option
+@options.json_option
+def command(
+    origin: Path,
+    at: str | None,
+    dry_run: bool,
+    nodes: int | None,
+    engine: str | None,
+    budget: str | None,
+    directory: Path,
+    as_json: bool,
+) -> None:
+    """Restore a backup into a new directory, or into a cluster made with --standby.
+
+    Stop the old server for good first: two that run under one name sign conflicting events.
+    """
+    logging.basicConfig(format="%(message)s")
+    store, home = Store(origin), Home(directory)
+    with store.reading(), show_progress() as tell:
+        point = store.choose(at)
+        files = store.blobs_of(point.cluster_id)
+        budget_bytes = None if budget is None else parse_budget(budget)
+        if not dry_run and home.charter_file.exists():
+            _check_empty(home, is_shaped=bool(nodes or engine or budget))
+        uvloop.run(check_backup(point, files, None, tell))
+        summary = f"Backup {point.name} of {point.server_name} is whole."
+        if not dry_run:
+            if not home.charter_file.exists():
+                _create(home, point, nodes or 1, engine or options.DEFAULT_ENGINE, budget_bytes)
+            summary = f"Restored backup {point.name}. {uvloop.run(_fill(home, point, files, tell))}"
+        kept = store.point_names()
+    if as_json:
+        facts = {"backup": point.name, "taken_ms": point.taken_ms, "kept": kept}
+        options.print_json({**facts, "server_name": point.server_name, "restored": not dry_run})
+    else:
+        click.echo(summary)
+
+
+def _check_empty(home: Home, is_shaped: bool) -> None:
+    charter = home.read_charter()
+    if not charter.is_standby or home.key_file.exists() or home.farewell_file.exists():
+        raise SetupError(
+            f"{home.path} is not empty: it holds data of {charter.server_name}. "
+            "Restore into a new --dir, or a cluster made with --standby."
+        )
+    if is_shaped:
+        raise SetupError(
+            f"{home.path} is a cluster already: leave out --nodes, --engine and --budget."
+        )
+
+
+def _create(home: Home, point: Point, nodes: int, engine: str, budget_bytes: int | None) -> None:
+    founding = Founding(
+        server_name=point.server_name,
+        engine=engine,
+        shard_count=len(point.shards),
+        budget_bytes=budget_bytes,
+        nodes=local_nodes(nodes),
+        is_local=True,
+        is_standby=True,
+    )
+    has_settings = home.settings_file.exists()
+    found(home, founding, {})
+    if point.settings and not has_settings:
+        write_whole(home.settings_file, point.settings)
+
+
+async def _fill(home: Home, point: Point, files: BlobFiles, tell: Tell) -> str:
+    """Gives what the operator does next."""
+    is_stopped = home.read_charter().is_local and not RunDirectory(home.path).holder()
+
+    async def work() -> None:
+        access = Access(home)
+        try:
+            await restore_backup(access, point, files, tell)
+            if not is_stopped:
+                tell("Waiting for the shards to open")
+                await _await_service(access)
+        finally:
+            await access.close()
+
+    if is_stopped:
+        await run_with_storage(home, work)
+        return f"Start it with: cairn up --dir {home.path}"
+    await work()
+    if point.settings and point.settings != _settings_of(home):
+        saved = home.path / "cairn.toml.from-backup"
+        write_whole(saved, point.settings)
+        return f"The cluster is serving, with its own settings. The backup's are in {saved}."
+    return "The cluster is serving."
+
+
+def _settings_of(home: Home) -> bytes:
+    return home.settings_file.read_bytes() if home.settings_file.exists() else b""
+
+
+async def _await_service(access: Access) -> None:
+    async def check() -> None:
+        health = await examine(access)
+        if obstacles := health.obstacles():
+            raise Unavailable(f"the data is restored, but not yet served. {' '.join(obstacles)}")
+        if health.view is None or health.view.seal is not None:
+            raise Unavailable("the data is restored, but the cluster is still sealed")
+
+    await patiently(check)

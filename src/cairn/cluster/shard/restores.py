@@ -1,0 +1,41 @@
+"""That a shard came back from a backup, and so has lost a future that others may remember.
+
+Whatever the shard numbered in that future must not get the same number again.
+"""
+
+import msgspec
+
+from cairn.cluster.shard.overlay import Writes
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
+
+
+class Restore(msgspec.Struct, frozen=True):
+    backup_ms: int
+    restored_ms: int
+    """Later than `backup_ms`, and than any earlier restore."""
+
+
+LAST_RESTORE = Records(185, "last restore", Restore, Retention(Keep.FLOOR, "One row a shard."))
+
+
+def restore_writes(restore: Restore) -> Writes:
+    """The record that a restore adds to each shard before it opens."""
+    return {LAST_RESTORE.table.prefix: msgspec.msgpack.encode(restore)}
+
+
+def last_restore(shard: Shard) -> Restore | None:
+    return shard.local(_read_once)
+
+
+def unused_from(shard: Shard) -> int:
+    """Past any value that a counter reached before the last restore, and 0 without one.
+
+    It is a time, so this holds for counters that rise less than once a millisecond.
+    """
+    restore = last_restore(shard)
+    return restore.restored_ms if restore else 0
+
+
+def _read_once(shard: Shard) -> Restore | None:
+    return LAST_RESTORE.get(shard)

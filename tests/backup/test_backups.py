@@ -1,0 +1,106 @@
+"""Taking backups of a running server, and what is refused."""
+
+import asyncio
+import itertools
+import os
+import time
+
+from sim.clients import Client
+from sim.servers.cairn import Cairn
+from sim.target import Target
+from tests.backup.backup_rig import back_up, refusal, restored
+from tests.move.moving_rig import download, in_thread, tracebacks, upload
+from tests.node.notes import Notes
+from tests.rigs.waiting import eventually
+
+
+async def test_a_backup_under_load_is_one_instant_on_any_cluster(start_cairn, tmp_path):
+    """One writer goes round users on all shards, so a consistent backup holds a prefix."""
+    old, new = await asyncio.gather(
+        in_thread(start_cairn, nodes=3, shards=6),
+        in_thread(start_cairn, standby=True, engine="sqlite"),
+    )
+    users, written = (await Notes(old).register()).users, []
+    media = await upload(old, users[0], data := os.urandom(5 << 20))
+    await in_thread(old.run, "key", "rotate")
+    keys = await in_thread(old.report, "key", "list")
+
+    async def write_in_turn():
+        for number, user in enumerate(itertools.cycle(users)):
+            path = f"/user/{user.user_id}/account_data/turn.{number}"
+            (await user.request("PUT", path, {"padding": os.urandom(4000).hex()})).ok()
+            written.append((user.access_token, path))
+
+    writer = asyncio.create_task(write_in_turn())
+    await eventually(lambda: len(written) > 100)
+    await in_thread(old.kill, (await in_thread(old.nodes))[2])
+    acknowledged = len(written)
+    await back_up(old, tmp_path / "backups")
+    taken = len(written)
+    await eventually(lambda: len(written) > taken + 1)
+    writer.cancel()
+    await in_thread(old.stop)
+
+    await in_thread(new.run, "restore", "--from", str(tmp_path / "backups"))
+    reader, present = Client(Target.of(new)), []
+    for reader.access_token, path in written:
+        present.append((await reader.request("GET", path)).status == 200)
+    count = present.index(False)
+    assert acknowledged <= count <= taken + 1
+    assert not any(present[count:])
+    assert await download(new, users[0], media) == data
+    assert await in_thread(new.report, "key", "list") == keys
+    await in_thread(new.run, "verify")
+    assert not tracebacks(new)
+
+
+async def test_later_backups_copy_only_what_is_new_and_keep_to_the_rate(start_cairn, tmp_path):
+    server, backups = start_cairn(shards=4), tmp_path / "backups"
+    notes = await Notes(server).register(2)
+    media = await upload(server, notes.users[0], data := os.urandom(3_000_000))
+    began = time.monotonic()
+    first = await back_up(server, backups, "--rate", "1MB")
+    assert time.monotonic() - began > 3
+    assert first["copied_bytes"] > len(data)
+    await notes.write()
+    second = await back_up(server, backups)
+    assert second["copied_bytes"] < 100_000
+
+    largest = max(backups.glob("blobs/*/*/*"), key=lambda path: path.stat().st_size)
+    largest.write_bytes(b"x" + largest.read_bytes()[1:-1] + b"x")
+    absent = Cairn(tmp_path / "absent", server.authority)
+    assert f"{largest} is damaged" in await refusal(absent, "restore", "--from", backups)
+    largest.unlink()
+    assert "incomplete" in await refusal(absent, "restore", "--from", backups, "--dry-run")
+    assert not absent.data.exists()
+
+    third = await back_up(server, backups, "--keep", "2")
+    assert third["kept"] == [second["backup"], third["backup"]]
+    await in_thread(server.stop)
+    async with restored(server, backups, tmp_path / "new", nodes=3) as new:
+        await notes.check()
+        assert await download(new, notes.users[0], media) == data
+        await notes.write()
+        fourth = await back_up(new, backups, "--keep", "2")
+        assert fourth["kept"] == [third["backup"], fourth["backup"]]
+        for name in fourth["kept"]:
+            await in_thread(new.run, "restore", "--from", str(backups), "--at", name, "--dry-run")
+
+
+async def test_directories_that_do_not_belong_together_are_refused(start_cairn, tmp_path):
+    one, other = await asyncio.gather(*[in_thread(start_cairn, shards=2) for _ in range(2)])
+    await back_up(one, backups := tmp_path / "backups")
+    (tmp_path / "letters").mkdir()
+    (tmp_path / "letters" / "a.txt").touch()
+    for server, arguments, reason in [
+        (other, ["backup", "--to", backups], f"holds backups of {one.server_name}"),
+        (other, ["restore", "--from", backups], f"holds data of {other.server_name}"),
+        (one, ["restore", "--from", backups], "is not empty"),
+        (one, ["backup", "--to", tmp_path / "letters"], "holds other files"),
+        (one, ["backup", "--to", one.data / "backups"], "outside the cluster's directory"),
+        (one, ["restore", "--from", one.data], "not a directory that cairn backup made"),
+        (one, ["restore", "--from", backups, "--at", "1999"], "Choose from"),
+    ]:
+        assert reason in await refusal(server, *arguments)
+    (backups / "backup.json").write_text('{"format": 99}')
+    assert "format 99" in await refusal(one, "restore", "--from", backups, "--dry-run")
