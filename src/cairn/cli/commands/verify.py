@@ -17,12 +17,13 @@ from cairn.cli.connect import AdminClient
 @options.directory_option
 @options.json_option
 def command(room: str | None, against: str | None, directory: Path, as_json: bool) -> None:
-    """Check checkpoints, state, auth chains and fragments. Exits with 1 if anything is wrong."""
+    """Check checkpoints, state, auth chains, anchors and fragments. Exits with 1 on a fault."""
     client = AdminClient(directory)
     listed: Any = {"rooms": [room], "shards": 0}
     if not room:
         listed = client.persist("GET", f"{ADMIN}/rooms")
-    action = "verify?" + urlencode({"against": against} if against else {})
+    query = {"against": against} if against else {}
+    action = "verify?" + urlencode(query | ({"anchors": "true"} if room else {}))
     checks = post_all(client, "Rooms", [room_path(each, action) for each in listed["rooms"]])
     paths = [f"{ADMIN}/fragments/verify?shard={index}" for index in range(listed["shards"])]
     shards = post_all(client, "Fragments", paths)

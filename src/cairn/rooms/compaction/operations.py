@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.protocol.errors import invalid_param, not_found
 from cairn.protocol.names import StateKey
 from cairn.rooms.compaction import cutting, expiry, verifying
@@ -20,6 +21,8 @@ from cairn.rooms.store import checkpoints, schema
 
 MAX_ROWS = 1000
 MAX_PROBLEMS = 20
+
+DAMAGED = Table(55, "damaged rooms", Retention(Keep.FLOOR, "Until the room passes a check."))
 
 
 class Compaction(Struct):
@@ -89,6 +92,10 @@ def verify_room(shard: Shard, room_id: str, every_digest: bool = False) -> Verif
     room = require_room(shard, room_id)
     with _compacting(room), shard.in_background():
         problems = list(islice(verifying.problems(room, every_digest), MAX_PROBLEMS))
+        if problems:
+            DAMAGED.put(shard, room_id.encode(), b"")
+        elif DAMAGED.get(shard, room_id.encode()) is not None:
+            DAMAGED.delete(shard, room_id.encode())
         return Verification(room_id, room.head.checkpoints, room.last_number, problems)
 
 

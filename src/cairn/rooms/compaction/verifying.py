@@ -16,6 +16,7 @@ from cairn.rooms.store.timeline import MAX_PAGE
 def problems(room: Room, every_digest: bool) -> Iterator[str]:
     checks: list[Callable[[Room], Iterator[str]]] = [
         lambda room: _checkpoints(room, every_digest),
+        _head,
         _auth_graph,
         _members,
         _timeline,
@@ -25,6 +26,13 @@ def problems(room: Room, every_digest: bool) -> Iterator[str]:
             yield from check(room)
         except MissingEventError as error:
             yield str(error)
+
+
+def _head(room: Room) -> Iterator[str]:
+    with room.writing():
+        is_behind = bool(room.order.rows(room.end, END, 1, backwards=False))
+    if is_behind:
+        yield "The timeline has events that the room's head does not count"
 
 
 def _checkpoints(room: Room, every_digest: bool) -> Iterator[str]:
@@ -58,10 +66,13 @@ def _members(room: Room) -> Iterator[str]:
         servers = Counter(room.joined_servers)
     counts: Counter[str | None] = Counter()
     joined: Counter[str] = Counter()
-    for (_, user_id), number in room.state_items(state, type=MEMBER):
+    for key, number in room.state_items(state):
         room.shard.pause()
-        counts[membership := room.graph.node(number).membership] += 1
-        joined[user_id.partition(":")[2]] += membership == "join"
+        if (node := room.graph.node(number)).key != key:
+            yield f"The current state has an event of another kind under {key}"
+        elif key[0] == MEMBER:
+            counts[node.membership] += 1
+            joined[key[1].partition(":")[2]] += node.membership == "join"
     if dict(counts) != dict(claimed) or joined != servers:
         yield "The counts of members or servers do not match the current state"
 

@@ -182,6 +182,14 @@ class AuthGraph:
             self._set_count(number, count)
         return changed
 
+    def count_afresh(self, current: Iterable[int]) -> None:
+        """For repairs: set every count from the events of the current state. Pauses."""
+        counts = self.recount(((0, number) for number in current), lambda _: 0, self._shard.pause)
+        for number, _ in self.keys(0):
+            if (count := counts.get(number, (0, 0))[1]) != self.count(number):
+                self._set_count(number, count)
+            self._shard.pause()
+
     def _set_count(self, number: int, count: int) -> None:
         key = self._prefix + number.to_bytes(8)
         if count == USUAL_COUNT:

@@ -237,6 +237,13 @@ class StateHistory:
             self._shard.pause()
         return replaced
 
+    def values_of(self, key: StateKey) -> Iterator[int]:
+        """Every event that has been current under a key."""
+        for _, value in SUPERSEDED.under(self._shard, self._prefix + key_of_texts(*key)):
+            yield _VALUE.unpack(value)[0]
+        if number := self.newest(key).number:
+            yield number
+
     def keys_varying(self, versions: Collection[StateVersion], most: int) -> set[StateKey] | None:
         """Every other key has one value in all these states. None past `most` changes."""
         ends: dict[int, StateVersion] = {}
@@ -297,6 +304,24 @@ class StateHistory:
         self._save_changes(version, numbers)
         self._head.current = version
         return applied
+
+    def retract(self, key: StateKey, event_id: Callable[[int], str]) -> StateChange:
+        """For repairs: remove a key's newest value, which no version's changes record."""
+        wrong, row_key = self.newest(key), self._prefix + key_of_texts(*key)
+        replaced_key = row_key + wrong.since.to_bytes(4)
+        replaced = SUPERSEDED.get(self._shard, replaced_key)
+        number, since = _ABSENT if replaced is None else _VALUE.unpack(replaced)
+        if since == wrong.since:
+            number, since = _ABSENT  # Overwritten twice, so the value before is lost.
+        membership = self._graph.node(number).membership if number else None
+        summary = b"%c%b" % (
+            _MEMBERSHIPS.index(membership),
+            event_id(number).encode() if number else b"",
+        )
+        SUPERSEDED.delete(self._shard, replaced_key)
+        CURRENT.put(self._shard, row_key, _VALUE.pack(number, since) + summary)
+        _newest.pop((self.owner, key), None)
+        return StateChange(key, wrong.number, number, wrong.membership, membership)
 
     def derive(self, parent: StateVersion, changes: Mapping[StateKey, int]) -> StateVersion:
         """Name the state that is `parent` with these changes, off the trunk. Pauses."""

@@ -5,7 +5,7 @@ from msgspec import Struct
 from cairn.cluster.front import Front
 from cairn.cluster.ownership import directory
 from cairn.cluster.shard.blobs import listed_blobs
-from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.operations import operation, shard_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.site import Site
 from cairn.federation.client import endpoint
@@ -16,6 +16,7 @@ from cairn.protocol.signing import verify_json
 from cairn.rooms.compaction.auditing import StateBefore, states_at_cut
 from cairn.rooms.compaction.digest import StateDigest
 from cairn.rooms.compaction.operations import Verification, verify_room
+from cairn.rooms.repair.operations import verify_anchors
 from cairn.services.history.checkpoints import signed_checkpoints
 from cairn.storage.log import single
 from cairn.storage.vault import BlobMissing
@@ -38,8 +39,15 @@ class ShardCheck(Struct):
     problems: list[str]
 
 
-async def check_room(front: Front, room_id: str, peer: str | None) -> RoomCheck:
+async def check_room(
+    front: Front, room_id: str, peer: str | None, anchors: bool = False
+) -> RoomCheck:
+    """Without `anchors`, those are left for `check_fragments`, which reads them once for all."""
     result = await front.cluster.call(verify_room, room_id)
+    if anchors:
+        index = shard_of(room_id, front.cluster.shard_count)
+        found = await front.cluster.call(verify_anchors, index, room_id)
+        result.problems += [problem.removeprefix(f"{room_id}: ") for problem in found]
     key = front.service(Signer).key
     for checkpoint in await signed_checkpoints(front, room_id, 0):
         if not verify_json(checkpoint, key.server_name, key.key_id, key.public_key):
@@ -67,7 +75,8 @@ async def check_fragments(front: Front, index: int) -> ShardCheck:
             faults[name] = f"Blob {name} is missing"
     # A blob that was replaced while we looked is no fault.
     still_live = await live_blobs() if faults else names
-    return ShardCheck(len(names), [fault for name, fault in faults.items() if name in still_live])
+    problems = [fault for name, fault in faults.items() if name in still_live]
+    return ShardCheck(len(names), problems + await front.cluster.call(verify_anchors, index))
 
 
 @operation
