@@ -13,6 +13,7 @@ from cairn.rooms.packs import EVENTS
 from cairn.rooms.remote import publishing  # noqa: F401 - It puts what is said in the log.
 from cairn.rooms.remote.lanes import LANES, Recipients
 from cairn.rooms.remote.outbound_log import OutboundLog
+from cairn.rooms.remote.outbound_rows import Cursor, Progress
 from cairn.rooms.store.schema import AUTH_EVENTS
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import new_room, say
@@ -51,6 +52,14 @@ async def test_a_cut_reads_only_its_own_rooms_part_of_the_outbound_log(tmp_path,
     every_lane, sent = (1 << LANES) - 1, {}
     monkeypatch.setattr(OutboundLog, "recipients", lambda *_: Recipients(["b.test", "c.test"]))
 
+    def acknowledge(shard, behind):
+        log, sender = (
+            shard.local(OutboundLog),
+            SimpleNamespace(is_open=True, notify=lambda *_: None),
+        )
+        log.subscribe("front", sender, 1, every_lane, log.head)
+        log.acknowledge("front", Progress(1, 0, Cursor(log.head, behind)))
+
     def send(shard):
         log = shard.local(OutboundLog)
         rooms = [new_room(shard, name=name) for name in "ab"]
@@ -59,8 +68,7 @@ async def test_a_cut_reads_only_its_own_rooms_part_of_the_outbound_log(tmp_path,
             head, event = log.head, say(room).event
             assert log.head == head + 1
             sent.setdefault(room.room_id, []).append((log.head, event.event_id))
-        log.acknowledge(every_lane, log.head, {"b.test": start + 2, "c.test": start + 4})
-        log.trim()
+        acknowledge(shard, {"b.test": start + 2, "c.test": start + 4})
         check(shard, {"b.test": start + 2, "c.test": start + 4})
         return {"b.test": start + 2, "c.test": start + 4}
 
@@ -68,15 +76,14 @@ async def test_a_cut_reads_only_its_own_rooms_part_of_the_outbound_log(tmp_path,
         log = shard.local(OutboundLog)
         for room_id, events in sent.items():
             with monkeypatch.context() as patch:
-                patch.delattr(log, "_rows")
+                patch.delattr(log, "_items")
                 found = [(event.event_id, late) for event, late in log.events_overdue(room_id)]
             expected = [(name, {s for s in behind if behind[s] < at}) for at, name in events]
             assert found == [each for each in expected if each[1]] != []
 
     def deliver(shard):
         log = shard.local(OutboundLog)
-        log.acknowledge(every_lane, log.head, {})
-        log.trim()
+        acknowledge(shard, {})
         assert not log._events
 
     async with LocalCluster(tmp_path, shards=1) as local:

@@ -1,18 +1,27 @@
 import random
 
 import orjson
+import pytest
 
-from cairn.federation.transactions import TransactionMaker, merge_edus
+from cairn.federation.transactions import Signal, TransactionMaker, pack_signals
 from cairn.protocol.canonical import encode_canonical
 from cairn.rooms.remote.lanes import LANES, Recipients, lane_of, lanes_in, share_lanes
 
 
-def test_each_lane_has_one_front_and_a_death_moves_only_its_own():
-    fronts = tuple(f"node{n}/front0" for n in range(12))
-    before, after = share_lanes(fronts), share_lanes(fronts[1:])
-    for shares in (before, after):
-        assert sorted(n for mask in shares.values() for n in lanes_in(mask)) == list(range(LANES))
-    assert all(before[front] & after[front] == before[front] for front in after)
+@pytest.mark.parametrize("nodes", [1, 2, 3, 12, 48])
+def test_each_lane_has_one_sender_and_senders_are_few_and_apart(nodes):
+    shares = share_lanes([f"node{n}/front{f}" for n in range(nodes) for f in range(2)])
+    assert sorted(n for mask in shares.values() for n in lanes_in(mask)) == list(range(LANES))
+    assert len({front.split("/")[0] for front in shares}) == len(shares) <= max(2, nodes // 3)
+
+
+def test_a_dead_senders_lanes_move_whole_and_another_death_moves_none():
+    fronts = [f"node{n}/front{f}" for n in range(12) for f in range(2)]
+    before = share_lanes(fronts)
+    for dead in fronts:
+        after = share_lanes([front for front in fronts if front != dead])
+        assert sorted(after.values()) == sorted(before.values())
+        assert dead in before or after == before
 
 
 def test_a_change_leaves_earlier_recipients_as_they_were():
@@ -50,5 +59,11 @@ def test_merging_keeps_the_last_word_on_each_subject():
     threaded, both = receipt("@a", "$t", thread_id="$root"), receipt("@a", "$2")
     both["content"]["!r"]["m.read"] |= receipt("@b", "$1")["content"]["!r"]["m.read"]
     edus = [typing(True), receipt("@a", "$1"), receipt("@b", "$1"), threaded, receipt("@a", "$2")]
-    merged = merge_edus(map(encode_canonical, [*edus, typing(False)]))
-    assert list(map(orjson.loads, merged)) == [typing(False), both, threaded]
+    signals = [Signal.of(encode_canonical(edu)) for edu in [*edus, typing(False)]]
+    assert pack_signals(signals, 6) == ([signal.json for signal in signals], 6)
+    assert pack_signals(signals, 3) == (
+        [*map(encode_canonical, [typing(False), both, threaded])],
+        6,
+    )
+    assert pack_signals(signals, 2)[1] == 3
+    assert pack_signals(signals, 0) == ([], 0)

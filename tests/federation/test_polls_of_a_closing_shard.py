@@ -3,25 +3,19 @@ import asyncio
 import pytest
 
 from cairn.federation.inbound.fetch_requests import attend
-from cairn.rooms.remote.outbound_log import OutboundLog, Place
 from cairn.runtime.errors import Unavailable
 from tests.rigs.local import LocalCluster
-
-
-def pull(shard):
-    return shard.local(OutboundLog).pull("front", 1, Place())
 
 
 def wait_for_errands(shard):
     return attend(shard, shard.index)
 
 
-@pytest.mark.parametrize("poll", [pull, wait_for_errands])
-async def test_an_idle_poll_ends_with_its_shard(tmp_path, poll):
+async def test_an_idle_poll_ends_with_its_shard(tmp_path):
     """Or the next owner's events would wait until the poll timed out."""
     async with LocalCluster(tmp_path) as local:
         shard = await local.shard("key")
-        waiting = shard.run(lambda: poll(shard))
+        waiting = shard.run(lambda: wait_for_errands(shard))
         await asyncio.sleep(0.2)
         assert not waiting.done()
         await local.reopen("key")

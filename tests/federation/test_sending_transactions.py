@@ -3,6 +3,7 @@ from collections import Counter
 
 import pytest
 
+from cairn.federation.outbound.sender import ACKNOWLEDGE_INTERVAL_S
 from cairn.protocol.canonical import encode_canonical
 from sim.remote.federation import Federation
 from sim.target import Target
@@ -139,3 +140,37 @@ async def test_after_a_crash_events_go_to_those_who_were_there(start_cairn, auth
         # A front that takes over a lane may repeat events, as the fronts start one by one.
         assert ({*early.heard()}, {*late.heard()}) == ({"first"}, {"second"})
         assert not peers.commons.faults
+
+
+async def test_a_receipt_that_is_waiting_outlives_a_crash(start_cairn, authority, new_user):
+    cairn = start_cairn()
+    with Federation(authority.issue(), Target.of(cairn)) as peers:
+        scene = await Scene.set(await new_user(cairn), peers)
+        read = await scene.alice_says("read")
+        scene.peer.refused = {"send"}
+        await scene.alice.call(
+            "POST", "rooms", scene.room.id, "receipt", "m.read", read.id, body={}
+        )
+        await asyncio.sleep(3 * ACKNOWLEDGE_INTERVAL_S)  # The cursors pass it.
+        crash(cairn)
+        scene.peer.refused = set()
+        await eventually(lambda: any(read.id in str(edu) for edu in scene.peer.edus))
+
+
+async def test_a_server_that_was_put_out_may_read_up_to_that_event_and_no_further(scene):
+    before, room_id = await scene.alice_says("before"), scene.room.id
+    await scene.alice.call("POST", "rooms", room_id, "ban", body={"user_id": scene.bob})
+    await scene.peer.wait_for_pdu(lambda pdu: pdu["content"].get("membership") == "ban")
+    ban = (await scene.alice.state(room_id))["m.room.member", scene.bob]
+    after = await scene.alice.send(room_id, text("after"))
+
+    async def statuses(event_id):
+        reads = [
+            scene.link.read("event", event_id),
+            scene.link.read("state_ids", room_id, event_id=event_id),
+            scene.link.get_missing_events(room_id, [], [ban, event_id]),
+        ]
+        return [reply.status for reply in await asyncio.gather(*reads)]
+
+    assert await statuses(before.id) == [200, 200, 200]
+    assert await statuses(after) == await statuses("$unknown") == [404, 403, 403]

@@ -1,11 +1,16 @@
 """Beside a Synapse with its default limits on federation."""
 
 import asyncio
+import json
+from itertools import count
 
 import pytest
 
+from cairn.federation.outbound.sender import ACKNOWLEDGE_INTERVAL_S
 from sim.servers.synapse import Synapse
 from sim.target import Target
+from tests.federation.scenes import text
+from tests.rigs.waiting import eventually
 
 BURST = 150
 
@@ -49,3 +54,52 @@ async def test_a_burst_of_downloads_gets_every_file(cairn, stock, new_user):
     assert [answer.body for answer in await asyncio.gather(*downloads)] == files
     ours.close()
     theirs.close()
+
+
+async def test_what_happened_while_synapse_was_written_off_takes_effect(
+    start_cairn, start_synapse, new_user
+):
+    cairn = start_cairn(settings={"federation.patience": "1s"})
+    synapse = start_synapse(config={"rc_federation": {}})
+    alice, bob, dan = await new_user(cairn), await new_user(synapse), await new_user(synapse)
+    stays, bans, invites = [await alice.create_room() for _ in range(3)]
+    for room_id in (stays, bans):
+        (await bob.request("POST", f"/join/{room_id}?via={cairn.server_name}", {})).ok()
+    for user in (bob, dan):
+        await alice.invite(invites, user.user_id)
+    secret = await alice.send(stays, text("secret"))
+    await bob.wait_for_event(stays, secret)
+    await asyncio.to_thread(synapse.stop)
+
+    for room_id in (stays, bans):
+        for number in range(15):
+            await alice.send(room_id, text(number))
+    await alice.call("POST", "rooms", invites, "kick", body={"user_id": bob.user_id})
+    await eventually(lambda: is_written_off(cairn))
+    await alice.call("POST", "rooms", invites, "kick", body={"user_id": dan.user_id})
+    await alice.call("POST", "rooms", bans, "ban", body={"user_id": bob.user_id})
+    await alice.call("PUT", "rooms", stays, "redact", secret, "1", body={})
+    for room_id in (stays, bans):
+        for number in range(30):
+            await alice.send(room_id, text(number))
+    await asyncio.sleep(3 * ACKNOWLEDGE_INTERVAL_S)  # Until the log is trimmed.
+    await asyncio.to_thread(cairn.run, "compact", "--keep-newest", "0")
+
+    await asyncio.to_thread(synapse.start)
+    await bob.send(stays, text("back"))
+
+    timeouts = count()  # Synapse would answer an equal request from its cache.
+
+    async def is_up_to_date():
+        bob.since = dan.since = None
+        rooms = [(await user.sync(next(timeouts))).get("rooms", {}) for user in (bob, dan)]
+        is_redacted = not (await bob.call("GET", "rooms", stays, "event", secret))["content"]
+        is_invited = any(each.get("invite") for each in rooms)
+        return is_redacted and not is_invited and [*rooms[0]["join"]] == [stays]
+
+    await eventually(is_up_to_date)
+
+
+async def is_written_off(cairn):
+    done = await asyncio.to_thread(cairn.run, "status", "--json", check=False)
+    return json.loads(done.stdout)["federation"]["absent_servers"]

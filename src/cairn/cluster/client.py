@@ -39,6 +39,7 @@ class Cluster:
         self.view = View()
         self.heard_at = 0.0
         """When the view was last renewed."""
+        self.on_view: list[Callable[[], None]] = []
         self._successor: Sender | None = None
         self._addresses = [""] * shard_count
         self._failed_at = -math.inf
@@ -49,6 +50,8 @@ class Cluster:
         self.view, self.heard_at = view, monotonic_s()
         for index, seat in enumerate(view.plan):
             self._addresses[index] = self.address_of(seat.owner)
+        for callback in self.on_view:
+            callback()
 
     def redirect(self, successor: Sender) -> None:
         """The server has moved: give every call that is open, or is made later, to `successor`."""

@@ -10,7 +10,7 @@ from cairn.protocol.identifiers import split_server_name
 
 Network = ipaddress.IPv4Network | ipaddress.IPv6Network
 
-_MINUTE = Seconds(60)
+_MINUTE, _HOLD = Seconds(60), Seconds(1.5)
 
 
 class OldKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -34,6 +34,8 @@ class FederationSettings(Section, frozen=True):
     """Servers trusted to vouch for the keys of a server that does not answer."""
     patience: Seconds = _MINUTE
     """How long a server may fail before it is written off, and is owed only the rooms' tips."""
+    longest_hold: Seconds = _HOLD
+    """How long a busy sender may let a transaction fill. An idle one does not wait."""
     delegate_to: str = ""
     """What `/.well-known/matrix/server` answers, if anything."""
 

@@ -3,18 +3,19 @@
 import itertools
 import os
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
 
-from cairn.cluster.shard.shard import now_ms
+from msgspec import Struct
+
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
+from cairn.runtime.clock import now_ms
 
 MAX_PDUS, MAX_EDUS = 50, 100
+MAX_MERGED, MAX_MERGED_BYTES = 500, 100_000
 TARGET_BYTES = 900_000
 """Proxies commonly refuse a body of more than a megabyte."""
 
 
-@dataclass(frozen=True, slots=True)
-class Transaction:
+class Transaction(Struct, frozen=True, gc=False):
     uri: str
     body: bytes
 
@@ -48,29 +49,62 @@ def how_many_fit(parts: Iterable[bytes], most: int, room_bytes: int = TARGET_BYT
     return taken
 
 
-def merge_edus(edus: Iterable[bytes]) -> list[bytes]:
-    """Fewer EDUs that leave the receiver in the same state."""
-    merged: dict[tuple[object, ...], JsonObject] = {}
-    for number, edu in enumerate(map(decode_object, edus)):
+class Signal(Struct, frozen=True, gc=False):
+    """An EDU about one user: typing, presence or a receipt."""
+
+    subject: tuple[str, ...]
+    """Its type first. A later EDU on the same subject makes it needless."""
+    json: bytes
+    content: JsonObject
+
+    @staticmethod
+    def of(json: bytes) -> "Signal":
+        edu = decode_object(json)
         kind, content = edu["edu_type"], edu["content"]
-        if kind == "m.typing":
-            merged[kind, content["room_id"], content["user_id"]] = edu
-        elif kind == "m.presence" and (kind,) in merged:
-            merged[kind,]["content"]["push"] += content["push"]
-        elif kind == "m.presence":
-            merged[kind,] = edu
-        elif kind == "m.receipt":
-            _merge_receipts(merged, content)
-        else:
-            merged[number,] = edu
-    return [encode_canonical(edu) for edu in merged.values()]
+        if kind == "m.presence":
+            return Signal((kind, content["push"][0]["user_id"]), json, content["push"][0])
+        if kind != "m.receipt":
+            return Signal((kind, content["room_id"], content["user_id"]), json, content)
+        [(room_id, by_type)] = content.items()
+        [(receipt_type, by_user)] = by_type.items()
+        [(user_id, receipt)] = by_user.items()
+        thread = receipt["data"].get("thread_id") or ""
+        return Signal((kind, thread, room_id, receipt_type, user_id), json, receipt)
 
 
-def _merge_receipts(merged: dict[tuple[object, ...], JsonObject], content: JsonObject) -> None:
+def pack_signals(signals: Sequence[Signal], most: int) -> tuple[list[bytes], int]:
+    """At most `most` EDUs, and how many of the first signals they stand for.
+
+    Signals are merged only if they are too many, since that means encoding them again.
+    """
+    parts = [signal.json for signal in signals[:MAX_MERGED]]
+    count = how_many_fit(parts, MAX_MERGED, MAX_MERGED_BYTES)
+    if count <= most:
+        return parts[:count], count
     # An EDU holds one receipt for a user and room, so each thread needs an EDU of its own.
-    for room_id, kinds in content.items():
-        for kind, users in kinds.items():
-            for user_id, receipt in users.items():
-                key = ("m.receipt", receipt["data"].get("thread_id"))
-                rooms = merged.setdefault(key, {"edu_type": "m.receipt", "content": {}})["content"]
-                rooms.setdefault(room_id, {}).setdefault(kind, {})[user_id] = receipt
+    groups: dict[tuple[str, ...], list[Signal]] = {}
+    for taken, signal in enumerate(signals[:count]):
+        group = signal.subject[: _GROUPED_BY.get(signal.subject[0])]
+        if group not in groups and len(groups) == most:
+            count = taken
+            break
+        groups.setdefault(group, []).append(signal)
+    return [_merged(group) for group in groups.values()], count
+
+
+_GROUPED_BY = {"m.presence": 1, "m.receipt": 2}
+"""How much of their subjects signals must share, to go in one EDU."""
+
+
+def _merged(signals: list[Signal]) -> bytes:
+    kind = signals[0].subject[0]
+    if kind == "m.presence":
+        content = {"push": [signal.content for signal in signals]}
+        return encode_canonical({"content": content, "edu_type": kind})
+    if kind != "m.receipt":
+        return signals[-1].json
+    rooms: JsonObject = {}
+    for signal in signals:
+        _, _, room_id, receipt_type, user_id = signal.subject
+        rooms.setdefault(room_id, {}).setdefault(receipt_type, {})[user_id] = signal.content
+    return encode_canonical({"content": rooms, "edu_type": kind})

@@ -4,19 +4,26 @@ Each lives on the shard of its name. It is owed one mark for each room, however 
 misses, and each EDU that must not be lost.
 """
 
+import logging
 from itertools import islice
 
 import msgspec
 
+from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
+from cairn.cluster.budget.reservations import charge, deletes, has_room, holders, make_room, release
 from cairn.cluster.shard.operations import command, job, operation
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import Topic, key_on_shard
-from cairn.rooms.remote.outbound_log import DurableEdu, Pdu
+from cairn.rooms.remote.debts import OWED_FOR_MS
+from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
+from cairn.runtime.clock import now_ms
+
+logger = logging.getLogger(__name__)
 
 FIRST_REST_MS, LONGEST_REST_MS = 15_000, 6 * 3600 * 1000
-MAX_PARKED_BYTES = 8 << 20
-PARKED_LIFE_MS = 30 * 24 * 3600 * 1000
+ROW_BYTES = 100
+"""What a parked EDU takes beside its JSON."""
 ROOMS_PER_STEP, EDUS_PER_STEP = 20, 100
 
 
@@ -30,15 +37,14 @@ class Absence(msgspec.Struct, array_like=True, gc=False):
 
 class Owed(msgspec.Struct, array_like=True, gc=False):
     rooms: dict[str, Pdu | None]
-    """With the event that removed the server's user, if any: the room's tips would not reach it."""
+    """With an event that removed one of the server's users, if a format before 4 stored one."""
     edus: list[tuple[int, DurableEdu]]
 
 
-ABSENCES = Records(144, "absent servers", Absence, Retention(Keep.QUEUE, "Until it is caught up."))
-OWED_ROOMS = Records(
-    145, "owed rooms", list[Pdu], Retention(Keep.QUEUE, "A row for each absent server and room.")
-)
-_PARKED = Retention(Keep.EXPIRES, "The newest 8 MiB for an absent server, for 30 days' absence.")
+_ABSENT = Retention(Keep.QUEUE, "Until the server is caught up.", (OUTBOUND,))
+ABSENCES = Records(144, "absent servers", Absence, _ABSENT)
+OWED_ROOMS = Records(145, "owed rooms", list[Pdu], _ABSENT)
+_PARKED = Retention(Keep.EXPIRES, "For 30 days' absence, while their share has room.", (OUTBOUND,))
 PARKED_EDUS = Records(146, "parked EDUs", DurableEdu, _PARKED)
 PARKED_SUBJECTS = Records(147, "parked EDU subjects", int, _PARKED)
 
@@ -56,14 +62,15 @@ def write_off(
     shard: Shard, server: str, rooms: dict[str, Pdu | None], edus: list[DurableEdu]
 ) -> None:
     """Keep these for a server that is not keeping up."""
+    if edus:
+        _find_room(shard, server, sum(map(_size, edus)))
     known = ABSENCES.get(shard, server)
     absence = known or Absence(now_ms())
-    for room_id, farewell in rooms.items():
-        if farewell or OWED_ROOMS.get(shard, server, room_id) is None:
-            OWED_ROOMS.put(shard, server, room_id, value=[farewell] if farewell else [])
+    for room_id, removal in rooms.items():
+        if removal or OWED_ROOMS.get(shard, server, room_id) is None:
+            OWED_ROOMS.put(shard, server, room_id, value=[removal] if removal else [])
     for edu in edus:
         _park(shard, server, absence, edu)
-    _unpark_oldest(shard, server, absence, down_to_bytes=MAX_PARKED_BYTES)
     _save(shard, server, absence, is_news=known is None)
 
 
@@ -76,7 +83,7 @@ def owed_to(shard: Shard, server: str) -> Owed:
         OWED_ROOMS.under(shard, server), 0 if len(edus) == EDUS_PER_STEP else ROOMS_PER_STEP
     )
     owed = Owed(
-        {parts_of(key, str)[0]: farewell[0] if farewell else None for key, farewell in rooms},
+        {parts_of(key, str)[0]: removal[0] if removal else None for key, removal in rooms},
         [(int.from_bytes(key), edu) for key, edu in edus],
     )
     if not (owed.rooms or owed.edus) and ABSENCES.get(shard, server):
@@ -115,17 +122,45 @@ def seen(shard: Shard, server: str) -> None:
 @job(3600.0)
 def drop_stale_edus(shard: Shard) -> None:
     for key, _ in ABSENCES.under(shard):
-        server = parts_of(key, str)[0]
-        absence = ABSENCES.get(shard, server)
-        if absence and absence.parked_bytes and absence.since_ms < now_ms() - PARKED_LIFE_MS:
-            _unpark_oldest(shard, server, absence, down_to_bytes=0)
-            _save(shard, server, absence, is_news=False)
+        drop_parked(shard, parts_of(key, str)[0], now_ms() - OWED_FOR_MS)
         shard.pause()
+
+
+@deletes(OUTBOUND)
+def drop_parked(shard: Shard, server: str, before_ms: int) -> None:
+    """All the EDUs of a server that has been away since before that time."""
+    while (absence := ABSENCES.get(shard, server)) and absence.since_ms < before_ms:
+        if not _drop_oldest(shard, server, EDUS_PER_STEP):
+            return
+        shard.pause()
+
+
+def _find_room(shard: Shard, server: str, size: int) -> None:
+    """When the share is full, the server that holds the most loses its oldest EDUs."""
+    if make_room(shard, OUTBOUND, server, size):
+        return
+    held, losers = holders(shard, OUTBOUND), set()
+    held.pop(EVERYONE, None)
+    while held and not has_room(shard, OUTBOUND, server, size):
+        heaviest = max(held, key=held.__getitem__)
+        if freed := _drop_oldest(shard, heaviest, 1 + size // 10_000):
+            held[heaviest] -= freed
+            losers.add(heaviest)
+        else:
+            del held[heaviest]
+        shard.pause()
+    for loser in losers:
+        logger.warning("shares.outbound is full, so the oldest EDUs for %s were dropped", loser)
+
+
+def _size(edu: DurableEdu) -> int:
+    return ROW_BYTES + len(edu.json)
 
 
 def _park(shard: Shard, server: str, absence: Absence, edu: DurableEdu) -> None:
     absence.last_parked += 1
     absence.parked_bytes += len(edu.json)
+    charge(shard, OUTBOUND, server, _size(edu))
     if edu.subject:
         if (superseded := PARKED_SUBJECTS.get(shard, server, edu.subject)) is not None:
             _unpark(shard, server, absence, superseded)
@@ -137,16 +172,20 @@ def _unpark(shard: Shard, server: str, absence: Absence, number: int) -> None:
     if edu := PARKED_EDUS.get(shard, server, number):
         PARKED_EDUS.delete(shard, server, number)
         absence.parked_bytes -= len(edu.json)
+        release(shard, OUTBOUND, server, _size(edu))
         if edu.subject:
             PARKED_SUBJECTS.delete(shard, server, edu.subject)
 
 
-def _unpark_oldest(shard: Shard, server: str, absence: Absence, down_to_bytes: int) -> None:
-    if absence.parked_bytes > down_to_bytes:
-        for key, _ in PARKED_EDUS.under(shard, server):
-            _unpark(shard, server, absence, int.from_bytes(key))
-            if absence.parked_bytes <= down_to_bytes:
-                return
+def _drop_oldest(shard: Shard, server: str, count: int) -> int:
+    """Returns the bytes freed."""
+    oldest = list(islice(PARKED_EDUS.under(shard, server), count))
+    if not oldest or (absence := ABSENCES.get(shard, server)) is None:
+        return 0
+    for key, _ in oldest:
+        _unpark(shard, server, absence, int.from_bytes(key))
+    _save(shard, server, absence, is_news=False)
+    return sum(_size(edu) for _, edu in oldest)
 
 
 def _save(shard: Shard, server: str, absence: Absence, is_news: bool) -> None:

@@ -1,27 +1,106 @@
-"""What to send to a server that has missed some of a room."""
+"""Writing off what a server has not taken, and sending what it is owed when it returns."""
 
+import asyncio
+
+from msgspec import Struct
+
+from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.federation.outbound.absences import caught_up, owed_to, write_off
+from cairn.federation.outbound.transmitter import Transmitter
+from cairn.federation.signer import Signer
+from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, how_many_fit
 from cairn.protocol.building import MAX_CITED_PARENTS
+from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.model import Found
 from cairn.rooms.registry import open_room
-from cairn.rooms.remote.outbound_log import Pdu
+from cairn.rooms.remote.debts import essentials_for, owe, settle
+from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
 from cairn.rooms.remote.reading import Viewer
+from cairn.rooms.remote.servers import readable_up_to
 
 TIP_PIN_S = 3600
 
 
+class Missed(Struct, array_like=True):
+    pdus: list[Pdu]
+    more_after: int = 0
+    """If there is more, the number to go on from."""
+
+
 @operation
-def tips_for(shard: Shard, room_id: str, server: str) -> list[Pdu]:
-    """The newest extremities. They descend from all that we owe, and the server pulls the rest."""
-    room = open_room(shard, room_id)
-    if room is None or server not in room.joined_servers:
-        return []
-    tips = room.extremities[-MAX_CITED_PARENTS:]
-    viewer, found = Viewer(room, server), map(room.lookup, tips)
-    pdus = [
-        Pdu(viewer.show(f.entry), room.version.identifier) for f in found if isinstance(f, Found)
-    ]
+def missed_events(shard: Shard, room_id: str, server: str, after: int) -> Missed:
+    """The redactions and removals that the server has missed, and then the newest extremities.
+
+    Those descend from all that we owe, and the server pulls the rest.
+    """
+    if (room := open_room(shard, room_id)) is None:
+        return Missed([])
+    viewer, version, pdus = Viewer(room, server), room.version.identifier, []
+    for number, essential in essentials_for(shard, room_id, server, after):
+        is_for_it = essential.server or number <= readable_up_to(room, server)
+        if is_for_it and (entry := room.entry(number)):
+            pdus.append(Pdu(entry.event if essential.server else viewer.show(entry), version))
+            if len(pdus) == MAX_PDUS:
+                return Missed(pdus, number)
+    listed = [pdu.event.event_id for pdu in pdus]
+    tips = room.extremities[-MAX_CITED_PARENTS:] if server in room.joined_servers else []
+    found = (room.lookup(tip) for tip in tips if tip not in listed)
+    pdus += [Pdu(viewer.show(each.entry), version) for each in found if isinstance(each, Found)]
     with room.writing():
-        room.pin(tips, TIP_PIN_S)
-    return pdus
+        room.pin([*listed, *tips], TIP_PIN_S)
+    return Missed(pdus)
+
+
+async def write_off_rows(
+    front: Front, server: str, pdus: list[Pdu], edus: list[DurableEdu]
+) -> None:
+    cluster = front.cluster
+    first_missed = {pdu.event.room_id: pdu.number for pdu in reversed(pdus)}
+    await asyncio.gather(
+        *[
+            cluster.call(owe, index, server, {each: first_missed[each] for each in room_ids})
+            for index, room_ids in cluster.by_shard(first_missed).items()
+        ]
+    )
+    rooms: dict[str, Pdu | None] = dict.fromkeys(first_missed)
+    rooms |= {pdu.event.room_id: pdu for pdu in pdus if pdu.also == server and not pdu.number}
+    await cluster.call(write_off, server, rooms, edus)
+
+
+async def catch_up(front: Front, transmitter: Transmitter) -> bool:
+    """Send the next part of what the server is owed. False if it does not take that."""
+    cluster, server = front.cluster, transmitter.server
+    owed = await cluster.call(owed_to, server)
+    if not (owed.rooms or owed.edus):
+        return True
+    edus = [edu.json for _, edu in owed.edus]
+    pdus = [removal for removal in owed.rooms.values() if removal]
+    unread = dict.fromkeys(owed.rooms, 0)
+    while unread or edus:
+        calls = [cluster.call(missed_events, room, server, after) for room, after in unread.items()]
+        pages = dict(zip(unread, await asyncio.gather(*calls), strict=True))
+        pdus += [pdu for page in pages.values() for pdu in page.pdus]
+        if not await _send(front.service(Signer), transmitter, edus, pdus):
+            return False
+        unread = {room_id: page.more_after for room_id, page in pages.items() if page.more_after}
+        edus, pdus = [], []
+    await asyncio.gather(*[cluster.call(settle, room_id, server) for room_id in owed.rooms])
+    await cluster.call(caught_up, server, list(owed.rooms), [number for number, _ in owed.edus])
+    return True
+
+
+async def _send(
+    signer: Signer, transmitter: Transmitter, edus: list[bytes], events: list[Pdu]
+) -> bool:
+    while edus or events:
+        edu_count = how_many_fit(edus, MAX_EDUS)
+        # Room keys go before the messages that they decrypt.
+        most = MAX_PDUS if edu_count == len(edus) else 0
+        pdu_count = how_many_fit([pdu.event.json for pdu in events[:most]], most)
+        pdus = [signer.pdu(pdu.event, ROOM_VERSIONS[pdu.version]) for pdu in events[:pdu_count]]
+        if not await transmitter.deliver(edus[:edu_count], pdus, patience_s=0):
+            return False
+        edus, events = edus[edu_count:], events[pdu_count:]
+    return True

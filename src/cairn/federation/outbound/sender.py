@@ -1,4 +1,4 @@
-"""A front's share of outbound federation: it reads every shard's log for the lanes it holds.
+"""A front's share of outbound federation: it is pushed every shard's log for the lanes it holds.
 
 Nothing here needs to survive. When the lanes change, the work is dropped and starts again from the
 shards' cursors, which repeats at most the last few seconds. Receivers ignore repeats.
@@ -7,27 +7,39 @@ shards' cursors, which repeats at most the last few seconds. Receivers ignore re
 import asyncio
 import heapq
 import logging
-import time
-from itertools import chain, count
+from dataclasses import dataclass, field
+from itertools import count
 
-from msgspec import Struct
+import msgspec
+from msgspec import Raw, Struct
 
 from cairn.cluster.client import Moved
 from cairn.cluster.front import Front, standing
-from cairn.federation.outbound.destination import Destination, Dispatch, Parcel
+from cairn.federation.outbound.destination import Context, Destination, Parcel
+from cairn.federation.outbound.transmitter import RETRY, Transmitter
+from cairn.federation.outside import remote, web
+from cairn.federation.signer import Signer
+from cairn.federation.transactions import Signal, TransactionMaker
+from cairn.net.rpc.connection import Connection
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.remote.lanes import LANES, lane_of, share_lanes
-from cairn.rooms.remote.outbound_log import Pdu, Place, Pulled, acknowledge, pull
+from cairn.rooms.remote.outbound_log import acknowledge, subscribe
+from cairn.rooms.remote.outbound_rows import Cursor, Pdu, Progress, Push, RoomEdu, SentRow
+from cairn.rooms.remote.subscribers import OUTBOUND_PUSH, WINDOW_BYTES
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 
-WATCH_INTERVAL_S = 0.1
 ACKNOWLEDGE_INTERVAL_S = 2.0
 MAX_BACKLOGS = 10
-MAX_LAG_ROWS = 20_000
 MAX_IDLE_DESTINATIONS = 20_000
-SLICE_COPIES = 2000
+SLICE_S = 0.002
+
+_decode_push = msgspec.msgpack.Decoder(Push).decode
+_decode_row = msgspec.msgpack.Decoder(SentRow).decode
+_subscriptions = count(1)
 
 
 class Backlog(Struct):
@@ -42,136 +54,256 @@ class Backlog(Struct):
 class Sender:
     def __init__(self, front: Front) -> None:
         self._front = front
-        self._shift: _Shift | None = None
-        front.tasks.spawn(self._watch_lanes())
+        self._transactions = TransactionMaker(front.server_name)
+        self._transmitters: dict[str, Transmitter] = {}
+        """They outlast a change of lanes, as each connection took a handshake."""
+        self._assignment: _Assignment | None = None
+        self._view_changed = asyncio.Event()
+        self._fronts: list[str] = []
+        front.cluster.on_view.append(self._on_view)
+        front.cluster.dialer.handlers[OUTBOUND_PUSH] = self._on_push
+        front.tasks.spawn(self._follow_lanes())
 
     def backlogs(self) -> list[Backlog]:
         """The few servers whose next event is oldest."""
-        return self._shift.backlogs() if self._shift else []
+        return self._assignment.backlogs() if self._assignment else []
 
-    async def _watch_lanes(self) -> None:
-        mask, view = 0, None
+    def transmitter(self, server: str) -> Transmitter:
+        if (found := self._transmitters.get(server)) is None:
+            front, signer = self._front, self._front.service(Signer)
+            found = self._transmitters[server] = Transmitter(
+                server, lambda: signer.key, self._transactions, web(front), remote(front).discovery
+            )
+        return found
+
+    def forget(self, server: str) -> None:
+        self._transmitters.pop(server).abandon()
+
+    def _on_view(self) -> None:
+        if self._front.cluster.view.fronts() != self._fronts:
+            self._view_changed.set()
+
+    def _on_push(self, connection: Connection, number: int, body: Raw) -> None:
+        if self._assignment:
+            self._assignment.receive(_decode_push(body))
+
+    async def _follow_lanes(self) -> None:
+        front, mask = self._front, 0
         try:
             while True:
-                if view is not self._front.cluster.view:
-                    view = self._front.cluster.view
-                    share = share_lanes(tuple(view.fronts())).get(self._front.name, 0)
-                    if share != mask:
-                        mask = share
-                        self._end_shift()
-                        self._shift = _Shift(self._front, mask) if mask else None
-                await asyncio.sleep(WATCH_INTERVAL_S)
+                self._view_changed.clear()
+                self._fronts = front.cluster.view.fronts()
+                if (share := share_lanes(self._fronts).get(front.name, 0)) != mask:
+                    self._take_lanes(mask := share)
+                await self._view_changed.wait()
         finally:
-            self._end_shift()
+            if self._assignment:
+                self._assignment.end()
 
-    def _end_shift(self) -> None:
-        if self._shift:
-            self._shift.end()
+    def _take_lanes(self, mask: int) -> None:
+        front = self._front
+        if self._assignment:
+            self._assignment.end()
+        for server in [each for each in self._transmitters if not mask >> lane_of(each) & 1]:
+            self.forget(server)
+        self._assignment = _Assignment(self, front, mask) if mask else None
+        if not mask:
+            ending = front.cluster.call_all(subscribe, front.name, next(_subscriptions), b"", 0)
+            front.tasks.spawn(ending)
 
 
-class _Shift:
+@dataclass(slots=True)
+class _Stream:
+    """What has come from one shard."""
+
+    index: int
+    subscription: int = 0
+    pushes: asyncio.Queue[Push | None] = field(default_factory=asyncio.Queue)
+    """Bounded by the shard's window. None says that the subscription has ended."""
+    servers: dict[str, list[str]] = field(default_factory=dict)
+    """For each room."""
+    received_bytes: int = 0
+    read: int = 0
+    """The last row that has been given to its destinations."""
+    read_earlier: int = 0
+    progress: Cursor = field(default_factory=Cursor)
+    acknowledged: Progress = field(default_factory=lambda: Progress(0, 0, Cursor()))
+    is_acknowledging: bool = False
+
+
+class _Assignment:
     """The time during which a front holds one set of lanes."""
 
-    def __init__(self, front: Front, mask: int) -> None:
+    def __init__(self, sender: Sender, front: Front, mask: int) -> None:
+        self._sender = sender
         self._front = front
+        self._signer = front.service(Signer)
         self._mask = mask
-        self._lanes = mask.to_bytes(LANES // 8)
-        self._dispatch = dispatch = Dispatch(front)
+        self._context = context = Context(front)
         self._destinations: dict[str, Destination] = {}
         self._arrivals = count()
-        shards = range(front.cluster.shard_count)
-        self._read = [0 for _ in shards]
-        self._read_earlier = self._read.copy()
-        self._acknowledged: list[tuple[int, dict[str, int]]] = [(0, {}) for _ in shards]
-        self._acknowledging: set[int] = set()
-        for index in shards:
-            dispatch.tasks.spawn(self._read_log(index))
-        dispatch.tasks.repeat(self._report_progress, ACKNOWLEDGE_INTERVAL_S)
-        dispatch.sightings.on_absence = self._on_absence
-        for server, retry_at_ms in dispatch.sightings.retry_at_ms.items():
+        self._streams = [_Stream(index) for index in range(front.cluster.shard_count)]
+        self._has_news = asyncio.Event()
+        for stream in self._streams:
+            context.tasks.spawn(self._keep_reading(stream))
+        context.tasks.repeat(self._report_progress, 0)
+        context.sightings.on_absence = self._on_absence
+        for server, retry_at_ms in context.sightings.retry_at_ms.items():
             self._on_absence(server, retry_at_ms)
 
     def end(self) -> None:
-        self._mask = 0
-        self._dispatch.tasks.cancel()
+        self._mask, self._context.is_open = 0, False
+        self._context.tasks.cancel()
+        for destination in self._destinations.values():
+            destination.stop()
+
+    def receive(self, push: Push) -> None:
+        if push.subscription == (stream := self._streams[push.shard]).subscription:
+            stream.pushes.put_nowait(push)
 
     def backlogs(self) -> list[Backlog]:
-        now = time.monotonic()
+        now = monotonic_s()
         waiting = (each for each in self._destinations.values() if each.pdus)
         oldest = heapq.nsmallest(MAX_BACKLOGS, waiting, key=lambda each: each.pdus[0].arrival)
         return [
-            Backlog(each.server, len(each.pdus), int((now - each.pdus[0].read_at) * 1000))
+            Backlog(each.server, len(each.pdus), int((now - each.pdus[0].arrived_at) * 1000))
             for each in oldest
         ]
 
     def _on_absence(self, server: str, retry_at_ms: int) -> None:
         if self._mask >> lane_of(server) & 1:
-            self._destination(server).note_absence(retry_at_ms)
+            (self._destinations.get(server) or self._add(server)).note_absence(retry_at_ms)
 
-    def _destination(self, server: str) -> Destination:
-        destination = self._destinations.get(server)
-        if destination is None:
-            destination = self._destinations[server] = Destination(self._dispatch, server)
-        return destination
+    def _add(self, server: str) -> Destination:
+        added = Destination(self._context, self._sender.transmitter(server))
+        self._destinations[server] = added
+        return added
 
-    async def _read_log(self, index: int) -> None:
-        front, place = self._front, Place()
+    async def _keep_reading(self, stream: _Stream) -> None:
+        """Whatever goes wrong, it subscribes again, after the last row that it passed on."""
+        failures = 0
         while True:
             try:
-                pulled = await front.cluster.call(pull, index, front.name, self._lanes, place)
+                await self._read(stream)
+                failures = 0
             except Moved:
                 return
             except (Unavailable, MatrixError) as error:
-                logger.warning("Shard %d's events cannot be sent yet: %s", index, error)
-                await asyncio.sleep(1)
-                continue
-            await self._distribute(index, pulled)
-            place = pulled.place
-            self._read[index] = place.number
+                logger.warning("Shard %d's events cannot be sent yet: %s", stream.index, error)
+                await RETRY.wait(failures := failures + 1)
+            except Exception:
+                logger.exception("Shard %d's events could not be read", stream.index)
+                await RETRY.wait(failures := failures + 1)
 
-    async def _distribute(self, index: int, pulled: Pulled) -> None:
-        work, now = 0, time.monotonic()
-        for number, row, servers in pulled.rows:
-            json = self._dispatch.sign(row) if isinstance(row, Pdu) else row.json
-            parcel = Parcel(index, number, next(self._arrivals), row, json, now)
-            for server in servers:
-                self._destination(server).add(parcel)
-            if (work := work + len(servers) + 50) > SLICE_COPIES:
-                work = 0
+    async def _read(self, stream: _Stream) -> None:
+        """Until the shard moves, or the link to it breaks."""
+        front, lanes = self._front, self._mask.to_bytes(LANES // 8)
+        lost = await self._context.sightings.follow(stream.index)
+        pushes = stream.pushes = asyncio.Queue()
+        lost.add_done_callback(lambda _: pushes.put_nowait(None))
+        stream.subscription, stream.received_bytes, stream.servers = next(_subscriptions), 0, {}
+        await front.cluster.call(
+            subscribe, stream.index, front.name, stream.subscription, lanes, stream.read
+        )
+        self._has_news.set()
+        while push := await pushes.get():
+            await self._distribute(stream, push)
+            stream.received_bytes = push.sent_bytes
+            self._acknowledge_if_due(stream)
+
+    async def _distribute(self, stream: _Stream, push: Push) -> None:
+        if push.forgets_rooms:
+            stream.servers.clear()
+        now = monotonic_s()
+        slice_end = now + SLICE_S
+        for number, room_id, servers, encoded in push.rows:
+            if servers is not None:
+                stream.servers[room_id] = servers
+            parcel = self._parcel(stream.index, number, now, _decode_row(encoded))
+            self._hand_out(parcel, room_id, stream.servers[room_id])
+            if number:
+                stream.read = number
+                self._has_news.set()
+            if monotonic_s() > slice_end:
                 await asyncio.sleep(0)
-        for edu, servers in pulled.mentions:
+                slice_end = monotonic_s() + SLICE_S
+
+    def _parcel(self, index: int, number: int, now: float, row: SentRow) -> Parcel:
+        if isinstance(row, Pdu):
+            json = self._signer.pdu(row.event, ROOM_VERSIONS[row.version])
+        else:
+            json = row.json
+        signal = Signal.of(json) if isinstance(row, RoomEdu) else None
+        return Parcel(index, number, next(self._arrivals), now, row, json, signal)
+
+    def _hand_out(self, parcel: Parcel, room_id: str, servers: list[str]) -> None:
+        known, add = self._destinations.get, self._add
+        if parcel.signal is not None:
+            subject = parcel.signal.subject
             for server in servers:
-                self._destination(server).mention(edu)
+                (known(server) or add(server)).add_signal(parcel, subject)
+        elif isinstance(parcel.row, Pdu):
+            for server in servers:
+                (known(server) or add(server)).add_pdu(parcel, room_id)
+        else:
+            for server in servers:
+                (known(server) or add(server)).add_edu(parcel)
 
     async def _report_progress(self) -> None:
-        # Reporting the last round's reading keeps the servers that merely linger off the list.
-        reached, self._read_earlier = self._read_earlier, self._read.copy()
-        behind: list[dict[str, int]] = [{} for _ in reached]
+        """It sleeps while every shard knows that all is delivered."""
+        await self._has_news.wait()
+        await asyncio.sleep(ACKNOWLEDGE_INTERVAL_S)
+        # Reporting the last round's reading leaves out servers that only await their turn.
+        cursors = [Cursor(stream.read_earlier) for stream in self._streams]
         for destination in self._destinations.values():
-            if destination.is_running:
-                self._find_debts(destination, reached, behind)
-        for index, progress in enumerate(zip(reached, behind, strict=True)):
-            if progress != self._acknowledged[index] and index not in self._acknowledging:
-                self._acknowledging.add(index)
-                self._dispatch.tasks.spawn(self._acknowledge(index, progress))
+            if destination.is_active:
+                _note_debts(destination, cursors)
+        self._has_news.clear()
+        for stream, cursor in zip(self._streams, cursors, strict=True):
+            stream.progress, stream.read_earlier = cursor, stream.read
+            if self._acknowledge_if_due(stream) or cursor != Cursor(stream.read):
+                self._has_news.set()
         if len(self._destinations) > MAX_IDLE_DESTINATIONS:
-            self._destinations = {s: d for s, d in self._destinations.items() if d.is_running}
+            for server in [name for name, each in self._destinations.items() if not each.is_active]:
+                del self._destinations[server]
+                self._sender.forget(server)
 
-    def _find_debts(
-        self, destination: Destination, reached: list[int], behind: list[dict[str, int]]
-    ) -> None:
-        server = destination.server
-        for parcel in chain(destination.pdus, destination.edus):
-            index = parcel.shard
-            if parcel.number <= behind[index].get(server, reached[index]):
-                behind[index][server] = parcel.number - 1
-                if parcel.number < reached[index] - MAX_LAG_ROWS:
-                    destination.stop_holding_back()
+    def _acknowledge_if_due(self, stream: _Stream) -> bool:
+        known = stream.acknowledged
+        if known.subscription == stream.subscription:
+            is_window_closing = stream.received_bytes - known.received_bytes >= WINDOW_BYTES // 2
+            is_due = is_window_closing or stream.progress != known.cursor
+        else:
+            is_due = bool(stream.read or stream.received_bytes)
+        if is_due and not stream.is_acknowledging:
+            stream.is_acknowledging = True
+            self._context.tasks.spawn(self._acknowledge(stream))
+        return is_due
 
-    async def _acknowledge(self, index: int, progress: tuple[int, dict[str, int]]) -> None:
-        front = self._front
+    async def _acknowledge(self, stream: _Stream) -> None:
+        progress = Progress(stream.subscription, stream.received_bytes, stream.progress)
         try:
-            await front.cluster.call(acknowledge, index, front.name, self._lanes, *progress)
-            self._acknowledged[index] = progress
-        finally:
-            self._acknowledging.remove(index)
+            needed = await self._front.cluster.call(
+                acknowledge, stream.index, self._front.name, progress
+            )
+        except Moved:
+            return
+        except (Unavailable, MatrixError):
+            self._has_news.set()
+            stream.is_acknowledging = False
+            return
+        stream.acknowledged, stream.is_acknowledging = progress, False
+        for server, reached in progress.cursor.behind.items():
+            if reached < needed and (destination := self._destinations.get(server)):
+                destination.write_off_soon()
+        self._acknowledge_if_due(stream)
+
+
+def _note_debts(destination: Destination, cursors: list[Cursor]) -> None:
+    server = destination.server
+    for parcel in destination.parcels():
+        cursor = cursors[parcel.shard]
+        if 0 < parcel.number <= cursor.number and parcel.number <= cursor.behind.get(
+            server, cursor.number
+        ):
+            cursor.behind[server] = parcel.number - 1

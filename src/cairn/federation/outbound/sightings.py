@@ -1,16 +1,16 @@
 """Every front's copy of the list of absent servers, so that whichever hears from one can say so."""
 
-import time
+import asyncio
 from collections.abc import Callable
-
-from lru import LRU
+from functools import partial
 
 from cairn.cluster.front import Front, standing
 from cairn.cluster.subscriptions.topics import key_on_shard
 from cairn.federation.outbound.absences import RETRY_TIMES, seen
+from cairn.runtime.clock import monotonic_s
 
 REPORT_INTERVAL_S = 5.0
-FOLLOW_INTERVAL_S = 2.0
+FOLLOW_AGAIN_S = 0.5
 
 
 @standing
@@ -20,26 +20,39 @@ class Sightings:
         """For each absent server. It is up to date only just after `follow`."""
         self.on_absence: Callable[[str, int], None] = lambda server, retry_at_ms: None
         self._front = front
-        self._reported_at: LRU[str, float] = LRU(10_000)
-        self._feed = front.feeds.open(RETRY_TIMES, self._update, lambda key: None)
+        self._reported_at: dict[str, float] = {}
+        """For absent servers only."""
+        self._lost: dict[int, asyncio.Future[None]] = {}
+        self._feed = front.feeds.open(RETRY_TIMES, self._update, self._on_lost)
         for index in range(front.cluster.shard_count):
-            self._keep_following(index)
+            front.tasks.repeat(partial(self._follow_until_lost, index), FOLLOW_AGAIN_S)
 
     def note(self, server: str) -> None:
         """Called for every request whose signature is good."""
         if self.retry_at_ms.get(server):
-            now = time.monotonic()
+            now = monotonic_s()
             if self._reported_at.get(server, 0.0) < now - REPORT_INTERVAL_S:
                 self._reported_at[server] = now
                 self._front.tasks.spawn(self._front.cluster.call(seen, server))
 
-    async def follow(self, server: str | int) -> None:
-        """Return once `retry_at_ms` is up to date for a server, or for a shard's servers."""
-        cluster = self._front.cluster
-        await self._feed.follow([key_on_shard(cluster.shard_of(server), cluster.shard_count)])
+    async def follow(self, server: str | int) -> asyncio.Future[None]:
+        """Return once `retry_at_ms` is up to date for a server, or for a shard's servers.
 
-    def _keep_following(self, index: int) -> None:
-        self._front.tasks.repeat(lambda: self.follow(index), FOLLOW_INTERVAL_S)
+        The future is done when that shard has closed, or the link to it has broken.
+        """
+        cluster = self._front.cluster
+        index = cluster.shard_of(server)
+        await self._feed.follow([key_on_shard(index, cluster.shard_count)])
+        if index not in self._lost:
+            self._lost[index] = asyncio.get_running_loop().create_future()
+        return self._lost[index]
+
+    async def _follow_until_lost(self, index: int) -> None:
+        await asyncio.shield(await self.follow(index))
+
+    def _on_lost(self, key: str) -> None:
+        if lost := self._lost.pop(self._front.cluster.shard_of(key), None):
+            lost.set_result(None)
 
     def _update(self, key: str, times: dict[str, int | None], is_first: bool) -> None:
         if is_first:
@@ -49,6 +62,7 @@ class Sightings:
         for server, retry_at_ms in times.items():
             if retry_at_ms is None:
                 self.retry_at_ms.pop(server, None)
+                self._reported_at.pop(server, None)
             else:
                 self.retry_at_ms[server] = retry_at_ms
                 self.on_absence(server, retry_at_ms)

@@ -110,6 +110,10 @@ class Connection(asyncio.Protocol):
     def notify(self, name: str, body: Raw) -> None:
         self._send(_CALL, 0, name, body, can_wait=True)
 
+    def hurry(self) -> None:
+        """Send what is waiting now."""
+        self._flush()
+
     def reply(self, number: int, body: Raw) -> None:
         if len(body) > MAX_MESSAGE_BYTES:
             self.refuse(number, RuntimeError(f"A reply of {len(body)} bytes is too large to send"))

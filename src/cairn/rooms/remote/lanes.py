@@ -1,11 +1,12 @@
 """Dividing remote servers among the fronts that send to them.
 
-A server belongs to a fixed lane, and a lane to one front. Shards keep a cursor for each lane, so
-nothing about a server has to be handed over when its front dies. A set of lanes is a bit mask.
+A server belongs to a fixed lane, and a lane to one sender. Shards keep a cursor for each lane, so
+nothing about a server has to be handed over when its sender dies. A set of lanes is a bit mask.
 """
 
-from collections.abc import Iterable
-from functools import lru_cache
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from math import ceil, sqrt
 
 from xxhash import xxh3_64_intdigest
 
@@ -16,19 +17,43 @@ def lane_of(server: str) -> int:
     return xxh3_64_intdigest(server.encode(), seed=LANES) % LANES
 
 
-@lru_cache(maxsize=4)
-def share_lanes(fronts: tuple[str, ...]) -> dict[str, int]:
-    """Each front's lanes, by rendezvous hashing: few lanes move when a front comes or goes."""
-    shares = dict.fromkeys(fronts, 0)
+def sender_count(fronts: int) -> int:
+    """Each sender signs every event that it sends, and gets messages from every shard worker, so
+    the fewer the cheaper. Their work is bounded by the number of servers, not by our own size."""
+    return ceil(sqrt(fronts / 2))
+
+
+def share_lanes(fronts: Sequence[str]) -> dict[str, int]:
+    """Each sender's lanes. Senders are on different nodes, where there are enough.
+
+    Lanes go to seats, and seats to fronts, by rendezvous hashing. So the front that replaces a
+    dead sender takes just its lanes, and the death of any other front usually moves none.
+    """
+    seats = range(sender_count(len(fronts)))
+    masks = [0 for _ in seats]
     for lane in range(LANES if fronts else 0):
-        scores = [(xxh3_64_intdigest(front.encode(), seed=lane), front) for front in fronts]
-        shares[max(scores)[1]] |= 1 << lane
+        masks[max((xxh3_64_intdigest(b"%d" % seat, seed=lane), seat) for seat in seats)[1]] |= (
+            1 << lane
+        )
+    shares: dict[str, int] = {}
+    on_node: Counter[str] = Counter()
+    for seat in seats:
+        *_, chosen = min(
+            (on_node[_node_of(front)], xxh3_64_intdigest(front.encode(), seed=seat), front)
+            for front in fronts
+            if front not in shares
+        )
+        shares[chosen] = masks[seat]
+        on_node[_node_of(chosen)] += 1
     return shares
 
 
-@lru_cache(maxsize=1024)
+def _node_of(front: str) -> str:
+    return front.partition("/")[0]
+
+
 def lanes_in(mask: int) -> frozenset[int]:
-    return frozenset(lane for lane in range(LANES) if mask >> lane & 1)
+    return frozenset(lane for lane in range(mask.bit_length()) if mask >> lane & 1)
 
 
 class Recipients:
@@ -53,6 +78,10 @@ class Recipients:
             del copy._by_lane[lane]
             copy.mask ^= 1 << lane
         return copy
+
+    def weight(self) -> int:
+        """Roughly its bytes in memory."""
+        return 200 + 150 * len(self._by_lane) + 80 * sum(map(len, self._by_lane.values()))
 
     def __contains__(self, server: str) -> bool:
         return server in self._by_lane.get(lane_of(server), ())

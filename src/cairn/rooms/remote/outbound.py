@@ -4,7 +4,8 @@ from collections.abc import Iterable
 
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject, encode_canonical
-from cairn.rooms.remote.outbound_log import DurableEdu, OutboundLog
+from cairn.rooms.remote.outbound_log import OutboundLog
+from cairn.rooms.remote.outbound_rows import DurableEdu, RoomEdu
 
 
 def queue_edu(
@@ -15,14 +16,18 @@ def queue_edu(
     Of the EDUs with one `subject`, a server that is away gets only the newest.
     """
     if others := [server for server in servers if server != shard.server_name]:
-        shard.local(OutboundLog).append(DurableEdu(others, _encode(edu_type, content), subject))
+        shard.local(OutboundLog).add_edu(DurableEdu(others, _encode(edu_type, content), subject))
 
 
 def broadcast_edu(shard: Shard, room_id: str, edu_type: str, content: JsonObject) -> None:
-    """Best effort, to every server in a room of this shard. Nothing is written."""
+    """To the servers in a room of this shard that are not written off.
+
+    A receipt is stored until they have it. Typing and presence are soon stale, and are not.
+    """
     log = shard.local(OutboundLog)
-    if (recipients := log.recipients(room_id)).mask:
-        log.mention(recipients, _encode(edu_type, content))
+    if log.recipients(room_id).mask:
+        edu = RoomEdu(room_id, _encode(edu_type, content))
+        log.add_room_edu(edu, is_stored=edu_type == "m.receipt")
 
 
 def _encode(edu_type: str, content: JsonObject) -> bytes:

@@ -1,130 +1,99 @@
 """What a shard has to tell remote servers: one row for each event, however many are to get it.
 
-Fronts pull the log for their own lanes, and report how far they have got. A row is deleted once
-every lane has passed it. Who gets an event is not stored with it: the log also records changes to
-each room's servers, and a new owner works backwards from the present set.
+Each sender subscribes for its lanes, is pushed their rows once they are committed, and reports how
+far it has got. A row is deleted once every lane has passed it.
+
+An event's row holds neither its body nor who gets it. The body is in the room. The log also records
+changes to each room's servers, so a new owner works backwards from the present set.
 """
 
 import asyncio
-import time
+import logging
 from collections import deque
 from collections.abc import Iterator
-from dataclasses import dataclass
-from itertools import islice
+from dataclasses import dataclass, field
+from functools import partial
 
 import msgspec
-from lru import LRU
+from msgspec import Raw
+from msgspec.structs import replace
 
-from cairn.cluster.ownership.directory import View
-from cairn.cluster.shard.operations import job, operation, unhurried
-from cairn.cluster.shard.outbox import Courier
-from cairn.cluster.shard.shard import Shard
+from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
+from cairn.cluster.budget.reservations import charge, has_room, held
+from cairn.cluster.shard.operations import operation, unhurried
+from cairn.cluster.shard.shard import Batch, Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.net.rpc.connection import Connection, pack
 from cairn.protocol.events import Event
-from cairn.rooms.remote.lanes import LANES, Recipients, lane_of, lanes_in, share_lanes
+from cairn.rooms.registry import open_room
+from cairn.rooms.remote.lanes import LANES, Recipients, lane_of
+from cairn.rooms.remote.outbound_rows import (
+    Cursor,
+    DurableEdu,
+    Pdu,
+    PduReference,
+    Progress,
+    RoomEdu,
+    ServerChange,
+    StoredRow,
+)
 from cairn.rooms.remote.servers import joined_servers
-from cairn.runtime.errors import Unavailable
+from cairn.rooms.remote.subscribers import Item, Subscriber
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 
-MAX_CACHED_ROOMS = 4096
-MAX_MENTIONS = 10_000
-MENTION_LIFE_S = 10.0
-MAX_PULLED_ROWS = 1000
-MAX_PULLED_BYTES = 2 << 20
-MAX_PULLED_COPIES = 20_000
-IDLE_POLL_S = 15.0
-GATHER_S = 0.4
-"""The least time between two answers to a front, so that a busy shard is read in batches."""
+logger = logging.getLogger(__name__)
 
+TRIMMED_PER_STEP = 1000
+KEY_BYTES, ITEM_BYTES = 9, 250
+"""What a row takes beside its value, on disk and in memory."""
 
-class Pdu(msgspec.Struct, array_like=True, tag=1, gc=False):
-    event: Event
-    version: str
-    also: str = ""
-    """A server that gets the event though it is not in the room, since it concerns its user."""
-    skip: str = ""
-    """A server that has the event already."""
-
-
-class DurableEdu(msgspec.Struct, array_like=True, tag=2, gc=False):
-    servers: list[str]
-    json: bytes
-    subject: str
-
-
-class ServerChange(msgspec.Struct, array_like=True, tag=3, gc=False):
-    room_id: str
-    server: str
-    is_joined: bool
-
-
-Row = Pdu | DurableEdu | ServerChange
-
-
-class Cursor(msgspec.Struct, array_like=True, gc=False):
-    """A lane's servers need nothing up to `number`, but for those `behind`, at their own."""
-
-    number: int = 0
-    behind: dict[str, int] = {}
-
-
-class Place(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """How far a front has read."""
-
-    number: int = 0
-    epoch: int = 0
-    mention: int = 0
-
-
-class Pulled(msgspec.Struct, array_like=True, gc=False):
-    place: Place
-    rows: list[tuple[int, Pdu | DurableEdu, list[str]]]
-    mentions: list[tuple[bytes, list[str]]]
-
-
-ROWS: Records[Row] = Records(
+ROWS: Records[StoredRow] = Records(
     141,
     "outbound log",
-    Row,  # type: ignore[arg-type]
-    Retention(Keep.QUEUE, "Until every server has it or is written off: a few minutes at most."),
+    StoredRow,  # type: ignore[arg-type]
+    Retention(Keep.QUEUE, "Until every server has it or is written off.", (OUTBOUND,)),
 )
 CURSORS = Records(142, "outbound cursors", list[Cursor], Retention(Keep.FLOOR, "One row a shard."))
+LOGS = MemoryClass("outbound logs", 192 * MIB)
+ROOM_SERVERS = MemoryClass("servers of rooms", 32 * MIB)
 
 _NOBODY = Recipients()
+_encode = msgspec.msgpack.Encoder().encode
+_decode_pdu = msgspec.msgpack.Decoder(Pdu).decode
 
 
-@dataclass(slots=True, eq=False)
-class _Poll:
-    mask: int
-    ready: asyncio.Future[None]
-    not_before: float
-    timer: asyncio.TimerHandle
+@dataclass(slots=True)
+class _Commit:
+    """What one commit lets the log push."""
 
-    def wake(self) -> None:
-        self.timer.cancel()
-        if not self.ready.done():
-            self.ready.set_result(None)
+    batch: Batch
+    last: int
+    unstored: list[Item] = field(default_factory=list)
+    is_urgent: bool = False
 
 
 class OutboundLog:
     def __init__(self, shard: Shard) -> None:
         self._shard = shard
-        self._rooms: LRU[str, Recipients] = LRU(MAX_CACHED_ROOMS)
+        self._rooms: Cache[str, Recipients] = Cache(ROOM_SERVERS, lambda _, each: each.weight())
         self._cursors = CURSORS.get(shard) or [Cursor() for _ in range(LANES)]
-        self._cursors_changed = False
-        self._rows: list[tuple[Row, Recipients]] = []
-        self._events: dict[str, deque[tuple[int, Event, Recipients]]] = {}
-        """The rows that are events, by room, so that a cut need not read other rooms'."""
+        self._items: list[Item] = []
+        self._events: dict[str, deque[tuple[int, int, Item]]] = {}
+        """For each room, so that a cut need not read others': row number, event number, row."""
+        self._unread: deque[tuple[Item, PduReference]] = deque()
         self._first = self._horizon() + 1
-        self._mentions: deque[tuple[float, Recipients, bytes]] = deque(maxlen=MAX_MENTIONS)
-        self._mention_count = 0
-        self._polls: set[_Poll] = set()
-        self._idle_mask = 0
-        self._answered_at: LRU[str, float] = LRU(LANES)
+        self._stored_bytes = self._memory_bytes = 0
+        self._subscribers: dict[str, Subscriber] = {}
+        self._commit: _Commit | None = None
+        self._memory = LOGS.try_reserve(self, 0)
+        shard.tasks.spawn(asyncio.Event().wait()).add_done_callback(self._release_memory)
         self._load()
+        self._committed = self.head
 
     @property
     def head(self) -> int:
-        return self._first + len(self._rows) - 1
+        return self._first + len(self._items) - 1
 
     def recipients(self, room_id: str) -> Recipients:
         found = self._rooms.get(room_id)
@@ -134,235 +103,262 @@ class OutboundLog:
             self._rooms[room_id] = found
         return found
 
-    def append(self, row: Pdu | DurableEdu) -> None:
-        in_room = self.recipients(row.event.room_id) if isinstance(row, Pdu) else _NOBODY
-        recipients = _addressed(row, in_room)
-        if recipients.mask:
-            self._write(row, recipients)
-            self._wake(recipients.mask, is_urgent=isinstance(row, DurableEdu))
+    # Writing.
 
-    def events_overdue(self, room_id: str) -> Iterator[tuple[Event, set[str]]]:
-        """A room's events that servers are reported to be behind with, and those servers."""
-        events = list(self._events.get(room_id, ()))
-        behind = [each for c in self._cursors for each in c.behind.items()] if events else []
-        shared, owed = _NOBODY, []
-        for number, event, recipients in events:
-            if recipients is not shared:
-                shared, owed = recipients, [each for each in behind if each[0] in recipients]
-            if late := {server for server, reached in owed if reached < number}:
-                yield event, late
+    def add_pdu(self, pdu: Pdu) -> bool:
+        """False if no server is to get it."""
+        room_id = pdu.event.room_id
+        recipients = _addressed(pdu, self.recipients(room_id))
+        if recipients.mask:
+            item = Item(room_id, recipients, _encoded(pdu), is_reference=True)
+            self._write(item, PduReference(room_id, pdu.number, pdu.also, pdu.skip))
+            self._index(self.head, pdu.number, item)
+        return bool(recipients.mask)
+
+    def add_edu(self, edu: DurableEdu) -> None:
+        self._write(_edu_item(edu), edu)
+        # A room key must reach its sender before the message that it decrypts, from another shard.
+        self._next_commit().is_urgent = True
+
+    def add_room_edu(self, edu: RoomEdu, is_stored: bool) -> None:
+        item = Item(edu.room_id, self.recipients(edu.room_id), pack(edu))
+        if is_stored:
+            self._write(item, edu)
+        elif self._subscribers:
+            self._next_commit().unstored.append(item)
 
     def server_changed(self, change: ServerChange) -> None:
         """Call this in the step that changes the room's servers."""
         if (known := self._rooms.get(change.room_id)) is not None:
             self._rooms[change.room_id] = known.changed(change.server, change.is_joined)
-        if self._rows:
-            self._write(change, _NOBODY)
+        if self._items:
+            self._write(Item("", _NOBODY, None), change)
 
-    def mention(self, recipients: Recipients, edu: bytes) -> None:
-        self._mentions.append((time.monotonic(), recipients, edu))
-        self._mention_count += 1
-        self._wake(recipients.mask, is_urgent=False)
+    # For senders.
 
-    def pull(self, front: str, mask: int, place: Place) -> Pulled:
-        """What follows `place` for these lanes, waiting a while if there is nothing."""
-        pulled = self._read(mask, place)
-        is_waiting = bool(pulled.rows or pulled.mentions)
-        is_urgent = any(isinstance(row, DurableEdu) for _, row, _ in pulled.rows)
-        not_before = self._answered_at.get(front, 0.0) + GATHER_S
-        is_due = is_waiting and time.monotonic() > not_before
-        if not (is_due or is_urgent or pulled.place.number < self.head):
-            self._park(mask, not_before, is_waiting)
-            pulled = self._read(mask, place)
-        self._answered_at[front] = time.monotonic()
-        return pulled
+    def subscribe(
+        self, front: str, connection: Connection, subscription: int, mask: int, after: int
+    ) -> None:
+        """Replaces the front's earlier subscription, or with no lanes ends it."""
+        self._read_events()
+        earlier = self._subscribers.get(front)
+        if earlier and earlier.connection is connection and earlier.subscription >= subscription:
+            return
+        self._subscribers.pop(front, None)
+        if mask:
+            index, cursors = self._shard.index, self._cursors
+            subscriber = Subscriber(connection, index, subscription, mask, after, cursors)
+            self._subscribers[front] = subscriber
+            subscriber.push(self._items, self._first, self._committed)
+        if self._items:
+            self._make_room()
 
-    def acknowledge(self, mask: int, number: int, behind: dict[str, int]) -> None:
-        level = Cursor(number)
-        cursors = dict.fromkeys(lanes_in(mask), level)
-        for server, reached in behind.items():
-            if cursors[lane := lane_of(server)] is level:
-                cursors[lane] = Cursor(number)
-            # Another front may have got further. Numbering resumes from the cursors, so they
-            # must never point at rows that are gone.
-            cursors[lane].behind[server] = max(reached, self._first - 1)
-        for lane, cursor in cursors.items():
-            if number >= self._cursors[lane].number:
-                self._cursors[lane] = cursor
-        self._cursors_changed = True
+    def acknowledge(self, front: str, progress: Progress) -> int:
+        """Returns a row number. Servers that are behind it must be written off, to make room."""
+        subscriber = self._subscribers.get(front)
+        if subscriber is None or subscriber.subscription != progress.subscription:
+            return 0
+        subscriber.acknowledge(progress)
+        subscriber.push(self._items, self._first, self._committed)
+        return 0 if self._make_room() else (self._first + self.head + 1) // 2
 
-    def trim(self) -> None:
-        """Save the cursors and drop what they have passed. Losing this costs only repeats."""
-        while self._mentions and self._mentions[0][0] < time.monotonic() - MENTION_LIFE_S:
-            self._mentions.popleft()
-        if self._cursors_changed:
-            self._cursors_changed = False
-            CURSORS.put(self._shard, value=self._cursors)
-        horizon = self._horizon() if self._rows else 0
+    # For compaction.
+
+    def oldest_event(self, room_id: str) -> int | None:
+        """The number, in its room, of the first event that is still in the log."""
+        events = self._events.get(room_id)
+        return events[0][1] if events else None
+
+    def events_overdue(self, room_id: str) -> Iterator[tuple[Event, set[str]]]:
+        """A room's events that servers are reported to be behind with, and those servers."""
+        self._read_events()
+        events = list(self._events.get(room_id, ()))
+        behind = [each for c in self._cursors for each in c.behind.items()] if events else []
+        shared, owed = _NOBODY, []
+        for number, _, item in events:
+            if item.recipients is not shared:
+                shared = item.recipients
+                owed = [each for each in behind if each[0] in shared]
+            if item.encoded and (late := {server for server, reached in owed if reached < number}):
+                yield _decode_pdu(item.encoded).event, late
+
+    def copy_bodies(self, room_id: str, cut: int) -> None:
+        """Store the events whose bodies the room is about to drop."""
+        self._read_events()
+        for number, event_number, item in list(self._events.get(room_id, ())):
+            if event_number <= cut and item.is_reference and item.encoded and number >= self._first:
+                item.is_reference = False
+                self._store(number, item, bytes(item.encoded))
+                self._shard.pause()
+
+    def _write(self, item: Item, row: StoredRow) -> None:
+        self._items.append(item)
+        self._memory_bytes += ITEM_BYTES + len(item.encoded or b"")
+        number = self._next_commit().last = self.head
+        self._store(number, item, _encode(row))
+
+    def _store(self, number: int, item: Item, value: bytes) -> None:
+        ROWS.table.put(self._shard, number.to_bytes(8), value)
+        self._stored_bytes += KEY_BYTES + len(value) - item.stored_bytes
+        item.stored_bytes = KEY_BYTES + len(value)
+
+    def _index(self, number: int, event_number: int, item: Item) -> None:
+        if (events := self._events.get(item.room_id)) is None:
+            events = self._events[item.room_id] = deque()
+        events.append((number, event_number, item))
+
+    def _next_commit(self) -> _Commit:
+        shard, commit = self._shard, self._commit
+        if commit is None or commit.batch is not shard.batch:
+            commit = self._commit = _Commit(shard.batch, self.head)
+            shard.after_commit(partial(self._push, commit))
+        return commit
+
+    def _push(self, commit: _Commit) -> None:
+        self._committed = commit.last
+        for subscriber in self._subscribers.values():
+            is_sent = subscriber.push(self._items, self._first, commit.last, commit.unstored)
+            if is_sent and commit.is_urgent:
+                subscriber.connection.hurry()
+
+    def _move_cursors(self) -> None:
+        """While views differ two senders may have one lane. The later one speaks for it."""
+        self._subscribers = {f: s for f, s in self._subscribers.items() if s.connection.is_open}
+        taken: frozenset[int] = frozenset()
+        cursors = self._cursors.copy()
+        for subscriber in reversed(self._subscribers.values()):
+            reported = subscriber.cursor()
+            level = Cursor(reported.number)
+            moved = dict.fromkeys(subscriber.lanes - taken, level)
+            taken |= subscriber.lanes
+            for server, reached in reported.behind.items():
+                if moved.get(lane := lane_of(server)) is level:
+                    moved[lane] = Cursor(reported.number)
+                if lane in moved:
+                    # Numbering resumes from the cursors, so none may point at rows that are gone.
+                    moved[lane].behind[server] = max(reached, self._first - 1)
+            for lane, cursor in moved.items():
+                if cursor.number >= cursors[lane].number:
+                    cursors[lane] = cursor
+        if cursors != self._cursors:
+            self._cursors = cursors
+            CURSORS.put(self._shard, value=cursors)
+
+    def _trim(self) -> None:
+        horizon = self._horizon()
         while self._first <= horizon:
-            count = min(horizon - self._first + 1, MAX_PULLED_ROWS)
-            for number in range(self._first, self._first + count):
-                ROWS.delete(self._shard, number)
-            for row, _ in self._rows[:count]:
-                if isinstance(row, Pdu):
-                    (events := self._events[row.event.room_id]).popleft()
+            items = self._items[: min(horizon - self._first + 1, TRIMMED_PER_STEP)]
+            for number, item in enumerate(items, self._first):
+                ROWS.table.delete(self._shard, number.to_bytes(8))
+                self._stored_bytes -= item.stored_bytes
+                self._memory_bytes -= ITEM_BYTES + len(item.encoded or b"")
+                if (events := self._events.get(item.room_id)) and events[0][0] == number:
+                    events.popleft()
                     if not events:
-                        del self._events[row.event.room_id]
-            del self._rows[:count]
-            self._first += count
+                        del self._events[item.room_id]
+            del self._items[: len(items)]
+            self._first += len(items)
             self._shard.pause()
+
+    def _make_room(self) -> bool:
+        """Trim the log, and count the rest. False if that is over its share of disk or memory."""
+        shard = self._shard
+        self._move_cursors()
+        self._trim()
+        charge(shard, OUTBOUND, EVERYONE, self._stored_bytes - held(shard, OUTBOUND, EVERYONE))
+        # Where parked EDUs fill the class, trimming a small log would free next to nothing.
+        is_small = 4 * self._stored_bytes <= held(shard, OUTBOUND)
+        self._memory = self._memory or LOGS.try_reserve(self, 0)
+        fits_memory = self._memory is not None and self._memory.resize(self._memory_bytes)
+        return fits_memory and (is_small or has_room(shard, OUTBOUND, EVERYONE, 0))
+
+    def _release_memory(self, _: object) -> None:
+        if self._memory is not None:
+            self._memory.release()
 
     def _horizon(self) -> int:
         numbers = [cursor.number for cursor in self._cursors]
         return min(numbers + [min(c.behind.values()) for c in self._cursors if c.behind])
 
     def _load(self) -> None:
-        stored = list(ROWS.under(self._shard))
+        stored = [(key, ROWS.decode(raw), len(raw)) for key, raw in ROWS.table.under(self._shard)]
         if stored:
             self._first = int.from_bytes(stored[0][0])
         rooms: dict[str, Recipients] = {}
-        for _, row in reversed(stored):
-            if isinstance(row, DurableEdu):
-                self._rows.append((row, _addressed(row, _NOBODY)))
-                continue
-            room_id = row.event.room_id if isinstance(row, Pdu) else row.room_id
-            in_room = rooms.get(room_id) or self.recipients(room_id)
-            if isinstance(row, ServerChange):
-                rooms[room_id] = in_room.changed(row.server, not row.is_joined)
-            self._rows.append((row, _addressed(row, in_room) if isinstance(row, Pdu) else _NOBODY))
-        self._rows.reverse()
-        for number, (row, recipients) in enumerate(self._rows, self._first):
-            self._index(number, row, recipients)
+        self._items = [self._loaded(row, rooms) for _, row, _ in reversed(stored)][::-1]
+        for (key, row, size), item in zip(stored, self._items, strict=True):
+            item.stored_bytes = KEY_BYTES + size
+            self._stored_bytes += item.stored_bytes
+            self._memory_bytes += ITEM_BYTES + len(item.encoded or b"")
+            if isinstance(row, Pdu | PduReference):
+                self._index(int.from_bytes(key), row.number, item)
+            if isinstance(row, PduReference):
+                self._unread.append((item, row))
         # The operation that is running may be halfway through changing a room's servers.
         self._rooms.clear()
 
-    def _write(self, row: Row, recipients: Recipients) -> None:
-        self._rows.append((row, recipients))
-        self._index(self.head, row, recipients)
-        ROWS.put(self._shard, self.head, value=row)
-        if self.head % MAX_PULLED_ROWS == 0:
-            self._wake(-1, is_urgent=False)  # Idle lanes must move on too, or nothing is trimmed.
-
-    def _index(self, number: int, row: Row, recipients: Recipients) -> None:
+    def _loaded(self, row: StoredRow, rooms: dict[str, Recipients]) -> Item:
+        """Rows come newest first. `rooms` has each room's servers as they were just after it."""
+        if isinstance(row, DurableEdu):
+            return _edu_item(row)
+        room_id = row.event.room_id if isinstance(row, Pdu) else row.room_id
+        in_room = rooms[room_id] = rooms.get(room_id) or self.recipients(room_id)
+        if isinstance(row, ServerChange):
+            rooms[room_id] = in_room.changed(row.server, not row.is_joined)
+            return Item("", _NOBODY, None)
+        if isinstance(row, RoomEdu):
+            return Item(room_id, in_room, pack(row))
         if isinstance(row, Pdu):
-            events = self._events.setdefault(row.event.room_id, deque())
-            events.append((number, row.event, recipients))
+            return Item(room_id, _addressed(row, in_room), _encoded(row))
+        return Item(room_id, _addressed(row, in_room), None, is_reference=True)
 
-    def _read(self, mask: int, place: Place) -> Pulled:
-        lanes = lanes_in(mask)
-        rows, size, copies = [], 0, 0
-        number = max(place.number, self._first - 1)
-        # Only a front that has just taken its lanes reads what they may have had already.
-        is_replay = number < self.head and any(self._cursors[n].number > number for n in lanes)
-        start = number + 1 - self._first
-        for row, recipients in self._rows[start : start + MAX_PULLED_ROWS]:
-            number += 1
-            if recipients.mask & mask and not isinstance(row, ServerChange):
-                servers = recipients.within(lanes)
-                if is_replay and not (servers := self._still_owed(servers, number)):
-                    continue
-                if isinstance(row, DurableEdu):
-                    row = DurableEdu([], row.json, row.subject)
-                rows.append((number, row, servers))
-                size += len(row.event.json if isinstance(row, Pdu) else row.json)
-                copies += len(servers)
-                if size > MAX_PULLED_BYTES or copies > MAX_PULLED_COPIES:
-                    break
-        after = Place(number, self._shard.epoch, self._mention_count)
-        return Pulled(after, rows, self._read_mentions(mask, place))
-
-    def _still_owed(self, servers: list[str], number: int) -> list[str]:
-        cursors = [self._cursors[lane_of(server)] for server in servers]
-        return [
-            s for s, c in zip(servers, cursors, strict=True) if number > c.behind.get(s, c.number)
-        ]
-
-    def _read_mentions(self, mask: int, place: Place) -> list[tuple[bytes, list[str]]]:
-        seen = place.mention if place.epoch == self._shard.epoch else 0
-        lanes, mentions, copies = lanes_in(mask), [], 0
-        for _, recipients, edu in islice(reversed(self._mentions), self._mention_count - seen):
-            if recipients.mask & mask:
-                mentions.append((edu, recipients.within(lanes)))
-                if (copies := copies + len(mentions[-1][1])) > MAX_PULLED_COPIES:
-                    break
-        return mentions[::-1]
-
-    def _park(self, mask: int, not_before: float, is_waiting: bool) -> None:
-        loop = asyncio.get_running_loop()
-        wait_s = not_before - time.monotonic() if is_waiting else IDLE_POLL_S
-        timer = loop.call_later(wait_s, lambda: poll.wake())
-        poll: _Poll = _Poll(mask, loop.create_future(), 0.0 if is_waiting else not_before, timer)
-        self._polls.add(poll)
-        self._idle_mask |= mask
-        try:
-            # As the shard's task it ends when the shard moves, and the front asks the new owner.
-            self._shard.wait(self._shard.tasks.spawn(asyncio.wait([poll.ready])))
-        finally:
-            self._polls.remove(poll)
-
-    def _wake(self, mask: int, is_urgent: bool) -> None:
-        if not (is_urgent or mask & self._idle_mask):
+    def _read_events(self) -> None:
+        """Those that an earlier owner logged. It may suspend, which `_load` must not."""
+        if not self._unread:
             return
-        # Built anew, as polls from before a change of lanes overlap the present ones.
-        self._idle_mask = 0
-        for poll in self._polls:
-            if not poll.mask & mask:
-                self._idle_mask |= poll.mask if poll.not_before else 0
-            elif is_urgent:
-                poll.wake()
-            elif poll.not_before:
-                poll.timer.cancel()
-                wait_s, poll.not_before = poll.not_before - time.monotonic(), 0.0
-                poll.timer = asyncio.get_running_loop().call_later(max(wait_s, 0), poll.wake)
+        with self._shard.lock(OutboundLog):
+            while self._unread:
+                item, row = self._unread[0]
+                room = open_room(self._shard, row.room_id)
+                if room and (entry := room.entry(row.number)):
+                    version = room.version.identifier
+                    item.encoded = _encoded(
+                        Pdu(entry.event, version, row.also, row.skip, row.number)
+                    )
+                    self._memory_bytes += len(item.encoded)
+                else:
+                    logger.error("Event %d of %s is gone, and is not sent", row.number, row.room_id)
+                self._unread.popleft()
+                self._shard.pause()
 
 
-def _addressed(row: Pdu | DurableEdu, in_room: Recipients) -> Recipients:
-    if isinstance(row, DurableEdu):
-        return Recipients(row.servers)
-    if row.also:
+def _encoded(pdu: Pdu) -> Raw:
+    """Without the event's parsed content, which would double its size."""
+    return pack(replace(pdu, event=replace(pdu.event, _content=None)))
+
+
+def _edu_item(edu: DurableEdu) -> Item:
+    return Item("", Recipients(edu.servers), pack(DurableEdu([], edu.json, edu.subject)))
+
+
+def _addressed(row: Pdu | PduReference, in_room: Recipients) -> Recipients:
+    if row.also and row.also not in in_room:
         in_room = in_room.changed(row.also, True)
     return in_room.changed(row.skip, False) if row.skip else in_room
 
 
-class _Roll:
-    """The fronts' lanes, worked out once for each view of the cluster."""
-
-    def __init__(self, shard: Shard) -> None:
-        self._cluster = shard.local(Courier).cluster
-        self._view: View | None = None
-        self._shares: dict[str, int] = {}
-
-    def lanes_of(self, front: str) -> int:
-        if self._view is not self._cluster.view:
-            self._view = self._cluster.view
-            self._shares = share_lanes(tuple(self._view.fronts()))
-        return self._shares.get(front, 0)
-
-
-def _fenced(shard: Shard, front: str, lanes: bytes) -> int:
-    """A front's lanes, if the cluster agrees that they are its own."""
-    mask = int.from_bytes(lanes)
-    if shard.local(_Roll).lanes_of(front) != mask:
-        raise Unavailable(f"The lanes of {front} have changed")
-    return mask
-
-
-@unhurried
 @operation
-def pull(shard: Shard, index: int, front: str, lanes: bytes, place: Place) -> Pulled:
-    pulled = shard.local(OutboundLog).pull(front, _fenced(shard, front, lanes), place)
-    _fenced(shard, front, lanes)  # They may have changed during the wait.
-    return pulled
-
-
-@unhurried
-@operation
-def acknowledge(
-    shard: Shard, index: int, front: str, lanes: bytes, number: int, behind: dict[str, int]
+def subscribe(
+    shard: Shard, index: int, front: str, subscription: int, lanes: bytes, after: int
 ) -> None:
-    shard.local(OutboundLog).acknowledge(_fenced(shard, front, lanes), number, behind)
+    """Push the caller these lanes' rows that follow `after`, until the shard closes."""
+    if shard.call.caller is None:
+        raise RuntimeError("Only a front can subscribe")
+    mask = int.from_bytes(lanes)
+    shard.local(OutboundLog).subscribe(front, shard.call.caller, subscription, mask, after)
 
 
-@job(2.0)
-def trim_outbound_log(shard: Shard) -> None:
-    shard.local(OutboundLog).trim()
+@unhurried
+@operation
+def acknowledge(shard: Shard, index: int, front: str, progress: Progress) -> int:
+    return shard.local(OutboundLog).acknowledge(front, progress)

@@ -8,20 +8,31 @@ from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.rooms.compaction import pins
 from cairn.rooms.compaction.descent import Descents
 from cairn.rooms.model import Entry, StateChange
+from cairn.rooms.remote.debts import ESSENTIALS, Essential, essentials_owed
 from cairn.rooms.remote.intents import is_being_joined_by
-from cairn.rooms.remote.outbound_log import OutboundLog, Pdu, ServerChange
+from cairn.rooms.remote.outbound_log import OutboundLog
+from cairn.rooms.remote.outbound_rows import Pdu, ServerChange
+from cairn.rooms.remote.servers import REMOVALS
 from cairn.rooms.room import Room
-from cairn.rooms.write.observers import on_event, on_state_change
+from cairn.rooms.store.indexing import INDEXERS
+from cairn.rooms.stored_room import StoredRoom
+from cairn.runtime.clock import now_ms
 
 
 def publish(room: Room, entry: Entry, skip: str = "") -> None:
     """Send an event to the room's servers, and to one that the event has just put out."""
-    also = _removed_server(room, entry)
-    pdu = Pdu(entry.event, room.version.identifier, "" if also == skip else also, skip)
-    room.shard.local(OutboundLog).append(pdu)
+    shard, event, number = room.shard, entry.event, entry.number
+    also, was = _removed_user(room, entry)
+    also = "" if also == skip else also
+    is_sent = shard.local(OutboundLog).add_pdu(
+        Pdu(event, room.version.identifier, also, skip, number)
+    )
+    if is_sent and (also or event.redacts):
+        ESSENTIALS.put(shard, room.room_id, number, value=Essential(now_ms(), also))
+    if also and was == "join":
+        REMOVALS.put(shard, room.room_id, also, value=number)
 
 
-@on_event
 def _publish_own_event(room: Room, entry: Entry) -> None:
     if server_of(entry.event.sender) == room.shard.server_name and not _is_relayed(
         room, entry.event
@@ -29,7 +40,6 @@ def _publish_own_event(room: Room, entry: Entry) -> None:
         publish(room, entry)
 
 
-@on_state_change
 def _track_servers(room: Room, changes: list[StateChange]) -> None:
     gained: defaultdict[str, int] = defaultdict(int)
     for change in changes:
@@ -43,7 +53,7 @@ def _track_servers(room: Room, changes: list[StateChange]) -> None:
             )
 
 
-def _parents_owed(room: Room, cut: int) -> Iterator[int]:
+def _parents_owed(room: StoredRoom, cut: int) -> Iterator[int]:
     """A peer has our own events from the log, in order. Those of others it may have to fetch.
 
     It asks for them by naming their child, which must therefore stay too.
@@ -60,7 +70,15 @@ def _parents_owed(room: Room, cut: int) -> Iterator[int]:
         room.shard.pause()
 
 
-pins.OWED.append(_parents_owed)
+def _kept_for_peers(room: StoredRoom, cut: int) -> Iterator[int]:
+    """What a cut must leave, for peers to accept the events that are yet to reach them."""
+    log, descents = room.shard.local(OutboundLog), Descents(room)
+    log.copy_bodies(room.room_id, cut)
+    yield from _parents_owed(room, cut)
+    for number in essentials_owed(room.shard, room.room_id, cut, log.oldest_event(room.room_id)):
+        if descent := descents.of(number):
+            yield number
+            yield from descent.parents
 
 
 def _is_relayed(room: Room, event: Event) -> bool:
@@ -68,12 +86,18 @@ def _is_relayed(room: Room, event: Event) -> bool:
     return event.membership == "join" and is_being_joined_by(room.shard, event)
 
 
-def _removed_server(room: Room, entry: Entry) -> str:
+def _removed_user(room: Room, entry: Entry) -> tuple[str, str]:
+    """The server of a remote user whom the event removes, and the membership that they had."""
     event = entry.event
-    if event.membership not in ("leave", "ban") or event.state_key is None:
-        return ""
-    server = server_of(event.state_key)
-    if server == room.shard.server_name or not is_server_name(server):
-        return ""
-    was = room.membership(event.state_key, entry.state_before)
-    return server if was in ("join", "invite", "knock") else ""
+    if event.membership in ("leave", "ban") and event.state_key is not None:
+        server = server_of(event.state_key)
+        if server != room.shard.server_name and is_server_name(server):
+            was = room.membership(event.state_key, entry.state_before)
+            if was in ("join", "invite", "knock"):
+                return server, was
+    return "", ""
+
+
+INDEXERS.state_changed.indexers.append(_track_servers)
+INDEXERS.event_added.indexers.append(_publish_own_event)
+pins.OWED.append(_kept_for_peers)

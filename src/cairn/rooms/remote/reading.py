@@ -21,7 +21,7 @@ from cairn.rooms.answers import compacted_answer
 from cairn.rooms.client.dates import nearest_event
 from cairn.rooms.model import REJECTED, Compacted, Entry, Found, Lookup, StateVersion, Unknown
 from cairn.rooms.registry import find_event, require_room
-from cairn.rooms.remote.servers import is_allowed, shared_room
+from cairn.rooms.remote.servers import is_allowed, may_ask_about, shared_room
 from cairn.rooms.room import Room
 
 MAX_LIST_BYTES = 4 << 20
@@ -178,7 +178,7 @@ def read_event(shard: Shard, index: int, origin: str, event_id: str) -> tuple[Re
     """The event if this shard has it for that server, and whether the shard has dropped anchors."""
     with shard.in_background():
         room, found = find_event(shard, event_id)
-    if room and origin in room.joined_servers and is_allowed(room, origin):
+    if room and may_ask_about(room, origin, [event_id]) and is_allowed(room, origin):
         viewer = Viewer(room, origin)
         events = [viewer.show(found.entry)] if isinstance(found, Found) else []
         return Reading(room.version.identifier, events, viewer.notice(event_id, found)), False
@@ -204,7 +204,7 @@ def read_missing(
     limit: int,
     min_depth: int,
 ) -> Reading:
-    room = shared_room(shard, room_id, origin)
+    room = shared_room(shard, room_id, origin, latest)
     walk = _Walk(room, origin, {*earliest, *latest}, min_depth)
     with shard.in_background():
         tips = [found.entry.event for found in map(walk.lookup, latest) if isinstance(found, Found)]
@@ -216,7 +216,7 @@ def read_missing(
 @operation
 def read_state_version(shard: Shard, room_id: str, origin: str, event_id: str) -> Reading:
     """The exact state before an event, which outlives the event's body."""
-    room = shared_room(shard, room_id, origin)
+    room = shared_room(shard, room_id, origin, [event_id])
     found = room.lookup(event_id)
     reading = Reading(room.version.identifier, notice=Viewer(room, origin).notice(event_id, found))
     if not isinstance(found, Unknown):
@@ -229,7 +229,7 @@ def read_state_version(shard: Shard, room_id: str, origin: str, event_id: str) -
 
 @operation
 def read_auth_chain(shard: Shard, room_id: str, origin: str, event_id: str) -> Reading:
-    room = shared_room(shard, room_id, origin)
+    room = shared_room(shard, room_id, origin, [event_id])
     found = room.lookup(event_id)
     reading = Reading(room.version.identifier, notice=Viewer(room, origin).notice(event_id, found))
     if isinstance(found, Found):

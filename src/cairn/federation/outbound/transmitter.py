@@ -1,0 +1,113 @@
+"""Getting transactions accepted by one server."""
+
+import logging
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import count
+
+from cairn.federation.discovery import Discovery, Route
+from cairn.federation.errors import Unreachable
+from cairn.federation.outbound.connection import ClosedUnanswered, Connection
+from cairn.federation.request_signing import authorisation
+from cairn.federation.transactions import Transaction, TransactionMaker
+from cairn.federation.web import WebClient
+from cairn.protocol.signing import SigningKey
+from cairn.runtime.backoff import Backoff
+from cairn.runtime.clock import monotonic_s
+
+logger = logging.getLogger(__name__)
+
+RETRY = Backoff(0.25, 5.0, jitter=0.3)
+MALFORMED = (400, 413)
+REFUSALS_TO_SPLIT, REFUSALS_TO_DROP = 2, 6
+
+
+class Transmitter:
+    def __init__(
+        self,
+        server: str,
+        key: Callable[[], SigningKey],
+        transactions: TransactionMaker,
+        web: WebClient,
+        discovery: Discovery,
+    ) -> None:
+        self.server = server
+        self._key = key
+        self._transactions = transactions
+        self._web = web
+        self._discovery = discovery
+        self._connection: Connection | None = None
+        self._is_abandoned = False
+
+    @property
+    def is_connected(self) -> bool:
+        return self._connection is not None and self._connection.is_open
+
+    async def deliver(
+        self, edus: Sequence[bytes], pdus: Sequence[bytes], patience_s: float
+    ) -> bool:
+        """Send what fits in one transaction. False if the server fails for longer than that."""
+        self._is_abandoned = False
+        return await self._deliver(edus, pdus, monotonic_s() + patience_s)
+
+    def abandon(self) -> None:
+        """Make the delivery under way fail soon, and close the connection."""
+        self._is_abandoned = True
+        if self._connection is not None:
+            self._connection.close()
+
+    async def _deliver(self, edus: Sequence[bytes], pdus: Sequence[bytes], deadline: float) -> bool:
+        """A 400 may come from a proxy that is having a bad minute. It is blamed on the content only
+        while an empty transaction is accepted, and then the one part at fault is sought."""
+        transaction, refusals = self._transactions.make(pdus, edus), 0
+        for failures in count(1):
+            if (status := await self._attempt(transaction)) == 200:
+                return True
+            if status in MALFORMED and await self._attempt(self._transactions.make((), ())) == 200:
+                refusals += 1
+                if refusals >= REFUSALS_TO_SPLIT and len(edus) + len(pdus) > 1:
+                    return await self._deliver_halves(edus, pdus, deadline)
+                if refusals >= REFUSALS_TO_DROP:
+                    kind = "an event" if pdus else "an EDU"
+                    logger.warning("%s always answers %d to %s: dropped", self.server, status, kind)
+                    return True
+            elif self._is_abandoned or monotonic_s() >= deadline:
+                break
+            await RETRY.wait(failures)
+        return False
+
+    async def _deliver_halves(
+        self, edus: Sequence[bytes], pdus: Sequence[bytes], deadline: float
+    ) -> bool:
+        """EDUs go first, since room keys are among them."""
+        half = (len(edus) + len(pdus)) // 2
+        pdu_count = max(0, half - len(edus))
+        if not await self._deliver(edus[:half], pdus[:pdu_count], deadline):
+            return False
+        return await self._deliver(edus[half:], pdus[pdu_count:], deadline)
+
+    async def _attempt(self, transaction: Transaction) -> int:
+        """The answer's status, or 0 for none."""
+        if self._is_abandoned:
+            return 0
+        try:
+            return await self._discovery.connect(self.server, partial(self._put, transaction))
+        except Unreachable as error:
+            logger.debug("A transaction failed: %s", error.message)
+            return 0
+
+    async def _put(self, transaction: Transaction, route: Route) -> int:
+        connection = self._connection
+        if connection is not None and connection.is_open and connection.route == route:
+            with suppress(ClosedUnanswered):
+                return await connection.put(*self._signed(transaction))
+        if connection is not None:
+            connection.close()
+        connection = self._connection = Connection(route)
+        await connection.open(self._web)
+        return await connection.put(*self._signed(transaction))
+
+    def _signed(self, transaction: Transaction) -> tuple[str, str, bytes]:
+        uri, body = transaction.uri, transaction.body
+        return uri, authorisation(self._key(), "PUT", uri, self.server, body), body

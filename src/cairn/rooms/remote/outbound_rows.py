@@ -1,0 +1,77 @@
+"""The rows of a shard's outbound log, as they are stored and as they are pushed to senders."""
+
+from msgspec import Raw, Struct
+
+from cairn.protocol.events import Event
+
+
+class Pdu(Struct, array_like=True, tag=1, gc=False):
+    event: Event
+    version: str
+    also: str = ""
+    """A server that gets the event though it is not in the room, since it concerns its user."""
+    skip: str = ""
+    """A server that has the event already."""
+    number: int = 0
+    """The event's number in its room. Rows from before format 4 have none."""
+
+
+class DurableEdu(Struct, array_like=True, tag=2, gc=False):
+    """Kept for its servers even while they are written off."""
+
+    servers: list[str]
+    json: bytes
+    subject: str
+
+
+class ServerChange(Struct, array_like=True, tag=3, gc=False):
+    room_id: str
+    server: str
+    is_joined: bool
+
+
+class PduReference(Struct, array_like=True, tag=4, gc=False):
+    """Stored in place of a `Pdu`, for as long as the room holds the event's body."""
+
+    room_id: str
+    number: int
+    also: str
+    skip: str
+
+
+class RoomEdu(Struct, array_like=True, tag=5, gc=False):
+    """Typing, presence or a receipt, for the servers in a room that are not written off."""
+
+    room_id: str
+    json: bytes
+
+
+StoredRow = Pdu | DurableEdu | ServerChange | PduReference | RoomEdu
+SentRow = Pdu | DurableEdu | RoomEdu
+
+
+class Cursor(Struct, array_like=True, gc=False):
+    """A lane's servers need nothing up to `number`, but for those `behind`, at their own."""
+
+    number: int = 0
+    behind: dict[str, int] = {}
+
+
+class Push(Struct, array_like=True, gc=False):
+    shard: int
+    subscription: int
+    sent_bytes: int
+    """In this subscription so far. The sender echoes it, to make room for more."""
+    forgets_rooms: bool
+    """Every room's servers will be named again."""
+    rows: list[tuple[int, str, list[str] | None, Raw]]
+    """The row's number (0 if it is not stored), its room, its servers and a `SentRow`. No servers
+    means those of the last row of the same room."""
+
+
+class Progress(Struct, array_like=True, gc=False):
+    """What a sender acknowledges."""
+
+    subscription: int
+    received_bytes: int
+    cursor: Cursor

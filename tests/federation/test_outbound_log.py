@@ -1,0 +1,176 @@
+"""A shard's outbound log, with stand-ins for its senders' connections."""
+
+from functools import partial
+
+import msgspec
+import pytest
+
+from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
+from cairn.cluster.budget.reservations import held
+from cairn.federation.outbound.absences import owed_to, write_off
+from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.remote import publishing  # noqa: F401 - It puts what is said in the log.
+from cairn.rooms.remote.lanes import LANES, Recipients, lane_of
+from cairn.rooms.remote.outbound import broadcast_edu
+from cairn.rooms.remote.outbound_log import CURSORS, ROWS, OutboundLog
+from cairn.rooms.remote.outbound_rows import Cursor, DurableEdu, Progress, Push, SentRow
+from cairn.rooms.remote.subscribers import WINDOW_BYTES
+from tests.rigs.local import LocalCluster
+from tests.rooms.room_rig import new_room, say
+
+EVERY_LANE = (1 << LANES) - 1
+SERVERS = ["b.test", "c.test"]
+
+
+class Sender:
+    is_open = True
+
+    def __init__(self, local, name="f0"):
+        self.local, self.name, self.subscription = local, name, 0
+
+    async def subscribe(self, mask=EVERY_LANE, after=0):
+        self.rows, self.received_bytes = [], 0
+        self.subscription += 1
+        await on_log(self.local, "subscribe", self.name, self, self.subscription, mask, after)
+        return self
+
+    async def acknowledge(self, number, behind=None):
+        progress = Progress(self.subscription, self.received_bytes, Cursor(number, behind or {}))
+        return await on_log(self.local, "acknowledge", self.name, progress)
+
+    def notify(self, name, body):
+        push = msgspec.msgpack.decode(body, type=Push)
+        self.received_bytes = push.sent_bytes
+        decode = partial(msgspec.msgpack.decode, type=SentRow)
+        self.rows += [(number, servers, decode(row)) for number, _, servers, row in push.rows]
+
+    def hurry(self):
+        pass
+
+    def numbers(self):
+        return [number for number, _, _ in self.rows]
+
+
+def on_log(local, method, *arguments):
+    return local.on_shard(0, lambda shard: getattr(shard.local(OutboundLog), method)(*arguments))
+
+
+def add(local, server="b.test", json=b"{}"):
+    return on_log(local, "add_edu", DurableEdu([server], json, ""))
+
+
+def stored(local):
+    return local.on_shard(0, lambda shard: [value for _, value in ROWS.table.under(shard)])
+
+
+@pytest.fixture
+async def local(tmp_path, monkeypatch):
+    everyone = Recipients(SERVERS)
+    monkeypatch.setattr(OutboundLog, "recipients", lambda *_: everyone)
+    async with LocalCluster(tmp_path, shards=1, budget=50_000_000) as local:
+        yield local
+
+
+async def test_a_late_acknowledgement_does_not_make_the_log_reuse_numbers(local):
+    sender = await Sender(local).subscribe()
+    await add(local)
+    await sender.acknowledge(1)
+    await sender.acknowledge(1, {"b.test": 0})
+    await local.reopen(0)
+    await add(local)
+    assert (await sender.subscribe(after=1)).numbers() == [2]
+
+
+async def test_a_sender_from_before_a_change_of_lanes_hides_no_other(local):
+    old = await Sender(local, "old").subscribe()
+    new = {s: await Sender(local, s).subscribe(1 << lane_of(s)) for s in SERVERS}
+    for server in SERVERS:
+        await add(local, server)
+    assert [each.numbers() for each in (old, *new.values())] == [[1, 2], [1], [2]]
+    await old.acknowledge(2)
+    await new["b.test"].acknowledge(1)
+    assert len(await stored(local)) == 2
+    await new["c.test"].acknowledge(2)
+    assert await stored(local) == []
+
+
+async def test_a_sender_with_nothing_to_send_is_silent_and_holds_nothing_back(local):
+    busy = await Sender(local, "busy").subscribe(1 << lane_of("b.test"))
+    idle = await Sender(local, "idle").subscribe(EVERY_LANE ^ 1 << lane_of("b.test"))
+    await add(local)
+    await busy.acknowledge(1)
+    assert (idle.rows, await stored(local)) == ([], [])
+
+
+async def test_the_next_sender_gets_only_what_is_still_owed(local):
+    sender = await Sender(local).subscribe()
+    for server in SERVERS * 2:
+        await add(local, server)
+    await sender.acknowledge(3, {"c.test": 1})
+    await local.reopen(0)
+    assert [row[:2] for row in (await sender.subscribe()).rows] == [(n, ["c.test"]) for n in (2, 4)]
+
+
+async def test_a_sender_that_stalls_is_sent_only_a_window(local):
+    sender = await Sender(local).subscribe()
+    for _ in range(6):
+        await add(local, json=bytes(WINDOW_BYTES // 4))
+    assert sender.numbers() == [1, 2, 3, 4]
+    await sender.acknowledge(0)
+    assert sender.numbers() == [1, 2, 3, 4, 5, 6]
+
+
+async def test_bodies_are_stored_only_when_a_cut_takes_them_and_outlast_their_owner(local):
+    def talk(shard):
+        room = new_room(shard)
+        said = [say(room, "x" * 5000).event for _ in range(30)]
+        broadcast_edu(shard, room.room_id, "m.typing", {})
+        broadcast_edu(shard, room.room_id, "m.receipt", {})
+        return said
+
+    said = await local.on_shard(0, talk)
+    assert max(map(len, await stored(local))) < 150
+    for has_cut in (False, True):
+        if has_cut:
+            assert (await local.call(compact_room, said[0].room_id)).checkpoint
+        await local.reopen(0)
+        *events, receipt = [row for _, _, row in (await Sender(local).subscribe()).rows]
+        assert [pdu.event.json for pdu in events[-30:]] == [event.json for event in said]
+        assert b"m.receipt" in receipt.json
+
+
+async def test_a_log_from_before_format_4_is_sent(local):
+    def store_as_then(shard):
+        event = say(new_room(shard)).event
+        ROWS.delete_under(shard)
+        ROWS.table.put(
+            shard, (8).to_bytes(8), msgspec.msgpack.encode([1, event, "11", "d.test", ""])
+        )
+        CURSORS.put(shard, value=[Cursor(7)] * LANES)
+        return event
+
+    event = await local.on_shard(0, store_as_then)
+    await local.reopen(0)
+    [(number, servers, pdu)] = (await Sender(local).subscribe()).rows
+    assert (number, sorted(servers), pdu.event.json) == (8, [*SERVERS, "d.test"], event.json)
+
+
+async def test_a_log_past_its_share_has_its_laggards_written_off(local):
+    sender = await Sender(local).subscribe()
+    await add(local)
+    assert await sender.acknowledge(1, {"b.test": 0}) == 0
+    for _ in range(10):
+        await add(local, json=bytes(100_000))
+    assert await sender.acknowledge(11, {"b.test": 0}) > 0
+    assert await sender.acknowledge(11) == 0
+    assert await local.on_shard(0, lambda shard: held(shard, OUTBOUND, EVERYONE)) == 0
+
+
+async def test_a_flood_for_one_absent_server_takes_nothing_from_another(local):
+    key = DurableEdu([], b"key", "")
+    await local.call(write_off, "b.test", {}, [key])
+    for number in range(40):
+        await local.call(write_off, "c.test", {}, [DurableEdu([], bytes([number]) * 50_000, "")])
+    assert [edu for _, edu in (await local.call(owed_to, "b.test")).edus] == [key]
+    kept = [edu.json[0] for _, edu in (await local.call(owed_to, "c.test")).edus]
+    assert kept == list(range(kept[0], 40)) and 1 < len(kept) < 20

@@ -1,0 +1,73 @@
+"""A sender and its shards in one process. Every transaction is taken at once."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from cairn.cluster.front import Front
+from cairn.federation.outbound import sender
+from cairn.federation.outbound.transmitter import Transmitter
+from cairn.protocol.signing import SigningKey
+from cairn.rooms.remote.outbound_log import ROWS, OutboundLog
+from cairn.rooms.remote.outbound_rows import DurableEdu
+from cairn.rooms.remote.subscribers import WINDOW_BYTES
+from tests.rigs.local import LocalCluster
+from tests.rigs.waiting import eventually
+
+
+@pytest.fixture
+async def local(tmp_path, monkeypatch):
+    async def deliver(self, edus, pdus, patience_s):
+        local.delivered += edus
+        return True
+
+    monkeypatch.setattr(Transmitter, "deliver", deliver)
+    monkeypatch.setattr(sender, "ACKNOWLEDGE_INTERVAL_S", 0.02)
+    (key := tmp_path / "key").write_text(SigningKey.generate("cairn.test").to_text())
+    async with LocalCluster(tmp_path, shards=2) as local:
+        local.delivered = []
+        front = Front("f0", local.server_name, key, local.settings, local.cluster)
+        front.service(sender.Sender)
+        yield local
+        front.stop()
+
+
+def add(local, json):
+    edu = DurableEdu(["b.test"], json, "")
+    return local.on_shard(0, lambda shard: shard.local(OutboundLog).add_edu(edu))
+
+
+def is_trimmed(local):
+    return local.on_shard(0, lambda shard: not list(ROWS.under(shard)))
+
+
+async def test_an_unexpected_error_in_reading_a_shard_loses_nothing(local, monkeypatch):
+    def fail_once(encoded, decode=sender._decode_row):
+        monkeypatch.setattr(sender, "_decode_row", decode)
+        raise ZeroDivisionError
+
+    monkeypatch.setattr(sender, "_decode_row", fail_once)
+    for json in (b"1", b"2"):
+        await add(local, json)
+    await eventually(partial(is_trimmed, local))
+    assert local.delivered == [b"1", b"2"]
+
+
+async def test_it_follows_a_shard_that_reopens_and_takes_more_than_a_window(local):
+    rows = [bytes([number]) * (WINDOW_BYTES // 8) for number in range(30)]
+    for number, json in enumerate(rows):
+        await add(local, json)
+        if number % 20 == 5:
+            await local.reopen(0)
+    await eventually(partial(is_trimmed, local))
+    assert local.delivered == rows
+
+
+async def test_with_everything_delivered_it_makes_no_calls(local, monkeypatch):
+    await add(local, b"1")
+    await eventually(partial(is_trimmed, local))
+    calls = []
+    monkeypatch.setattr(local.cluster, "send", lambda *call: calls.append(call))
+    await asyncio.sleep(20 * sender.ACKNOWLEDGE_INTERVAL_S)
+    assert calls == []

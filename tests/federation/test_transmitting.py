@@ -1,0 +1,186 @@
+"""Transactions on the wire, to host names, and the queue behind them."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+
+from cairn.federation.outbound import destination, transmitter
+from cairn.federation.outbound.destination import Destination, Parcel
+from cairn.federation.outbound.pacing import Pacer
+from cairn.federation.outbound.transmitter import Transmitter
+from cairn.federation.transactions import TransactionMaker
+from cairn.rooms.remote.outbound_rows import Pdu
+from cairn.runtime.backoff import Backoff
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.load import load
+from cairn.runtime.tasks import Tasks
+from tests.federation.network import Network
+from tests.rigs.waiting import eventually
+
+NUMBERS = [b"%d" % number for number in range(30)]
+
+
+@pytest.fixture
+async def network(authority, tmp_path, monkeypatch):
+    monkeypatch.setattr(transmitter, "RETRY", Backoff(0.001, 0.001))
+    async with Network(authority, tmp_path) as network:
+        yield network
+
+
+def to(network, server):
+    maker = TransactionMaker("home.test")
+    made = Transmitter(server, lambda: network.key, maker, network.web, network.discovery)
+    network.callback(made.abandon)
+    return made
+
+
+class Peer:
+    def __init__(self, status=lambda parts: 200):
+        self.status, self.taken, self.connections, self.hosts = status, [], set(), set()
+
+    async def __call__(self, request):
+        body = await request.json()
+        self.connections.add(request.transport)
+        self.hosts.add(request.host)
+        if (status := self.status(body["edus"] + body["pdus"])) == 200:
+            self.taken += body["edus"] + body["pdus"]
+        return web.Response(status=status, text="<html>")
+
+
+async def test_one_connection_carries_transactions_until_the_peer_closes_it(network):
+    peer = Peer()
+    server = await network.serve("a.test", peer)
+    sending = to(network, server)
+    for number in NUMBERS[:6]:
+        assert await sending.deliver([], [number], 0)
+        if number == b"2":
+            next(iter(peer.connections)).abort()
+    assert (peer.taken, len(peer.connections), peer.hosts) == ([*range(6)], 2, {server})
+
+
+async def test_the_certificate_must_name_the_server_and_not_its_srv_target(network):
+    peer = Peer()
+    port = (await network.serve("target.test", peer, certified="a.test")).split(":")[1]
+    for name in ("a.test", "b.test"):
+        targets = [f"0 0 {port} unnamed.test.", f"1 0 {port} target.test."]
+        network.names.records[f"_matrix-fed._tcp.{name}", "SRV"] = targets
+    assert not await to(network, "b.test").deliver([], [b"1"], 0)
+    assert not await to(network, f"target.test:{port}").deliver([], [b"2"], 0)
+    assert await to(network, "a.test").deliver([], [b"3"], 0)
+    assert (peer.taken, peer.hosts) == ([3], {"a.test"})
+
+
+async def test_a_name_for_a_refused_address_gets_no_transaction(network):
+    """The address is this test's own listener, outside the allowed network."""
+    peer = Peer()
+    server = await network.serve("inner.test", peer, address="127.0.0.2")
+    assert not await to(network, server).deliver([], [b"1"], 0)
+    assert not peer.connections
+
+
+@pytest.mark.parametrize(
+    ("answer", "is_delivered"),
+    [
+        (b"HTTP/1.0 200 OK\r\n\r\n{}", True),
+        (b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n", True),
+        (b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n", True),
+        (b"HTTP/1.1 100 Continue\r\n\r\n", False),
+        (b"HTTP/1.1 302 Found\r\nLocation: /\r\nContent-Length: 0\r\n\r\n", False),
+        (b"HTTP/1.1 200 OK\r\nEndless: " + b"x" * 2_000_000, False),
+        (b"SSH-2.0\r\n", False),
+        (b"", False),
+    ],
+    ids=range(8),
+)
+async def test_unusual_answers(network, authority, answer, is_delivered):
+    async def serve(reader, writer):
+        await reader.readuntil(b"]}")
+        writer.write(answer)
+        writer.close()
+
+    tls = authority.issue().server_context()
+    async with await asyncio.start_server(serve, "127.0.0.1", ssl=tls) as listener:
+        server = f"127.0.0.1:{listener.sockets[0].getsockname()[1]}"
+        assert await to(network, server).deliver([], [b"1"], 0) == is_delivered
+
+
+@pytest.mark.parametrize("refusals", [1, 2, 20])
+async def test_a_proxy_that_answers_400_for_a_while_loses_nothing(network, refusals):
+    statuses = iter([400] * refusals)
+    peer = Peer(lambda parts: next(statuses, 200))
+    sending = to(network, await network.serve("a.test", peer))
+    while not await sending.deliver(NUMBERS, [], 0):
+        assert not peer.taken
+    assert peer.taken == list(range(30))
+
+
+async def test_only_the_part_that_is_always_refused_is_dropped(network, caplog):
+    peer = Peer(lambda parts: 400 if 7 in parts else 413 if len(parts) > 10 else 200)
+    sending = to(network, await network.serve("a.test", peer))
+    assert await sending.deliver(NUMBERS[:20], NUMBERS[20:], 0)
+    assert peer.taken == [number for number in range(30) if number != 7]
+    assert "always answers 400 to an EDU" in caplog.text
+
+
+def queue_for(deliver):
+    async def answer(*_):
+        return None
+
+    cluster = SimpleNamespace(call=answer, by_shard=lambda keys: {0: list(keys)})
+    context = SimpleNamespace(
+        front=SimpleNamespace(cluster=cluster),
+        sightings=SimpleNamespace(follow=answer, retry_at_ms={}),
+        patience_s=0,
+        pacer=Pacer(1.0),
+        tasks=Tasks(),
+        is_open=True,
+    )
+    return Destination(context, SimpleNamespace(server="b", is_connected=True, deliver=deliver))
+
+
+PARCEL = Parcel(0, 1, 0, 0.0, Pdu(SimpleNamespace(room_id="!r"), "12"), b"{}")
+
+
+async def test_a_room_is_sent_again_once_another_sender_has_ended_the_absence():
+    outcomes = [True, False]
+
+    async def deliver(edus, pdus, patience_s):
+        return outcomes.pop()
+
+    queue = queue_for(deliver)
+    for _ in range(2):
+        queue.add_pdu(PARCEL, "!r")
+        await eventually(lambda: not queue.is_active)
+    assert not outcomes
+
+
+async def test_an_unexpected_error_leaves_the_queue_owed_and_being_sent(monkeypatch):
+    monkeypatch.setattr(destination, "RETRY", Backoff(0.001, 0.001))
+    seen = []
+
+    async def deliver(edus, pdus, patience_s):
+        seen.append((queue.is_active, list(queue.parcels())))
+        return 1 / (len(seen) // 3)
+
+    queue = queue_for(deliver)
+    queue.add_pdu(PARCEL, "!r")
+    await eventually(lambda: not queue.is_active)
+    assert seen == [(True, [PARCEL])] * 3 and not queue.pdus
+
+
+async def test_transactions_wait_only_without_spare_time_and_never_past_the_limit(monkeypatch):
+    pacer, started = Pacer(longest_hold_s=1000), []
+    pacer.request(monotonic_s(), lambda: started.append("idle"))
+    for _ in range(3):
+        await asyncio.sleep(0)
+    assert started == ["idle"]
+    monkeypatch.setattr(load, "busy_share", lambda: 1.0)
+    pacer._credit_s = 0.0
+    pacer.request(monotonic_s(), lambda: started.append("new"))
+    pacer.request(monotonic_s() - 1000, lambda: started.append("overdue"))
+    await eventually(lambda: len(started) > 1)
+    assert started == ["idle", "overdue"]
+    monkeypatch.setattr(load, "busy_share", lambda: 0.0)
+    await eventually(lambda: "new" in started)
