@@ -2,7 +2,7 @@ import time
 
 import pytest
 
-from tests.client.readers import COMPACTED, bodies, keys, room_filter, section, timeline
+from tests.client.readers import COMPACTED, SLIDING, bodies, keys, room_filter, section, timeline
 
 GAPS = "coop.kettleworth.gaps"
 
@@ -151,3 +151,18 @@ async def test_compacted_history_is_never_silently_absent(start_cairn, enrol):
         if "0" not in bodies(events):
             assert found["timeline"]["limited"]
             assert COMPACTED in found["timeline"]
+
+
+async def test_a_room_with_nothing_after_its_cut_shows_the_gap(cairn, ada):
+    room = await ada.create_room()
+    await ada.say(room, *"abc")
+    cairn.run("compact", "--room", room, "--keep-newest", "0")
+    found = section(await ada.now(), room)["timeline"]
+    body = {"room_subscriptions": {room: {"timeline_limit": 5}}}
+    slid = (await ada.ask("POST", SLIDING, body)).ok()["rooms"][room]
+    for events in (found["events"], slid["timeline"]):
+        assert [event["unsigned"] for event in events] == [
+            {"coop.kettleworth.gap": {"reason": "compacted", "checkpoint": 1}}
+        ]
+    assert found["limited"]
+    assert section(await ada.now(), room) is None

@@ -10,7 +10,8 @@ from cairn.rooms.client.catch_up import Answer
 from cairn.rooms.client.news import News, View
 from cairn.services.sync import rooms
 from cairn.services.sync.hub import Reader
-from cairn.services.sync.tokens import Token
+from cairn.services.sync.tail import Tail
+from cairn.services.sync.tokens import Token, parse_token
 from cairn.services.sync.watcher import Watcher
 
 
@@ -21,13 +22,20 @@ def delays():
 
 
 @pytest.fixture
-async def session(monkeypatch, delays):
+def unreadable():
+    return []
+
+
+@pytest.fixture
+async def session(monkeypatch, delays, unreadable):
     async def catch_up(operation, shard, question):
         await asyncio.sleep(delays[shard])
-        return Answer(1, [News(want.room_id) for want in question.wants])
+        failed = [want.room_id for want in question.wants if want.room_id in unreadable]
+        read = [want for want in question.wants if want.room_id not in failed]
+        return Answer(1, [News(w.room_id, is_snapshot=w.is_new) for w in read], failed=failed)
 
-    async def follow_rooms(*_):
-        return []
+    async def follow_rooms(reader, room_ids):
+        return [Tail(room_id, 0) for room_id in room_ids]
 
     monkeypatch.setattr(rooms, "GRACE_S", 0.01)
     monkeypatch.setattr(rooms, "RESUMING_GRACE_S", 600)
@@ -58,3 +66,17 @@ async def test_its_next_reply_does_not_wait_for_a_shard_that_has_since_died(sess
     session.send_whole("!quick")
     session.send_whole("!slow")
     assert await harvested(session) == {"!quick"}
+
+
+async def test_an_unreadable_room_gets_a_gap_and_later_comes_whole(session, unreadable):
+    async def resumed():
+        session.resume(parse_token(session.token.text(), 2), full_state=False)
+        harvest = await session.harvest(is_strict=False)
+        return {e.news.room_id: (e.news.is_limited, e.news.is_snapshot) for e in harvest.joined}
+
+    unreadable.append("!quick")
+    assert await resumed() == {"!quick": (True, False), "!slow": (False, False)}
+    assert await resumed() == {"!slow": (False, False)}
+    unreadable.clear()
+    assert await resumed() == {"!quick": (False, True), "!slow": (False, False)}
+    assert session.token.owed == []

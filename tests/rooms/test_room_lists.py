@@ -1,6 +1,7 @@
 """Long lists of state, which are read in bulk, equal what is read one event at a time."""
 
 import random
+from operator import itemgetter
 
 import orjson
 import pytest
@@ -22,6 +23,7 @@ from cairn.rooms.store.schema import AUTH_EVENTS
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
 
 MEMBER = "m.room.member"
+BY_ID = itemgetter("event_id")
 USERS = [f"@u{number}:s{number % 3}.test" for number in range(600)]
 ODD_CONTENT = [{}, {"displayname": "Zoë", "avatar_url": "mxc://a/b"}, {"displayname": [1]}]
 
@@ -39,7 +41,16 @@ def forget_events(caches=(BLOCKS, listing._sheets)):
 
 
 def parsed(events):
-    return [orjson.loads(json) for json in events]
+    return [orjson.loads(json) | {"unsigned": None} for json in events]
+
+
+def replaced_ids(events):
+    return [orjson.loads(json).get("unsigned", {}).get("replaces_state") for json in events]
+
+
+def cited_predecessor(room, event):
+    cited = (room.lookup(event_id).entry.event for event_id in event.auth_events)
+    return next((each.event_id for each in cited if each.key == event.key), None)
 
 
 def crowded_room(shard, version):
@@ -110,6 +121,7 @@ def test_clients_get_the_same_lists_wherever_the_events_lie(
                     forget_events(caches)
                     found = listed(room, selection, state)
                     assert parsed(found) == parsed(map(client_json, expected))
+                    assert replaced_ids(found) == [cited_predecessor(room, e) for e in expected]
         joined = [event for event in one_by_one(room, room.current) if event.membership == "join"]
         forget_events()
         parts = listed(room, Selection(as_profiles=True), room.current)
@@ -192,7 +204,8 @@ def test_a_first_sync_has_every_member_that_its_filter_allows(on_shard):
             question = Question(Viewer(ADA), [View(0, state=wanted)], [want], None)
             (news,) = catch_up(shard, 0, question).joined
             shown = [event for event in events if event.sender not in wanted.not_senders]
-            assert sorted(news.state) == sorted(client_json(e, with_room_id=False) for e in shown)
+            expected = parsed(client_json(event, with_room_id=False) for event in shown)
+            assert sorted(parsed(news.state), key=BY_ID) == sorted(expected, key=BY_ID)
 
     on_shard(work)
 

@@ -6,6 +6,7 @@ from cairn.accounts.account_data import Entry, entries_since
 from cairn.accounts.device_lists import own_changes_since
 from cairn.accounts.one_time_keys import stock_of
 from cairn.accounts.to_device import read_messages
+from cairn.cluster.shard.eras import era_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 
@@ -20,6 +21,7 @@ class Changes(msgspec.Struct, array_like=True):
     unused_fallback_key_types: list[str]
     devices_changed: list[str]
     """For `device_lists.changed`: this user, and those whom this user has just signed."""
+    era: int
 
 
 @operation
@@ -49,4 +51,5 @@ def account_changes(
         stock.reported_counts(),
         stock.unused_fallbacks(),
         own_changes_since(shard, user_id, since) if since else [],
+        era_of(shard),
     )

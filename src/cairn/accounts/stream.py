@@ -2,6 +2,7 @@
 
 import msgspec
 
+from cairn.cluster.shard.eras import era_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.subscriptions.topics import Topic
 
@@ -12,9 +13,15 @@ class Announcement(msgspec.Struct, array_like=True, frozen=True):
     position: int
     """The user has no change after this shard position. The first may overstate it."""
     device_id: str = EVERY_DEVICE
+    era: int = 0
+    """Only in the first."""
 
 
-ACCOUNT = Topic("account", Announcement, lambda shard, _: Announcement(shard.position))
+def _first(shard: Shard, user_id: str) -> Announcement:
+    return Announcement(shard.position, era=era_of(shard))
+
+
+ACCOUNT = Topic("account", Announcement, _first)
 
 
 def announce(shard: Shard, user_id: str, device_id: str = EVERY_DEVICE) -> int:

@@ -8,10 +8,14 @@ from cairn.rooms.actions import listings
 from cairn.rooms.client import (
     cards,
     companions,
+    gists,
     handed,
     leaves,
+    listing,
+    live,
     previews,
     receipts,
+    rendering,
     spans,
     standing,
     unread,
@@ -30,11 +34,13 @@ _indexers.state_changed.indexers[:0] = [
     receipts.apply_early_receipts,
     lapsing.revive,
     listings.doubt_listing,
+    live.publish_resolution,
 ]
 _indexers.event_added.indexers[:0] = [
     cards.note_event,
     relations.add_relation,
     spans.note_event,
+    live.publish_event,
 ]
 _indexers.gap_filled.indexers[:0] = [
     relations.add_relation,
@@ -46,9 +52,16 @@ _indexers.redacted.indexers[:0] = [
     leaves.forget_redacted,
     unread.forget_redacted,
     previews.note_redaction,
+    gists.forget_redacted,
+    rendering.forget_redacted,
+    listing.forget_redacted,
+    live.publish_redacted_state,
 ]
 _indexers.cut.indexers[:0] = [
     relations.note_cut,
     handed.drop_handed,
     spans.drop_spans,
+]
+_indexers.gap_hidden.indexers[:0] = [
+    live.publish_start,
 ]

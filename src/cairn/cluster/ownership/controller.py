@@ -13,6 +13,7 @@ from cairn.cluster.commit.replica import Replica
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Head, Seat, Tenure
 from cairn.cluster.ownership.heartbeat import Heartbeat
+from cairn.cluster.shard.eras import Eras
 from cairn.cluster.shard.operations import JOBS
 from cairn.cluster.shard.outbox import Courier
 from cairn.cluster.shard.overlay import Overlay
@@ -196,6 +197,7 @@ class Keeper:
         shard = Shard(self._host, self.index, claim.epoch, store)
         self.holding = Holding(shard, self.replica, directory.encode(claim), head, last.sequence)
         self._behind_since = inf
+        shard.local(Eras)
         shard.local(Courier).resume(self._cluster)
         self.archiver = Archiver(self.holding, self._log, manifest)
         self.archiver.start()

@@ -2,9 +2,11 @@
 
 import msgspec
 
+from cairn.cluster.shard.eras import ANY_ERA, Eras
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.rooms.client.companions import device_changes, everyone_tracked
+from cairn.rooms.client.failures import contained
 from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
 from cairn.rooms.client.presence import presence_in
 from cairn.rooms.client.receipts import receipts_for
@@ -38,6 +40,8 @@ class Question(msgspec.Struct, array_like=True):
     since: int | None
     """None for a first sync."""
     full_state: bool = False
+    era: int = ANY_ERA
+    """That of `since`."""
 
 
 class Answer(msgspec.Struct, array_like=True):
@@ -45,28 +49,49 @@ class Answer(msgspec.Struct, array_like=True):
     joined: list[News] = []
     left: list[News] = []
     unread: dict[str, Unread] = {}
+    failed: list[str] = []
+    """Rooms that could not be read."""
+    era: int = 0
+    was_rolled_back: bool = False
+    """The question's position is not in this shard's history, so every room is sent whole."""
 
 
 @operation
 def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
     """None if a membership has changed and the reader's shard has yet to hear. Ask again soon."""
-    typists = shard.local(Typists)
-    answer = Answer(shard.position)
+    eras = shard.local(Eras)
+    shard.local(Typists)  # It takes a position when it is made.
+    answer = Answer(shard.position, era=eras.current)
+    if question.since and not eras.has(question.era, question.since):
+        answer.was_rolled_back, question.since = True, 0
+        for want in question.wants:
+            want.is_new = True
     for want in in_storage_order(shard, question.wants, lambda want: want.room_id):
-        if (room := open_room(shard, want.room_id)) is None:
-            continue
-        sight = Sight(room, question.viewer)
-        if want.has_left:
-            answer.left.append(_departure(sight, question, want))
-        elif not sight.is_joined or sight.standing.position != want.moved_at:
-            return None
-        else:
-            if news := _joined(sight, question, want, answer.position, typists):
-                answer.joined.append(news)
-            if (news or want.needs_count) and question.views[want.view] != QUIET:
-                answer.unread[room.room_id] = unread_in(sight, answer.position)
+        answer.failed.append(want.room_id)
+        with contained(shard, want.room_id):
+            if not _add_room(shard, question, want, answer):
+                return None
+            answer.failed.pop()
         shard.pause()
     return answer
+
+
+def _add_room(shard: Shard, question: Question, want: Want, answer: Answer) -> bool:
+    if (room := open_room(shard, want.room_id)) is None:
+        return True
+    sight = Sight(room, question.viewer)
+    if want.has_left:
+        answer.left.append(_departure(sight, question, want))
+        return True
+    if not sight.is_joined or sight.standing.position != want.moved_at:
+        return False
+    if news := _joined(sight, question, want, answer.position, shard.local(Typists)):
+        answer.joined.append(news)
+    if (news or want.needs_count) and question.views[want.view] != QUIET:
+        answer.unread[room.room_id] = unread = Unread(answer.position)
+        with contained(shard, room.room_id):
+            unread.counts = unread_in(sight, answer.position).counts
+    return True
 
 
 @operation

@@ -3,16 +3,18 @@
 `c` and hex digits is a cursor. `p` and a number is a position in the room's shard, which is all
 that a front knows; it means the boundary just after everything up to that position. A cursor
 may be followed by a trail (see `trails`), and a position by the last one that its sync showed.
+A position that was taken from a sync token is followed by `.` and its era.
 """
 
 import re
 
+from cairn.cluster.shard.eras import Eras
 from cairn.protocol.errors import invalid_param
 from cairn.rooms.model import Cursor
 from cairn.rooms.room import Room
 
 _CURSOR = "(?:[0-9a-f]{2}){0,1024}"
-_POSITIONS = "p[0-9]{1,19}(?:_[0-9]{1,19})?"
+_POSITIONS = "p[0-9]{1,19}(?:[_.][0-9]{1,19})?"
 _TOKEN = re.compile(f"c{_CURSOR}(?:_[0-9]{{1,19}}-{_CURSOR}){{0,8}}|{_POSITIONS}")
 
 
@@ -24,10 +26,23 @@ def position_token(position: int, shown_through: int | None = None) -> str:
     return f"p{position}" if shown_through is None else f"p{position}_{shown_through}"
 
 
+def dated_token(position: int, era: int) -> str:
+    return f"p{position}.{era}" if position else position_token(0)
+
+
+def position_from(room: Room, token: str, *, is_older_end: bool = False) -> int:
+    """One that was rolled back is moved to where the stretch that it ends can lack nothing."""
+    text, is_dated, era = token[1:].partition("_")[0].partition(".")
+    position = int(text)
+    if is_dated and (kept := room.shard.local(Eras).surviving(int(era), position)) < position:
+        position = kept if is_older_end else room.position
+    return min(position, room.position)
+
+
 def cursor_from(room: Room, token: str, *, is_older_end: bool = False) -> Cursor:
     if not _TOKEN.fullmatch(token):
         raise invalid_param("This server did not issue that token")
     if token[0] == "c":
         return bytes.fromhex(token[1:].partition("_")[0])
-    position = min(int(token[1:].partition("_")[0]), room.position)
+    position = position_from(room, token, is_older_end=is_older_end)
     return room.cursor_since(position) if is_older_end else room.cursor_at(position)

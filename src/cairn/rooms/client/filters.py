@@ -3,18 +3,20 @@
 They are frozen and hashable, so that readers with equal filters can share rendered replies.
 """
 
-from functools import lru_cache
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta
 
 from cairn.protocol.errors import bad_json
+from cairn.runtime.cache import cached
+from cairn.runtime.memory import MIB, MemoryClass
 
 T = TypeVar("T")
 
 MAX_FILTER_BYTES = 64 << 10
 MAX_LIMIT = 1000
+FILTERS = MemoryClass("parsed filters", 8 * MIB)
 
 Patterns = Annotated[tuple[Annotated[str, Meta(max_length=255)], ...], Meta(max_length=200)]
 Users = frozenset[Annotated[str, Meta(pattern=r"^@.*:")]]
@@ -85,12 +87,12 @@ class Filter(msgspec.Struct, frozen=True, omit_defaults=True):
     event_format: Literal["client", "federation"] = "client"
 
 
-@lru_cache(maxsize=512)
+@cached(FILTERS)
 def parse_filter(text: str) -> Filter:
     return _parse(text, msgspec.json.Decoder(Filter))
 
 
-@lru_cache(maxsize=512)
+@cached(FILTERS)
 def parse_event_filter(text: str) -> EventFilter:
     return _parse(text, msgspec.json.Decoder(EventFilter))
 

@@ -10,46 +10,88 @@ import msgspec
 
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.protocol.client_format import Gist, gist_of
-from cairn.protocol.names import MEMBER, StateKey
+from cairn.protocol.names import HISTORY_VISIBILITY_KEY, MEMBER, StateKey
+from cairn.protocol.visibility import visibility_of
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
-from cairn.rooms.write.observers import on_redaction
 
 MAX_GIST_BYTES = 2048
+OPEN_HISTORY = ("shared", "world_readable")
 
 GISTS = Table(
     89,
     "member gists",
     Retention(Keep.FLOOR, "At most a row for each member event of a room's current state."),
 )
-"""By room and user: an event's number and its gist."""
+"""By room and user."""
+
+
+class _Row(msgspec.Struct, array_like=True, gc=False):
+    number: int
+    gist: Gist
+    replaced: Gist | None = None
+    version: int = 1
+    """Rows of version 1 do not say what was replaced."""
+
 
 _encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(tuple[int, Gist]).decode
+_decode = msgspec.msgpack.Decoder(_Row).decode
 
 
-def gist_at(room: Room, key: StateKey, number: int, may_write: bool = False) -> Gist:
-    """Of the state event with this key and number. If `may_write`, it is the current one."""
+def gist_at(room: Room, key: StateKey, number: int) -> Gist:
+    """Of the state event with this key and number."""
     if (event := room.events.cached(number)) is not None:
         return gist_of(event)
-    if key[0] != MEMBER:
-        return gist_of(room.event(number))
-    if (row := GISTS.get(room.shard, room.prefix + key[1].encode())) is not None:
-        stored_number, gist = _decode(row)
-        if stored_number == number:
-            return gist
-    gist = gist_of(room.event(number))
+    row = _row(room, key[1], number) if key[0] == MEMBER else None
+    return row.gist if row else gist_of(room.event(number))
+
+
+def member_gists(
+    room: Room, user_id: str, number: int, may_write: bool
+) -> tuple[Gist, Gist | None]:
+    """A member event and the one that it replaced. If `may_write`, it is the current one."""
+    if (row := _row(room, user_id, number)) and row.version > 1:
+        return row.gist, row.replaced
+    gist = row.gist if row else gist_of(room.event(number))
+    replaced = replaced_gist(room, (MEMBER, user_id), number)
     if may_write:
-        keep_gist(room, key[1], number, gist)
-    return gist
+        keep_gists(room, user_id, number, gist, replaced)
+    return gist, replaced
+
+
+def replaced_gist(room: Room, key: StateKey, number: int) -> Gist | None:
+    """The event that a piece of state replaced, unless it is unknown or not for every member."""
+    previous = _replaced_number(room, key, number)
+    return gist_at(room, key, previous) if previous else None
+
+
+def _replaced_number(room: Room, key: StateKey, number: int) -> int:
+    if key[0] == MEMBER:
+        # It is cited, and so known even for an event that came with a join and has no state.
+        node = room.graph.node
+        return next((cited for cited in node(number).auth if node(cited).key == key), 0)
+    record = room.events.record(number)
+    if record is None or (before := record.states[0]) is None:
+        return 0
+    is_open = visibility_of(room.state_event(HISTORY_VISIBILITY_KEY, before)) in OPEN_HISTORY
+    return room.state_number(key, before) if is_open else 0
 
 
 def keep_gist(room: Room, user_id: str, number: int, gist: Gist) -> None:
-    if len(gist.content) <= MAX_GIST_BYTES:
-        GISTS.put(room.shard, room.prefix + user_id.encode(), _encode((number, gist)))
+    keep_gists(room, user_id, number, gist, replaced_gist(room, (MEMBER, user_id), number))
 
 
-@on_redaction
-def _forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
+def keep_gists(room: Room, user_id: str, number: int, gist: Gist, replaced: Gist | None) -> None:
+    if len(gist.content) + len(replaced.content if replaced else b"") <= MAX_GIST_BYTES:
+        row = _Row(number, gist, replaced, version=2)
+        GISTS.put(room.shard, room.prefix + user_id.encode(), _encode(row))
+
+
+def _row(room: Room, user_id: str, number: int) -> _Row | None:
+    stored = GISTS.get(room.shard, room.prefix + user_id.encode())
+    return row if stored and (row := _decode(stored)).number == number else None
+
+
+def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
     if target.event.type == MEMBER and (user_id := target.event.state_key) is not None:
         GISTS.delete(room.shard, room.prefix + user_id.encode())

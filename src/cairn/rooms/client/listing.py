@@ -17,14 +17,17 @@ import zstandard
 from cairn.cluster.sealed.cache import Cache
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
-from cairn.protocol.client_format import client_json, state_fields, state_json
+from cairn.protocol.client_format import state_fields, state_json
+from cairn.rooms.client.gists import replaced_gist
+from cairn.rooms.client.rendering import render_state, state_redactions, with_replaced
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
-from cairn.rooms.write.observers import on_redaction
 
 SHEET_NUMBERS = 512
 MAX_SHEET_BYTES = 1 << 20
 """Before compression. A sheet of larger events is rendered for each reader."""
+MAX_MEMBERS_WITH_PAST = 1000
+"""A larger room's lists leave out what each member event replaced, which is in another block."""
 _SHEET_OVERHEAD_BYTES = 500
 
 Batches = Iterator[list[bytes]]
@@ -67,7 +70,8 @@ _sheets = Cache[_Sheet](24 << 20)
 def listed_events(room: Room, numbers: list[int], *, with_room_id: bool) -> Batches:
     """One for each of the numbers, which must rise. Pauses."""
     opening = b'{"room_id":%b,' % _encode(room.room_id)
-    for batch in _listed(room, numbers, _event):
+    is_small = sum(room.head.member_counts.values()) <= MAX_MEMBERS_WITH_PAST
+    for batch in _listed(room, numbers, _event_with_past if is_small else _event):
         yield [opening + json[1:] for json in batch] if with_room_id else batch
 
 
@@ -109,25 +113,32 @@ def _from_sheet(room: Room, wanted: list[int], form: _Form) -> Batches:
 
 
 def _key(room: Room, number: int, form: _Form) -> tuple[int, int, _Form]:
-    return room.history.owner + number // SHEET_NUMBERS, room.events.lapses, form
+    changes = room.events.lapses + (0 if form is _profile else state_redactions(room))
+    return room.history.owner + number // SHEET_NUMBERS, changes, form
 
 
-@on_redaction
-def _forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
+def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
     if target.event.state_key is not None:
         room.shard.local(_Redactions).count += 1
-        for form in (_event, _profile):
-            _sheets.discard(_key(room, target.number, form))
+        _sheets.discard(_key(room, target.number, _profile))
 
 
-def _event(room: Room, number: int, event_id: str, json: bytes) -> bytes:
+def _event_with_past(room: Room, number: int, event_id: str, json: bytes) -> bytes:
+    return _event(room, number, event_id, json, is_small=True)
+
+
+def _event(room: Room, number: int, event_id: str, json: bytes, is_small: bool = False) -> bytes:
     fields = state_fields(json)
     if fields.type == names.REDACTION:
-        return client_json(room.event(number), with_room_id=False)
+        return render_state(room, fields.type, number).json
+    key = (fields.type, fields.state_key)
     if not event_id:
-        current, current_id = room.history.newest_name((fields.type, fields.state_key))
+        current, current_id = room.history.newest_name(key)
         event_id = current_id if current == number else room.event_id(number)
-    return state_json(fields, event_id)
+    listed = state_json(fields, event_id)
+    if is_small or fields.type != names.MEMBER:
+        return with_replaced(listed, replaced_gist(room, key, number))
+    return listed
 
 
 def _profile(room: Room, number: int, event_id: str, json: bytes) -> bytes:

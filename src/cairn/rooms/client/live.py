@@ -4,13 +4,15 @@ An event that follows a gap, may yet move or is hidden from some members, and a 
 state, are pushed as a fresh start instead. That sends each reader to the shard.
 """
 
+import logging
+
 from cairn.cluster.shard.shard import now_ms
 from cairn.protocol import names
 from cairn.protocol.client_format import gist_of
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.alerts import MENTIONS, alert_of, may_highlight
 from cairn.rooms.client.cards import card_of
-from cairn.rooms.client.gists import keep_gist
+from cairn.rooms.client.gists import OPEN_HISTORY, keep_gists
 from cairn.rooms.client.own_events import Transaction, claim_transaction
 from cairn.rooms.client.rendering import (
     StateEvent,
@@ -18,6 +20,7 @@ from cairn.rooms.client.rendering import (
     render_for_members,
     render_member,
     render_state,
+    replaced_by,
 )
 from cairn.rooms.client.sight import is_withheld, visibility_at
 from cairn.rooms.client.summary import SUMMARY_TYPES, summary_of
@@ -25,17 +28,23 @@ from cairn.rooms.client.unread import remember_mentions
 from cairn.rooms.client.updates import ROOM, Alert, Correction, Line, Start
 from cairn.rooms.model import ACCEPTED, Entry, StateChange
 from cairn.rooms.room import Room
+from cairn.rooms.store.indexing import PASSING_FAULTS
 from cairn.rooms.store.schema import GAPS
-from cairn.rooms.write.observers import on_event, on_gap_hidden, on_state_change
+
+logger = logging.getLogger(__name__)
 
 MAX_CORRECTIONS = 64
-_OPEN = ("shared", "world_readable")
 
 
-@on_state_change
+def publish_resolution(room: Room, changes: list[StateChange]) -> None:
+    if ROOM.is_followed(room.shard, room.room_id):
+        try:
+            _publish_resolution(room, changes)
+        except Exception as failure:
+            _start_afresh_after(failure, room)
+
+
 def _publish_resolution(room: Room, changes: list[StateChange]) -> None:
-    if not ROOM.is_followed(room.shard, room.room_id):
-        return
     if not room.is_settled or not 0 < len(changes) <= MAX_CORRECTIONS:
         ROOM.publish(room.shard, room.room_id, Start(room.position, card_of(room)))
         return
@@ -44,9 +53,14 @@ def _publish_resolution(room: Room, changes: list[StateChange]) -> None:
             _correct(room, change.key, change.new)
 
 
-@on_gap_hidden
-def _publish_gap(room: Room) -> None:
+def publish_start(room: Room) -> None:
     ROOM.publish(room.shard, room.room_id, Start(room.position, card_of(room)))
+
+
+def publish_redacted_state(room: Room, target: Entry, redaction: Entry) -> None:
+    """Its content may be in any line that was pushed, as a sender's or as what was replaced."""
+    if target.event.state_key is not None:
+        publish_start(room)
 
 
 def _has_just_arrived(room: Room, number: int) -> bool:
@@ -66,7 +80,20 @@ def _correct(room: Room, key: StateKey, number: int) -> None:
     ROOM.publish(room.shard, room.room_id, correction)
 
 
-@on_event
+def _start_afresh_after(failure: Exception, room: Room) -> None:
+    if isinstance(failure, PASSING_FAULTS):
+        raise failure
+    logger.error("News of %s could not be rendered", room.room_id, exc_info=failure)
+    publish_start(room)
+
+
+def publish_event(room: Room, entry: Entry) -> None:
+    try:
+        _publish_event(room, entry)
+    except Exception as failure:
+        _start_afresh_after(failure, room)
+
+
 def _publish_event(room: Room, entry: Entry) -> None:
     shard, event = room.shard, entry.event
     transaction = claim_transaction(room, entry)
@@ -77,13 +104,15 @@ def _publish_event(room: Room, entry: Entry) -> None:
     if not _is_plain(room, entry):
         ROOM.publish(shard, room.room_id, Start(entry.position, card_of(room)))
     elif not is_withheld(room, entry):
-        ROOM.publish(shard, room.room_id, _line(room, entry, transaction, alert))
+        replaced = replaced_by(room, entry)
+        json = render_for_members(room, entry, replaced)
+        ROOM.publish(shard, room.room_id, _line(room, entry, json, transaction, alert))
         if event.state_key is None:
             return
         if (winner := room.history.newest(event.key).number) != entry.number:
             _correct(room, event.key, winner)
         elif event.type == names.MEMBER:
-            keep_gist(room, event.state_key, winner, gist_of(event))
+            keep_gists(room, event.state_key, winner, gist_of(event), replaced)
 
 
 def _is_plain(room: Room, entry: Entry) -> bool:
@@ -95,12 +124,14 @@ def _is_plain(room: Room, entry: Entry) -> bool:
         return False
     return (
         entry.state_after == head.current
-        or visibility_at(room, None if room.tips_only_lag else before) in _OPEN
+        or visibility_at(room, None if room.tips_only_lag else before) in OPEN_HISTORY
         or before == room.state_at(entry.position - 1)
     )
 
 
-def _line(room: Room, entry: Entry, transaction: Transaction | None, alert: Alert) -> Line:
+def _line(
+    room: Room, entry: Entry, json: bytes, transaction: Transaction | None, alert: Alert
+) -> Line:
     event = entry.event
     number = room.history.newest((names.MEMBER, event.sender)).number
     member = None
@@ -109,7 +140,7 @@ def _line(room: Room, entry: Entry, transaction: Transaction | None, alert: Aler
     changes_summary = event.state_key is not None and event.type in SUMMARY_TYPES
     return Line(
         entry.position,
-        render_for_members(room, entry),
+        json,
         event.event_id,
         event.type,
         event.sender,

@@ -3,21 +3,21 @@
 from collections.abc import Callable
 
 import msgspec
-from lru import LRU
 
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.client_format import Gist, client_json, gist_json
 from cairn.protocol.events import Event
-from cairn.protocol.names import MEMBER, StateKey
-from cairn.rooms.client.gists import gist_at
+from cairn.protocol.names import MEMBER
+from cairn.rooms.client.gists import gist_at, member_gists, replaced_gist
+from cairn.rooms.hooks import Hook
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
-from cairn.rooms.write.observers import Hook, on_redaction
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 
-MAX_CACHED_EVENTS = 4096
-MAX_REPLACED = 4096
-MAX_CACHED_EVENT_BYTES = 2048
+RENDERED_STATE = MemoryClass("rendered state", 24 * MIB)
+_STATE_EVENT_BYTES = 400
 _OPENING = b'{"unsigned":{'
 _JOINED = _OPENING + b'"membership":"join"},'
 
@@ -42,69 +42,92 @@ class StateEvent(msgspec.Struct, gc=False):
 
 class _Cache:
     def __init__(self, shard: Shard) -> None:
-        self.events: LRU[tuple[bytes, int], StateEvent] = LRU(MAX_CACHED_EVENTS)
-        self.replaced: LRU[tuple[bytes, int], Gist] = LRU(MAX_REPLACED)
-        """For a reader who is a little behind, and so pages through what was lately pushed."""
+        self.events: Cache[tuple[bytes, int, int], StateEvent] = Cache(RENDERED_STATE)
+        self.redactions: dict[bytes, int] = {}
+        """Of state, in each room. An event's content is also shown with whatever replaced it."""
+
+    def key(self, room: Room, number: int) -> tuple[bytes, int, int]:
+        return room.prefix, self.redactions.get(room.prefix, 0) + room.events.lapses, number
+
+    def keep(self, key: tuple[bytes, int, int], event: StateEvent) -> StateEvent:
+        self.events.put(key, event, len(event.json) + _STATE_EVENT_BYTES)
+        return event
+
+
+def state_redactions(room: Room) -> int:
+    return room.shard.local(_Cache).redactions.get(room.prefix, 0)
 
 
 def render_state(room: Room, kind: str, number: int) -> StateEvent:
     """An event as a part of some state, with no room ID."""
-    cache, key = room.shard.local(_Cache).events, (room.prefix, number)
-    if (rendered := cache.get(key)) is None:
-        event = room.events.event_of_type(kind, number)
-        rendered = StateEvent(event.event_id, event.sender, client_json(event, with_room_id=False))
-        if len(rendered.json) <= MAX_CACHED_EVENT_BYTES:
-            cache[key] = rendered
-    return rendered
+    cache = room.shard.local(_Cache)
+    if (rendered := cache.events.get(place := cache.key(room, number))) is not None:
+        return rendered
+    event = room.events.event_of_type(kind, number)
+    replaced = replaced_gist(room, event.key, number)
+    json = with_replaced(client_json(event, with_room_id=False), replaced)
+    return cache.keep(place, StateEvent(event.event_id, event.sender, json))
 
 
 def render_member(room: Room, user_id: str, number: int, may_write: bool = False) -> StateEvent:
-    """Like `render_state`, and seldom reads the vault. See `gist_at`."""
-    cache, place = room.shard.local(_Cache).events, (room.prefix, number)
-    if (rendered := cache.get(place)) is None:
-        gist = gist_at(room, key := (MEMBER, user_id), number, may_write)
-        rendered = StateEvent(gist.event_id, gist.sender, gist_json(gist, key))
-        if len(rendered.json) <= MAX_CACHED_EVENT_BYTES:
-            cache[place] = rendered
-    return rendered
-
-
-def _replaced(room: Room, key: StateKey, number: int) -> Gist:
-    cache, place = room.shard.local(_Cache).replaced, (room.prefix, number)
-    if (gist := cache.get(place)) is None:
-        gist = gist_at(room, key, number)
-        if len(gist.content) <= MAX_CACHED_EVENT_BYTES:
-            cache[place] = gist
-    return gist
-
-
-@on_redaction
-def _forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
+    """Like `render_state`, and seldom reads the vault. See `member_gists`."""
     cache = room.shard.local(_Cache)
-    cache.events.pop((room.prefix, target.number), None)
-    cache.replaced.pop((room.prefix, target.number), None)
+    if (rendered := cache.events.get(place := cache.key(room, number))) is not None:
+        return rendered
+    gist, replaced = member_gists(room, user_id, number, may_write)
+    json = with_replaced(gist_json(gist, (MEMBER, user_id)), replaced)
+    return cache.keep(place, StateEvent(gist.event_id, gist.sender, json))
+
+
+def with_replaced(json: bytes, replaced: Gist | None) -> bytes:
+    """For a state event that has no `unsigned` yet."""
+    if replaced is None:
+        return json
+    return b'{"unsigned":%b,%b' % (_encode(_replacement(replaced)), json[1:])
+
+
+def replaced_by(room: Room, entry: Entry) -> Gist | None:
+    """What a timeline event's key held just before it."""
+    if entry.event.state_key is None or entry.state_before is None:
+        return None
+    number = room.state_number(key := entry.event.key, entry.state_before)
+    return gist_at(room, key, number) if number else None
+
+
+def _replacement(replaced: Gist) -> JsonObject:
+    return {
+        "replaces_state": replaced.event_id,
+        "prev_sender": replaced.sender,
+        "prev_content": msgspec.Raw(replaced.content),
+    }
+
+
+def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
+    if target.event.state_key is not None:
+        room.shard.local(_Cache).redactions[room.prefix] = state_redactions(room) + 1
 
 
 def render_entry(room: Room, entry: Entry, unsigned: JsonObject, *, with_room_id: bool) -> bytes:
     """A timeline event. `unsigned` must not be empty, and gains what every reader sees in it."""
-    event = entry.event
-    is_state = event.state_key is not None and entry.state_before is not None
-    if is_state and (number := room.state_number(key := event.key, entry.state_before)):
-        replaced = _replaced(room, key, number)
-        unsigned["replaces_state"] = replaced.event_id
-        unsigned["prev_sender"] = replaced.sender
-        unsigned["prev_content"] = msgspec.Raw(replaced.content)
+    return _render(room, entry, unsigned, replaced_by(room, entry), with_room_id)
+
+
+def _render(
+    room: Room, entry: Entry, unsigned: JsonObject, replaced: Gist | None, with_room_id: bool
+) -> bytes:
+    if replaced is not None:
+        unsigned |= _replacement(replaced)
     if entry.redacted_by and (redaction := room.entry(entry.redacted_by)):
         unsigned["redacted_because"] = msgspec.Raw(client_json(redaction.event))
-    body = client_json(event, with_room_id=with_room_id)
+    body = client_json(entry.event, with_room_id=with_room_id)
     return b'{"unsigned":%b,%b' % (_encode(unsigned), body[1:])
 
 
-def render_for_members(room: Room, entry: Entry) -> bytes:
+def render_for_members(room: Room, entry: Entry, replaced: Gist | None) -> bytes:
     """As everyone sees it who was joined at the time, with no room ID."""
-    if entry.event.state_key is None and not entry.redacted_by:
+    if replaced is None and not entry.redacted_by:
         return _JOINED + client_json(entry.event, with_room_id=False)[1:]
-    return render_entry(room, entry, {"membership": "join"}, with_room_id=False)
+    return _render(room, entry, {"membership": "join"}, replaced, with_room_id=False)
 
 
 def with_transaction_id(json: bytes, transaction_id: str) -> bytes:

@@ -13,13 +13,12 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS
 from cairn.protocol import names
-from cairn.protocol.client_format import client_json
 from cairn.protocol.errors import forbidden
 from cairn.protocol.names import StateKey
-from cairn.rooms.client.cursors import cursor_from
+from cairn.rooms.client.cursors import cursor_from, position_from
 from cairn.rooms.client.listing import listed_events, listed_profiles
 from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.rendering import raw_content
+from cairn.rooms.client.rendering import raw_content, render_state, with_room_id
 from cairn.rooms.client.sight import Sight, look_into, not_in_room
 from cairn.rooms.model import Checkpoint, StateVersion
 from cairn.rooms.registry import require_room
@@ -103,9 +102,12 @@ def read_state_event(
     shard: Shard, room_id: str, user_id: str, key: StateKey, whole: bool
 ) -> bytes | None:
     sight, state = look_into(shard, room_id, Viewer(user_id))
-    if (event := sight.room.state_event(key, state)) is None:
+    room = sight.room
+    if not (number := room.state_number(key, state)):
         return None
-    return client_json(event) if whole else bytes(raw_content(event))
+    if whole:
+        return with_room_id(render_state(room, key[0], number).json, room_id)
+    return bytes(raw_content(room.events.event_of_type(key[0], number)))
 
 
 @operation
@@ -164,7 +166,7 @@ def _state_at(sight: Sight, readable: StateVersion, token: str | None) -> StateV
         return room.current
     state: StateVersion | None = None
     if token.startswith("p"):
-        state = room.state_at(int(token[1:]))
+        state = room.state_at(position_from(room, token))
     elif entries := room.timeline(cursor, 1, backwards=True).entries:
         state = entries[0].state_after
     elif entries := room.timeline(cursor, 2, backwards=False).entries:

@@ -6,9 +6,11 @@ and asks the shard for whatever came before it.
 
 import msgspec
 
+from cairn.cluster.shard.eras import era_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.subscriptions.topics import Topic
 from cairn.rooms.client.cards import current_card
+from cairn.rooms.client.failures import contained
 from cairn.rooms.store.head import Card
 
 PRIVATE_RECEIPT = "m.read.private"
@@ -47,6 +49,8 @@ class Start(_Update, tag=0):
     """The shard must be asked about everything up to this position."""
 
     card: Card
+    era: int = 0
+    """Only in a follower's first update."""
 
 
 class Line(_Update, tag=1):
@@ -114,8 +118,10 @@ Update = Start | Line | Typing | Receipt | DeviceChange | Presence | Correction
 
 
 def _start(shard: Shard, room_id: str) -> Update:
-    card = current_card(shard, room_id)
-    return Start(shard.position, card)
+    card = Card()
+    with contained(shard, room_id):
+        card = current_card(shard, room_id)
+    return Start(shard.position, card, era_of(shard))
 
 
 ROOM: Topic[Update] = Topic(

@@ -6,6 +6,7 @@ connection, since a reply may be lost, and a request that was given up may still
 
 import msgspec
 
+from cairn.cluster.shard.eras import era_of
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of
@@ -43,8 +44,10 @@ def load_window(shard: Shard, user_id: str, connection: str, number: int) -> Win
 
 
 @operation
-def store_window(shard: Shard, user_id: str, connection: str, base: int, window: Window) -> int:
-    """Returns the window's number. `base` is that of the one it follows."""
+def store_window(
+    shard: Shard, user_id: str, connection: str, base: int, window: Window
+) -> tuple[int, int]:
+    """Returns the window's number and its era. `base` is that of the one it follows."""
     row = WINDOWS.get(shard, user_id, connection)
     windows = row.windows if row else {}
     kept = {base, *sorted(windows)[-SPARE_WINDOWS:]}
@@ -56,7 +59,7 @@ def store_window(shard: Shard, user_id: str, connection: str, base: int, window:
         ages = [(other.stored_ms, key) for key, other in WINDOWS.under(shard, user_id)]
         if len(ages) > MAX_PER_USER:
             WINDOWS.table.delete(shard, key_of(user_id) + min(ages)[1])
-    return number
+    return number, era_of(shard)
 
 
 @job(3600.0)

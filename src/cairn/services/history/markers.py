@@ -2,11 +2,15 @@
 
 from hashlib import sha256
 
+import msgspec
+
 from cairn.cluster.front import Front
 from cairn.federation.signer import Signer
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, not_found
 from cairn.rooms.answers import compacted_answer
+from cairn.rooms.client.filters import EventFilter
+from cairn.rooms.client.news import News
 from cairn.rooms.model import Checkpoint, Compacted, Gap, Unknown
 
 GAPS_KEY = "coop.kettleworth.gaps"
@@ -42,6 +46,17 @@ def cut_notice(front: Front, room_id: str, cut: Checkpoint, ts: int) -> JsonObje
     body = f"Earlier messages were removed to save space (checkpoint {cut.number})."
     marker = {"reason": "compacted", "checkpoint": cut.number}
     return _notice(front, room_id, b"cut %d" % cut.number, body, marker, ts or cut.created_ts)
+
+
+def cut_notice_for(front: Front, news: News, wanted: EventFilter) -> bytes:
+    """For a sync's timeline that has nothing after its cut. Clients do not page back from that."""
+    if news.cut is None or news.timeline or wanted.limit == 0:
+        return b""
+    if not wanted.allows(NOTICE_TYPE, notice_sender(front)):
+        return b""
+    notice = cut_notice(front, news.room_id, news.cut, 0)
+    del notice["room_id"]
+    return msgspec.json.encode(notice)
 
 
 def gap_notice(front: Front, room_id: str, gap: Gap, ts: int) -> JsonObject:

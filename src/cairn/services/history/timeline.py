@@ -11,7 +11,7 @@ from cairn.cluster.shard.shard import now_ms
 from cairn.federation.inbound.backfill import backfill
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, not_found
-from cairn.rooms.client.cursors import cursor_token, position_token
+from cairn.rooms.client.cursors import cursor_token, dated_token, position_token
 from cairn.rooms.client.dates import find_by_date
 from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import Viewer
@@ -32,8 +32,8 @@ def room_token(front: Front, room_id: str, token: str | None) -> str | None:
     """A pagination token as it is, or the part of a sync token that concerns one room."""
     if not token or not token.startswith(PREFIX):
         return token or None
-    positions = parse_token(token, front.cluster.shard_count).shards
-    return position_token(positions.get(front.cluster.shard_of(room_id), 0))
+    parsed, shard = parse_token(token, front.cluster.shard_count), front.cluster.shard_of(room_id)
+    return dated_token(parsed.shards.get(shard, 0), parsed.eras.get(shard, 0))
 
 
 async def messages(front: Front, room_id: str, viewer: Viewer, walk: Walk) -> JsonObject:

@@ -56,6 +56,7 @@ class AccountStream:
         if since and reply.new_rooms:
             entries = await call(room_account_data, user_id, reply.new_rooms) + entries
         token.streams[ACCOUNT_STREAM] = self._counted_at = changes.position
+        token.note_era(watcher.reader.home, changes.era)
         self._owes_receipt = bool(changes.to_device)
         if self._owes_receipt or self.is_behind(token):
             watcher.wake()

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from cairn.accounts.changes import account_changes
 from cairn.accounts.memberships import Membership, all_memberships
 from cairn.cluster.front import Front
+from cairn.cluster.shard.eras import is_in_history
 from cairn.rooms.client.companions import shared_rooms_of
 from cairn.rooms.client.key_changes import rooms_since, tracked_changes
 from cairn.rooms.client.news import News
@@ -46,6 +47,8 @@ async def changes_between(
 ) -> dict[str, list[str]]:
     """For `/keys/changes`. It reports everything up to now, which holds all that was asked for."""
     call = front.cluster.call
+    if not await _is_in_history(front, user_id, since):
+        since = Token()
     own, memberships = await asyncio.gather(
         call(account_changes, user_id, device_id, since.streams.get(ACCOUNT_STREAM, 1), 0),
         memberships_by_shard(front, user_id),
@@ -62,6 +65,13 @@ async def changes_between(
             lists.add(news)
     joined = {room_id for rooms in shards.values() for room_id in rooms.stayed + rooms.joined}
     return await lists.settle(front, user_id, joined)
+
+
+async def _is_in_history(front: Front, user_id: str, token: Token) -> bool:
+    home, call = front.cluster.shard_of(user_id), front.cluster.call
+    positions = token.shards | {home: token.furthest_at_home(home)}
+    checks = [call(is_in_history, s, token.eras.get(s, 0), at) for s, at in positions.items()]
+    return all(await asyncio.gather(*checks))
 
 
 async def memberships_by_shard(front: Front, user_id: str) -> dict[int, dict[str, Membership]]:

@@ -13,14 +13,14 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 
-from lru import LRU
-
 from cairn.cluster.deployment.roster import NodeEntry
 from cairn.cluster.front import Front
 from cairn.cluster.site import Site
 from cairn.net.rpc.connection import pack
 from cairn.net.rpc.peers import Dialer, remote
+from cairn.runtime.cache import Cache
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.sync.reply import next_batch_in
 from cairn.services.sync.sessions import SyncRequest, Syncs, mark_of
 from cairn.services.sync.tokens import ISSUER, parse_token
@@ -33,7 +33,7 @@ IN_A_ROW_S = 10.0
 """An idle device keeps its token, so only the time shows that it was elsewhere between."""
 ADOPTED_SHARE = 0.002
 """So that a front which is new, or has restarted, gains its share of the roaming devices."""
-MAX_GUESTS = 100_000
+GUESTS = MemoryClass("roaming devices", 32 * MIB)
 REFRESH_INTERVAL_S = 0.5
 
 
@@ -87,7 +87,7 @@ class Homes:
         self._syncs = front.service(Syncs)
         self._addresses: dict[int, str] = {}
         """Of the other live fronts, by their marks."""
-        self._guests: LRU[tuple[str, str], tuple[int, float, int]] = LRU(MAX_GUESTS)
+        self._guests: Cache[tuple[str, str], tuple[int, float, int]] = Cache(GUESTS)
         """The hash of the last token passed on to a device, when, and how many in a row."""
         self._refresh()
         front.tasks.repeat(self._follow_view, REFRESH_INTERVAL_S)

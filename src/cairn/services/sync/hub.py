@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 from cairn.accounts.memberships import ROOMS_OF_USER, Membership
 from cairn.accounts.stream import ACCOUNT, EVERY_DEVICE, Announcement
 from cairn.cluster.front import Front
+from cairn.cluster.shard.eras import is_in_history
 from cairn.cluster.site import Site
 from cairn.cluster.subscriptions.topics import FRONT_LEASE_S, RENEW
 from cairn.net.rpc.connection import NOTHING
@@ -15,6 +16,7 @@ from cairn.rooms.client.updates import ROOM, Line, Update
 from cairn.services.history.viewers import read_preferences
 from cairn.services.sync.pacer import Pacer, SyncSettings
 from cairn.services.sync.tail import UNKNOWN, Tail
+from cairn.services.sync.tokens import Token
 
 if TYPE_CHECKING:
     from cairn.services.sync.watcher import Watcher
@@ -40,6 +42,8 @@ class Reader:
         self.ignored: frozenset[str] = frozenset()
         self.rules = b""
         self.preferences_at = -1
+        self.era = 0
+        """Of the user's shard."""
         self.is_followed = False
         self.tails: dict[str, Tail] = {}
         self.watchers: set[Watcher] = set()
@@ -112,6 +116,19 @@ class Hub:
                 reader.ignored, reader.rules = await read_preferences(self.front, reader.user_id)
                 reader.preferences_at = announced
 
+    async def survives(self, reader: Reader, token: Token) -> bool:
+        """Whether all that a token has from the user's own shard is in that shard's history."""
+        home, era = reader.home, reader.era
+        issued_in = token.eras.get(home, 0)
+        if issued_in != era:
+            furthest = token.furthest_at_home(home)
+            if furthest and not await self.front.cluster.call(
+                is_in_history, home, issued_in, furthest
+            ):
+                return False
+            token.note_era(home, era)
+        return True
+
     async def follow_rooms(self, reader: Reader, room_ids: list[str]) -> list[Tail]:
         for room_id in room_ids:
             if room_id not in reader.tails:
@@ -180,6 +197,7 @@ class Hub:
             return
         if is_first:
             reader.announced.clear()
+            reader.era, reader.preferences_at = news.era, -1
         reader.announced[news.device_id] = news.position
         for watcher in reader.watchers:
             if news.device_id in (EVERY_DEVICE, watcher.device_id):

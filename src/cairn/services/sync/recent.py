@@ -20,6 +20,7 @@ from cairn.services.history.timeline import room_token
 from cairn.services.sync.hub import Hub, Reader
 
 _POSITIONS = re.compile("p([0-9]{1,19})(?:_([0-9]{1,19}))?")
+_DATED = re.compile("p([0-9]{1,19})(?:[.]([0-9]{1,19}))?")
 
 
 async def recent_page(
@@ -29,9 +30,11 @@ async def recent_page(
     if not (walk.backwards and walk.limit and walk.wanted == EVERYTHING):
         return None
     start = _POSITIONS.fullmatch(walk.start or "")
-    stop = start and _POSITIONS.fullmatch(room_token(front, room_id, walk.stop) or "")
+    stop = start and _DATED.fullmatch(room_token(front, room_id, walk.stop) or "")
     hub = front.service(Hub)
     if not (start and stop and (reader := hub.readers.get(user_id))):
+        return None
+    if stop[2] and not (room_id in reader.tails and reader.tails[room_id].era == int(stop[2])):
         return None
     newest, after = int(start[1]), int(stop[1])
     if newest > after and _has_seen_all(hub, reader, room_id, after):

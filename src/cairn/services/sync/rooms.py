@@ -5,14 +5,17 @@ a shard is being asked, and however long that takes, the others go on.
 """
 
 import asyncio
+import logging
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from cairn.accounts.memberships import PENDING, Membership
 from cairn.cluster.client import CALL_PATIENCE_S
+from cairn.cluster.shard.eras import ANY_ERA
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.catch_up import Answer, Question, Want, catch_up
+from cairn.rooms.client.cursors import position_token
 from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
 from cairn.runtime.errors import Unavailable
 from cairn.services.sync.counting import catch_up_count
@@ -20,11 +23,15 @@ from cairn.services.sync.tail import Excerpt, Tail
 from cairn.services.sync.tokens import Token
 from cairn.services.sync.watcher import Watcher
 
+logger = logging.getLogger(__name__)
+
 GRACE_S = 0.25
 """How long a long-poll that has other news waits for a shard."""
 RESUMING_GRACE_S = 3.0
 """A device that seldom calls has no session to keep a late answer, and would never get one."""
 FIRST_RETRY_S, LAST_RETRY_S = 0.002, 0.25
+MAX_OWED = 64
+"""Unreadable rooms that a token can name. Any more get their gap, but not the state in it."""
 TOO_BUSY, BUSY_RETRY_S = 429, 2.0
 
 
@@ -54,6 +61,12 @@ class _Fetched:
     whole: set[str]
     memberships: int
     """The reader's position when the question was put."""
+    gaps: list[str] = field(default_factory=list)
+    """Joined rooms that have just become unreadable."""
+
+
+def _gap(room_id: str, fetched: _Fetched) -> News:
+    return News(room_id, is_limited=True, prev_batch=position_token(fetched.answer.position))
 
 
 class RoomReader:
@@ -84,7 +97,8 @@ class RoomReader:
             for room_id, membership in rooms.items():
                 is_joined = membership.membership == "join"
                 tail = reader.tails.get(room_id)
-                if membership.position > known or (is_joined and (full_state or not tail)):
+                is_news = membership.position > known or room_id in self.token.owed
+                if is_news or (is_joined and (full_state or not self._can_use(tail))):
                     watcher.moved.add(shard)
                 elif tail and is_joined:
                     watcher.watch(tail, since)
@@ -113,6 +127,14 @@ class RoomReader:
             plan = self._plan()
         return self._take(plan)
 
+    def _can_use(self, tail: Tail | None) -> bool:
+        """A token from another era must first be judged by the shard."""
+        return (
+            tail is not None
+            and tail.era == self.token.eras.get(tail.shard)
+            and tail.room_id not in self.token.owed
+        )
+
     def _known_in(self, shard: int) -> int:
         return self.token.behind.get(shard, self.token.memberships)
 
@@ -129,16 +151,26 @@ class RoomReader:
         if watcher.moved:
             for shard in watcher.moved - asking.keys():
                 self._ask(shard)
-        view_of, viewer, plan = self._scope.view_of, self.viewer, []
+        plan = []
         for tail in watcher.changed:
             if tail.shard not in asking:
-                view = view_of(tail.room_id)
-                excerpt = tail.excerpt(positions.get(tail.shard, 0), view, viewer)
-                if excerpt and (view is QUIET or self._count(tail, view)):
+                if excerpt := self._excerpt(tail, positions.get(tail.shard, 0)):
                     plan.append((tail, excerpt))
                 else:
                     self._ask(tail.shard)
         return [step for step in plan if step[0].shard not in asking] if asking else plan
+
+    def _excerpt(self, tail: Tail, since: int) -> Excerpt | None:
+        if not self._can_use(tail):
+            return None
+        view = self._scope.view_of(tail.room_id)
+        try:
+            excerpt = tail.excerpt(since, view, self.viewer)
+            return excerpt if excerpt and (view is QUIET or self._count(tail, view)) else None
+        except Exception:
+            logger.exception("The latest events of %s could not be read", tail.room_id)
+            tail.trim(tail.position)
+            return None
 
     def _count(self, tail: Tail, view: View) -> bool:
         unread = self.unread.get(tail.room_id)
@@ -179,8 +211,8 @@ class RoomReader:
             known[shard] = max(known[shard], fetched.memberships)
             if shard not in watcher.moved:
                 self.unsent -= fetched.whole
-            if fetched.answer.position > token.shards.get(shard, 0):
-                token.shards[shard] = fetched.answer.position
+            self._advance(shard, fetched)
+            harvest.joined += [Excerpt(_gap(room_id, fetched)) for room_id in fetched.gaps]
             harvest.joined += map(Excerpt, fetched.answer.joined)
             harvest.left += fetched.answer.left
             self.unread |= fetched.answer.unread
@@ -197,10 +229,25 @@ class RoomReader:
         if watcher.moved - self._asking.keys():
             watcher.wake()
 
+    def _advance(self, shard: int, fetched: _Fetched) -> None:
+        token, answer = self.token, fetched.answer
+        if answer.was_rolled_back:
+            token.shards[shard], token.eras[shard] = answer.position, answer.era
+        elif answer.position > token.shards.get(shard, 0):
+            token.shards[shard] = answer.position
+        token.note_era(shard, answer.era)
+        if token.owed or answer.failed:
+            shard_of = self._watcher.hub.front.cluster.shard_of
+            joined = {tail.room_id for tail in fetched.tails}
+            fetched.gaps = [r for r in answer.failed if r in joined and r not in token.owed]
+            token.owed = [r for r in token.owed if shard_of(r) != shard] + answer.failed
+            del token.owed[MAX_OWED:]
+
     def _ask(self, shard: int) -> None:
         self._watcher.moved.discard(shard)
         since = None if self.is_first else self.token.shards.get(shard, 0)
-        question = Question(self.viewer, [], [], since, self.full_state)
+        era = self.token.eras.get(shard, 0)
+        question = Question(self.viewer, [], [], since, self.full_state, era)
         work = self._fetch(shard, question, self._known_in(shard))
         task = self._asking[shard] = self._watcher.hub.front.tasks.spawn(work)
         task.add_done_callback(self._answered)
@@ -221,6 +268,7 @@ class RoomReader:
             if not (joined or question.wants):
                 # The token may yet be used to page through a room that the user has left.
                 fetched.answer.position = max((m.room_position for m in rooms.values()), default=0)
+                fetched.answer.era = ANY_ERA
                 return fetched
             try:
                 fetched.tails = await hub.follow_rooms(reader, joined)
@@ -247,7 +295,7 @@ class RoomReader:
         for room_id, held in rooms.items():
             view = self._scope.view_of(room_id)
             is_joined, is_unsent = held.membership == "join", room_id in fetched.whole
-            is_news = held.position > known
+            is_news = held.position > known or room_id in self.token.owed
             if is_first and not is_unsent and (view is QUIET or not self._shows_at_first(held)):
                 continue
             if is_joined or ((is_news or is_unsent) and not held.shown):

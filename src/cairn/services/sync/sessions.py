@@ -2,9 +2,7 @@
 
 import time
 from dataclasses import dataclass
-from functools import lru_cache
 
-from lru import LRU
 from xxhash import xxh32_intdigest
 
 from cairn.accounts.filters import read_filter
@@ -12,18 +10,23 @@ from cairn.cluster.front import Front
 from cairn.protocol.errors import invalid_param
 from cairn.rooms.client.filters import Filter, parse_filter
 from cairn.rooms.client.news import QUIET, View
+from cairn.runtime.cache import Cache, cached, deep_size
+from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.sync.account import AccountStream
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.presence import LINGER_S, Attendance
 from cairn.services.sync.reply import Reply, Style
 from cairn.services.sync.rooms import RoomReader, Scope
-from cairn.services.sync.shelf import Shelf
-from cairn.services.sync.tokens import ISSUER, parse_token
+from cairn.services.sync.shelf import Session, Shelf
+from cairn.services.sync.tokens import ISSUER, Token, parse_token
 from cairn.services.sync.watcher import Watcher
 
 DEFAULT_TIMELINE_LIMIT = 10
 MAX_TIMEOUT_S = 300.0
-MAX_CACHED_FILTERS = 200_000
+SESSION_BYTES, ROOM_BYTES, MEMBER_BYTES = 4000, 600, 150
+
+STORED_FILTERS = MemoryClass("stored filters", 16 * MIB)
+SCOPES = MemoryClass("sync scopes", 4 * MIB)
 
 
 @dataclass(slots=True)
@@ -45,7 +48,7 @@ class Syncs:
         self._front = front
         self._hub = front.service(Hub)
         self._shelf: Shelf[_Session] = Shelf(front)
-        self._filters: LRU[tuple[str, str], Filter] = LRU(MAX_CACHED_FILTERS)
+        self._filters: Cache[tuple[str, str], str] = Cache(STORED_FILTERS)
 
     async def sync(self, request: SyncRequest) -> bytes:
         key, shape = (request.user_id, request.device_id), (request.filter, request.state_name)
@@ -54,11 +57,12 @@ class Syncs:
             if session is None or session.shape != shape:
                 old, session = session, _Session(self._hub, request, await self._filter(request))
                 if old is not None:
-                    old.close()
+                    self._shelf.close(old)
+                self._shelf.reserve(session)
             return await session.sync(request)
         finally:
             if session is not None:
-                self._shelf.put(key, session)
+                self._shelf.put(session)
 
     def continues(self, request: SyncRequest) -> bool:
         """Whether this front gave the device its last reply."""
@@ -72,8 +76,8 @@ class Syncs:
         if (known := self._filters.get(key)) is None:
             if (stored := await self._front.cluster.call(read_filter, *key)) is None:
                 raise invalid_param("No such filter")
-            known = self._filters[key] = parse_filter(stored.decode())
-        return known
+            known = self._filters[key] = stored.decode()
+        return parse_filter(known)
 
 
 def mark_of(front: str) -> int:
@@ -81,7 +85,7 @@ def mark_of(front: str) -> int:
     return xxh32_intdigest(front.encode())
 
 
-@lru_cache(maxsize=512)
+@cached(SCOPES)
 def _scope(wanted: Filter, state_after: bool) -> Scope:
     room = wanted.room
     limit = room.timeline.capped_limit(DEFAULT_TIMELINE_LIMIT)
@@ -89,9 +93,12 @@ def _scope(wanted: Filter, state_after: bool) -> Scope:
     return Scope(lambda room_id: view if room.allows_room(room_id) else QUIET, room.include_leave)
 
 
-class _Session:
+class _Session(Session):
     def __init__(self, hub: Hub, request: SyncRequest, wanted: Filter) -> None:
+        self.key = (request.user_id, request.device_id)
         self.shape = (request.filter, request.state_name)
+        self._fixed_bytes = SESSION_BYTES + deep_size(request.filter, wanted)
+        self._is_interrupted = False
         self._hub = hub
         self._watcher = Watcher(hub, request.user_id, request.device_id)
         self._style = Style(hub.front, request.user_id, wanted, request.state_name)
@@ -117,6 +124,7 @@ class _Session:
                 is_strict
                 or reply.has_news()
                 or self._hub.is_stopping
+                or self._is_interrupted
                 or time.monotonic() >= deadline
             ):
                 break
@@ -128,6 +136,14 @@ class _Session:
         self._rooms.full_state = False
         self.next_batch = self._rooms.token.text()
         return reply.finish(self.next_batch, self._account.key_counts)
+
+    def memory_bytes(self) -> int:
+        rooms, members = len(self._watcher.reader.tails), len(self._style.sent_members)
+        return self._fixed_bytes + ROOM_BYTES * rooms + MEMBER_BYTES * members
+
+    def interrupt(self) -> None:
+        self._is_interrupted = True
+        self._watcher.wake()
 
     def close(self) -> None:
         self._rooms.stop()
@@ -142,14 +158,26 @@ class _Session:
             await hub.flush([reader.home, *reader.memberships])
         await hub.prepare(reader)
         if not is_known:
-            self._style.sent_members.clear()
-            self._rooms.resume(token, request.full_state)
-            self._rooms.token.streams[ISSUER] = mark_of(hub.front.name)
+            self._resume(token, request.full_state)
+
+    def _resume(self, token: Token | None, full_state: bool) -> None:
+        self._style.sent_members.clear()
+        self._rooms.resume(token, full_state)
+        self._rooms.token.streams[ISSUER] = mark_of(self._hub.front.name)
+
+    async def _check_era(self) -> None:
+        """After a rollback the device starts from nothing, and every timeline is `limited`."""
+        if not await self._hub.survives(self._watcher.reader, self._rooms.token):
+            self._account = AccountStream(self._watcher)
+            reader = self._watcher.reader
+            self._resume(Token(eras={reader.home: reader.era}), self._rooms.full_state)
 
     async def _read(self, is_strict: bool) -> Reply:
         reader, reply = self._watcher.reader, Reply(self._style)
         if not reader.is_ready():
             await self._hub.prepare(reader)
+        if self._rooms.token.eras.get(reader.home) != reader.era:
+            await self._check_era()
         harvest = await self._rooms.harvest(is_strict=is_strict)
         reply.add_joined(harvest.joined, self._rooms.unread)
         if reply.presence:

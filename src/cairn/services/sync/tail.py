@@ -61,6 +61,7 @@ class Tail:
         "_positions",
         "card",
         "covers_from",
+        "era",
         "position",
         "readers",
         "room_id",
@@ -76,6 +77,7 @@ class Tail:
         """Every update after this position is here."""
         self.position = UNKNOWN
         """Nothing has happened in the room after this position, as far as has been pushed."""
+        self.era = 0
         self.updates: list[Update] = []
         self.card = Card()
         """Replaced, never changed, so that a list can tell whether it is up to date."""
@@ -90,6 +92,7 @@ class Tail:
         if isinstance(update, Start):
             self.trim(position)
             self.covers_from, self.card = max(self.covers_from, position), update.card
+            self.era = update.era or self.era
         else:
             if isinstance(update, Line):
                 self._note_line(update)

@@ -1,7 +1,8 @@
 """Sync tokens: how far a device has read in each shard that holds something of its own.
 
 Positions are data in a shard's log, so a token means the same on every front, and after any
-failover, compaction or move. It names only the shards of its user's rooms.
+failover, compaction or move. It names only the shards of its user's rooms. With each goes its
+era (see `cluster.shard.eras`), by which a token from a future that was rolled back is noticed.
 """
 
 from binascii import a2b_base64, b2a_base64
@@ -15,6 +16,8 @@ PREFIX = "s1"
 """The format's version."""
 MAX_TOKEN_CHARS = 32 << 10
 ACCOUNT_STREAM = "a"
+WINDOW_STREAM = "w"
+"""In sliding sync's `pos`: the number of the connection's stored window."""
 ISSUER = "f"
 """Kept among the streams, though it names the front that gave the token out."""
 
@@ -34,12 +37,23 @@ class Token(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """Everything in the user's joined rooms is known up to here."""
     behind: dict[int, Position] = {}
     """Replaces `memberships` for the rooms of a shard that was down when they changed."""
+    eras: dict[int, Position] = {}
+    """For each shard, an era by whose end all of the token's positions in it had been reached."""
+    owed: list[str] = []
+    """Rooms that could not be read. Each is sent whole once it can be."""
 
     def text(self) -> str:
         return PREFIX + to_text(self)
 
-    def copy(self) -> "Token":
-        return Token(self.memberships, dict(self.streams), dict(self.shards), dict(self.behind))
+    def note_era(self, shard: int, era: int) -> None:
+        """After taking a position from a shard whose history has the token's other positions."""
+        if era > self.eras.get(shard, 0):
+            self.eras[shard] = era
+
+    def furthest_at_home(self, home: int) -> int:
+        """The latest of its positions in the user's own shard."""
+        streams = (self.streams.get(name, 0) for name in (ACCOUNT_STREAM, WINDOW_STREAM))
+        return max(self.memberships, self.shards.get(home, 0), *streams)
 
 
 _decoder = msgspec.msgpack.Decoder(Token)

@@ -58,7 +58,8 @@ class AccountExtensions:
         has_news = bool(changes.to_device)
         if wanted.to_device.enabled:
             events = list(map(Raw, changes.to_device))
-            extensions["to_device"] = {"next_batch": str(changes.position), "events": events}
+            next_batch = f"{changes.position}_{changes.era}"
+            extensions["to_device"] = {"next_batch": next_batch, "events": events}
         if wanted.e2ee.enabled:
             lists.changed.update(changes.devices_changed)
             extensions["e2ee"] = key_counts(changes)
@@ -73,9 +74,16 @@ class AccountExtensions:
             has_news |= bool(entries)
         return extensions, has_news
 
+    async def _acknowledged(self, since: str) -> int:
+        """Nothing, for a token that was rolled back: newer messages have its positions."""
+        reader, (position, _, era) = self._watcher.reader, since.partition("_")
+        token = Token(int(position), eras={reader.home: int(era or 0)})
+        return token.memberships if await self._watcher.hub.survives(reader, token) else 0
+
     async def _changes(self, wanted: Extensions, token: Token) -> Changes:
         watcher, to_device = self._watcher, wanted.to_device
-        since, acknowledged = token.streams.get(ACCOUNT_STREAM, 0), int(to_device.since or 0)
+        since = token.streams.get(ACCOUNT_STREAM, 0)
+        acknowledged = await self._acknowledged(to_device.since or "0")
         announced = watcher.reader.announced
         latest = max(announced[EVERY_DEVICE], announced.get(watcher.device_id, 0))
         last, quiet = self._last, self._last_asked
@@ -91,6 +99,7 @@ class AccountExtensions:
             account_changes, watcher.reader.user_id, watcher.device_id, since, limit, acknowledged
         )
         token.streams[ACCOUNT_STREAM] = max(since, changes.position)
+        token.note_era(watcher.reader.home, changes.era)
         asked = (changes.position, acknowledged, is_enabled)
         self._last_asked = None if changes.to_device else asked
         return changes

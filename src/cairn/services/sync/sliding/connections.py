@@ -6,7 +6,6 @@ comes into view, or is asked for in more detail, is sent whole.
 
 import asyncio
 import time
-from collections.abc import Hashable
 from dataclasses import dataclass
 
 import msgspec
@@ -17,16 +16,17 @@ from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.news import QUIET, View
 from cairn.rooms.client.state_pages import space_children
 from cairn.rooms.client.windows import Window, load_window, store_window
+from cairn.runtime.cache import deep_size
 from cairn.services.sync.device_lists import DeviceLists
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.rooms import GRACE_S, Harvest, RoomReader, Scope
-from cairn.services.sync.sessions import MAX_TIMEOUT_S
-from cairn.services.sync.shelf import Shelf
+from cairn.services.sync.sessions import MAX_TIMEOUT_S, ROOM_BYTES, SESSION_BYTES
+from cairn.services.sync.shelf import Key, Session, Shelf
 from cairn.services.sync.sliding import results
 from cairn.services.sync.sliding.account import AccountExtensions
 from cairn.services.sync.sliding.lists import Selection, reorder, select
 from cairn.services.sync.sliding.request import Body, covers
-from cairn.services.sync.tokens import Token, parse_token
+from cairn.services.sync.tokens import WINDOW_STREAM, Token, parse_token
 from cairn.services.sync.watcher import Watcher
 
 
@@ -39,10 +39,6 @@ class SlidingRequest:
     body: Body
 
 
-WINDOW_STREAM = "w"
-"""A `pos` is a sync token that also holds the number of the connection's stored window."""
-
-
 def _unknown_pos() -> MatrixError:
     return MatrixError(400, "M_UNKNOWN_POS", "That position has expired; start again")
 
@@ -51,28 +47,33 @@ class SlidingSyncs:
     def __init__(self, front: Front) -> None:
         self._hub = front.service(Hub)
         self._shelf: Shelf[_Connection] = Shelf(front)
-        self._busy: dict[Hashable, _Connection] = {}
+        self._busy: dict[Key, _Connection] = {}
 
     async def sync(self, request: SlidingRequest) -> bytes:
-        key = (request.user_id, request.device_id, request.body.conn_id)
-        connection = self._shelf.take(key) or _Connection(self._hub, request)
+        key = (request.user_id, request.device_id, request.body.conn_id or "")
+        connection = self._shelf.take(key) or _Connection(self._hub, key)
         if key in self._busy:
-            self._busy[key].supersede()
+            self._busy[key].interrupt()
         self._busy[key] = connection
         try:
+            if connection.weigh(request.body):
+                self._shelf.reserve(connection)
             return msgspec.json.encode(await connection.sync(request))
         finally:
             if self._busy.get(key) is connection:
-                self._shelf.put(key, self._busy.pop(key))
+                self._shelf.put(self._busy.pop(key))
             else:
-                connection.close()
+                self._shelf.close(connection)
 
 
-class _Connection:
-    def __init__(self, hub: Hub, request: SlidingRequest) -> None:
+class _Connection(Session):
+    def __init__(self, hub: Hub, key: Key) -> None:
+        user_id, device_id, conn_id = self.key = key
         self._hub = hub
-        self._name = f"{request.device_id}\n{request.body.conn_id or ''}"
-        self._watcher = Watcher(hub, request.user_id, request.device_id)
+        self._name = f"{device_id}\n{conn_id}"
+        self._watcher = Watcher(hub, user_id, device_id)
+        self._weighed: object = None
+        self._fixed_bytes = 0
         self._reader = self._watcher.reader
         self._rooms = RoomReader(self._watcher, Scope(self._view_of))
         self._account = AccountExtensions(self._watcher)
@@ -106,7 +107,20 @@ class _Connection:
             reply["txn_id"] = request.body.txn_id
         return reply
 
-    def supersede(self) -> None:
+    def weigh(self, body: Body) -> bool:
+        """Returns whether the connection's size may have changed."""
+        if self._weighed == (body.lists, body.room_subscriptions):
+            return False
+        self._weighed = (body.lists, body.room_subscriptions)
+        # The body is held twice while a request is open, and the views are made from it.
+        self._fixed_bytes = SESSION_BYTES + 3 * deep_size(self._weighed)
+        return True
+
+    def memory_bytes(self) -> int:
+        rooms = len(self._reader.tails) * (2 + len(self._selection.orders) // 50)
+        return self._fixed_bytes + ROOM_BYTES * rooms + 2 * self._selection.view_bytes
+
+    def interrupt(self) -> None:
         """A client gives up a long-poll whenever it changes what it asks for."""
         self._is_superseded = True
         self._watcher.wake()
@@ -147,18 +161,21 @@ class _Connection:
         if sent is not self._stored and sent != self._stored:
             indexes = {view: index for index, view in enumerate(set(sent.values()))}
             window = Window(list(indexes), {r: indexes[view] for r, view in sent.items()})
-            streams[WINDOW_STREAM] = await self._hub.front.cluster.call(
+            streams[WINDOW_STREAM], era = await self._hub.front.cluster.call(
                 store_window,
                 self._reader.user_id,
                 self._name,
                 streams.get(WINDOW_STREAM, 0),
                 window,
             )
+            self._rooms.token.note_era(self._reader.home, era)
         self._stored = sent
 
     async def _read(self, request: SlidingRequest, is_strict: bool) -> tuple[JsonObject, bool]:
         body = request.body
         await self._hub.prepare(self._reader)
+        if not await self._hub.survives(self._reader, self._rooms.token):
+            raise _unknown_pos()
         if await self._account.refresh_labels() or not self._follow_activity(body):
             await self._select_afresh(body, is_strict)
         harvest = await self._rooms.harvest(is_strict=is_strict)
@@ -234,7 +251,8 @@ class _Connection:
             lists.add(news)
             if news.room_id in views and news.room_id not in unsent:
                 is_live = request.pos is not None
-                if result := results.room_result(self._hub.front, news, request.user_id, is_live):
+                front, view = self._hub.front, views[news.room_id]
+                if result := results.room_result(front, news, view, request.user_id, is_live):
                     rooms[news.room_id] = result
                 results.add_ephemeral(ephemeral, request.body.extensions, news)
         for room_id, held in harvest.outside.items():

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from cairn.accounts.memberships import PENDING, Membership
 from cairn.protocol import names
 from cairn.protocol.canonical import decode_json
+from cairn.protocol.errors import too_large
 from cairn.rooms.client.cards import ENCRYPTION_KEY
 from cairn.rooms.client.news import View
 from cairn.rooms.store.head import Card
@@ -15,6 +16,8 @@ from cairn.services.sync.sliding.request import Body, Config, ListFilters, view_
 
 MAX_REORDERED = 32
 """Past this many rooms, sorting afresh is as quick."""
+MAX_VIEW_BYTES, KEY_BYTES = 256 << 10, 64
+"""Of the `required_state` of all distinct combinations of lists and subscriptions in view."""
 
 
 @dataclass(slots=True)
@@ -34,6 +37,7 @@ class Selection:
     """Each list's rooms, the most recently active first."""
     views: dict[str, View] = field(default_factory=dict)
     """Replaced, never changed."""
+    view_bytes: int = 0
     cards: dict[str, Card] = field(default_factory=dict)
     memberships: int = 0
     """The reader's position when it was made."""
@@ -107,7 +111,14 @@ def _views(user_id: str, body: Body, selection: Selection) -> dict[str, View]:
     for room_id, config in body.room_subscriptions.items():
         if room_id in selection.cards:
             configs.setdefault(room_id, []).append(config)
-    return {room_id: view_for(user_id, tuple(each)) for room_id, each in configs.items()}
+    views: dict[tuple[Config, ...], View] = {}
+    selection.view_bytes = 0
+    for each in set(map(tuple, configs.values())):
+        views[each] = view = view_for(user_id, each)
+        selection.view_bytes += sum(KEY_BYTES + len(a) + len(b) for a, b in view.keys or ())
+        if selection.view_bytes > MAX_VIEW_BYTES:
+            raise too_large("The lists and subscriptions ask for too many kinds of state")
+    return {room_id: views[tuple(each)] for room_id, each in configs.items()}
 
 
 def _is_listed(reader: Reader, held: Membership) -> bool:

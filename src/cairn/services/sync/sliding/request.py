@@ -1,6 +1,5 @@
 """The body of a sliding-sync request."""
 
-from functools import lru_cache
 from typing import Annotated
 
 import msgspec
@@ -10,9 +9,12 @@ from cairn.protocol import names
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import ANY, View
+from cairn.runtime.cache import cached
+from cairn.runtime.memory import MIB, MemoryClass
 
 MAX_TIMELINE_LIMIT = 100
 LAZY, ME = "$LAZY", "$ME"
+VIEWS = MemoryClass("sliding sync views", 16 * MIB)
 
 Count = Annotated[int, Meta(ge=0, le=2**53)]
 
@@ -44,7 +46,8 @@ class Extension(msgspec.Struct, frozen=True):
 
 
 class ToDevice(Extension, frozen=True):
-    since: Annotated[str, Meta(pattern=r"^[0-9]{1,18}$")] | None = None
+    since: Annotated[str, Meta(pattern=r"^[0-9]{1,18}(_[0-9]{1,18})?$")] | None = None
+    """A position, and its era."""
     limit: Count = 100
 
 
@@ -64,7 +67,7 @@ class Body(msgspec.Struct, frozen=True):
     extensions: Extensions = Extensions()
 
 
-@lru_cache(maxsize=4096)
+@cached(VIEWS)
 def view_for(user_id: str, configs: tuple[Config, ...]) -> View:
     """The view of a room that several lists and subscriptions want."""
     keys = {

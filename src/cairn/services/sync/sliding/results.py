@@ -5,15 +5,15 @@ from msgspec import Raw
 from cairn.accounts.memberships import PENDING, Membership
 from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
-from cairn.rooms.client.news import News
+from cairn.rooms.client.news import News, View
 from cairn.rooms.client.receipts import receipt_content
 from cairn.rooms.client.summary import heroes_for
 from cairn.rooms.client.updates import Summary
-from cairn.services.history.markers import compacted_key
+from cairn.services.history.markers import compacted_key, cut_notice_for
 from cairn.services.sync.sliding.request import Extensions
 
 
-def room_result(front: Front, news: News, user_id: str, is_live: bool) -> JsonObject:
+def room_result(front: Front, news: News, view: View, user_id: str, is_live: bool) -> JsonObject:
     """Empty if the room has nothing to tell but receipts or typing."""
     if not (news.is_snapshot or news.timeline or news.state or news.summary or news.is_limited):
         return {}
@@ -30,6 +30,8 @@ def room_result(front: Front, news: News, user_id: str, is_live: bool) -> JsonOb
         result |= _summary(news.summary, user_id)
     if news.cut is not None:
         result |= compacted_key(front, news.room_id, news.cut)
+        if view.limit and (notice := cut_notice_for(front, news, view.timeline)):
+            result["timeline"] = [Raw(notice)]
     return result
 
 

@@ -1,0 +1,60 @@
+"""Telling whether a position that was given out belongs to this shard's history.
+
+A shard that comes back from a backup or a copy uses its later positions again, for other things.
+So each opening starts an *era* with a random name, and whoever keeps a position keeps its era too.
+The shard remembers where each era ended. A position from a future that was rolled back then names
+an era that the shard never had, or lies past that era's end, however far the shard has gone since.
+"""
+
+import secrets
+
+from msgspec import Struct
+
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
+
+MAX_ERAS = 512
+"""A position from an era that has been forgotten counts as rolled back, which is safe."""
+ANY_ERA = 1
+"""For a position that is vouched for in another way."""
+_RANDOM_BITS = 24
+"""Below a count of openings, so that later eras have greater names."""
+
+
+class _Row(Struct, array_like=True):
+    current: int = 0
+    """Era 0 is all that came before eras were kept."""
+    ends: dict[int, int] = {}
+
+
+ERAS = Records(175, "eras", _Row, Retention(Keep.EXPIRES, f"The last {MAX_ERAS}, in one row."))
+
+
+class Eras:
+    """Made as the shard opens, so that its row is committed with the era's first position."""
+
+    def __init__(self, shard: Shard) -> None:
+        row = ERAS.get(shard) or _Row()
+        count = (row.current >> _RANDOM_BITS) + 1
+        self.current = count << _RANDOM_BITS | secrets.randbits(_RANDOM_BITS)
+        self._shard = shard
+        self._ends = dict([*row.ends.items(), (row.current, shard.position)][-MAX_ERAS:])
+        ERAS.put(shard, value=_Row(self.current, self._ends))
+
+    def surviving(self, era: int, position: int) -> int:
+        """How much of the history up to this position is also this shard's."""
+        end = self._shard.position if era in (self.current, ANY_ERA) else self._ends.get(era, 0)
+        return min(position, end)
+
+    def has(self, era: int, position: int) -> bool:
+        return self.surviving(era, position) == position
+
+
+def era_of(shard: Shard) -> int:
+    return shard.local(Eras).current
+
+
+@operation
+def is_in_history(shard: Shard, index: int, era: int, position: int) -> bool:
+    return shard.local(Eras).has(era, position)
