@@ -14,6 +14,7 @@ from sim.machines.command import machines
 from sim.matrix.signing import Json
 from sim.options import Options, workload_options
 from sim.scenarios.command import scenario
+from sim.sends import sends
 from sim.servers.authority import Authority
 from sim.servers.processes import LaunchError
 from sim.verdict import conclude
@@ -117,6 +118,7 @@ def certificate(directory: Path, hosts: tuple[str, ...]) -> None:
 cli.add_command(compare)
 cli.add_command(machines)
 cli.add_command(scenario)
+cli.add_command(sends)
 
 
 def main() -> None:
