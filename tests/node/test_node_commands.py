@@ -123,6 +123,21 @@ async def test_a_server_keeps_its_accounts_and_identity_across_restarts(start_ca
     assert abs(server.status()["disk_bytes"] - server.disk_bytes()) < 1_000_000
 
 
+def test_parts_of_two_clusters_are_not_run_as_one(start_cairn):
+    one, other = start_cairn(shards=2), start_cairn(shards=2)
+    one.stop()
+    other.stop()
+    for part, reason in [
+        ("nodes", "holds the data of node1 of cluster"),
+        ("secrets", "is not from"),
+    ]:
+        (one.data / part).rename(one.directory / part)
+        (other.data / part).rename(one.data / part)
+        result = one.run("node", "run", check=False)
+        assert result.returncode == 1
+        assert reason in result.stderr
+
+
 def test_internal_ports_admit_only_members(start_cairn, authority):
     server = start_cairn(nodes=3)
     node = Home(server.data).read_charter().roster.nodes[0]

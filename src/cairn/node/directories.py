@@ -7,7 +7,7 @@ from pathlib import Path
 
 import psutil
 
-from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.home import Home, SetupError, write_whole
 
 MAX_SOCKET_PATH_BYTES = 100
 LOCK_PATIENCE_S = 1.0
@@ -67,6 +67,17 @@ class NodeDirectory:
         self.engines = self.path / "engines"
         self.vault = self.path / "vault"
         self.process_logs = self.path / "process-logs"
+
+    def check_belonging(self, cluster_id: str) -> None:
+        """Refuse another cluster's or another node's data. An unmarked directory becomes ours."""
+        mark, own = self.path / "belongs-to", f"{self.path.name} of cluster {cluster_id}"
+        if not mark.exists():
+            write_whole(mark, f"{own}\n".encode())
+        elif (found := mark.read_text(errors="replace").strip()) != own:
+            raise SetupError(
+                f"{self.path} holds the data of {found}, but this is {own}. Put the right "
+                "directory there, or empty this one, which the other nodes will then refill."
+            )
 
     def has_fragments(self) -> bool:
         return any(self.vault.glob("[!.]*/*"))

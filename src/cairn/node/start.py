@@ -8,6 +8,7 @@ from pathlib import Path
 
 import uvloop
 
+from cairn.cluster.deployment.certificates import check_authority
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory
@@ -24,6 +25,9 @@ def run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> No
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     directory = NodeDirectory(home, name)
     directory.run.claim()
+    cluster_id = home.read_charter().cluster_id
+    check_authority(home, cluster_id)
+    directory.check_belonging(cluster_id)
     home.stamp()
 
     async def supervise() -> None:

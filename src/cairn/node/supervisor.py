@@ -12,6 +12,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.fragments import serve_fragments
 from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.profiles import Configuration, node_profile
 from cairn.cluster.deployment.reports import NodeReport, node_report
 from cairn.cluster.deployment.roster import ROSTER_KEY, Roster
 from cairn.cluster.ownership.directory import BUDGET_KEY, FORMAT_KEY, check_format, decode, encode
@@ -25,7 +26,7 @@ from cairn.node.launcher import STOP_AT_ONCE, Loan
 from cairn.node.log_parts import log_part
 from cairn.node.ports import Lane, bind_address, is_loopback, open_lanes
 from cairn.node.process_logs import NodeLog, start_logging
-from cairn.node.settings import HttpSettings, ProcessSettings
+from cairn.node.settings import HttpSettings, ProcessSettings, TlsSettings
 from cairn.node.sizing import worker_counts
 from cairn.node.workers import Workers
 from cairn.runtime.tasks import Tasks
@@ -65,6 +66,9 @@ class Supervisor:
         self._log_part = log_part(self._access, directory, self._links, log.take_line)
         self._meter = DiskMeter(directory.path)
         self._server = Server()
+        self._server.provide(
+            Configuration(settings, settings.of(TlsSettings).certificate), node_profile
+        )
         self._stop: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         """Its result says whether to drain first."""
         self._refusal: UnknownFormat | None = None

@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from cairn.cluster.deployment.home import Home, write_whole
+from cairn.cluster.deployment.home import Home, SetupError, write_whole
 from cairn.storage.files import memory_file
 
 MEMBER_NAME = "member.cairn.invalid"
@@ -47,10 +47,20 @@ class Credentials:
 
 def create_authority(home: Home, cluster_id: str) -> None:
     key = ec.generate_private_key(ec.SECP256R1())
-    name = _name(f"Cairn cluster {cluster_id}")
+    name = _authority_name(cluster_id)
     builder = _builder(name, name, key).add_extension(x509.BasicConstraints(True, 0), critical=True)
     certificate = builder.sign(key, hashes.SHA256()).public_bytes(_PEM)
     write_whole(home.secrets / _AUTHORITY_FILE, certificate + _key_bytes(key))
+
+
+def check_authority(home: Home, cluster_id: str) -> None:
+    advice = "Copy secrets/ and cluster.json together, from another node of this cluster."
+    try:
+        found = x509.load_pem_x509_certificate((home.secrets / _AUTHORITY_FILE).read_bytes())
+    except (FileNotFoundError, ValueError) as error:
+        raise SetupError(f"{home.secrets} has no usable {_AUTHORITY_FILE}. {advice}") from error
+    if found.subject != _authority_name(cluster_id):
+        raise SetupError(f"{home.secrets} is not from the cluster of {home.charter_file}. {advice}")
 
 
 def issue(home: Home, *hosts: str) -> Credentials:
@@ -83,6 +93,10 @@ def _builder(
 ) -> x509.CertificateBuilder:
     serial = x509.random_serial_number()
     return x509.CertificateBuilder(issuer, subject, key.public_key(), serial, _FIRST_DAY, _LAST_DAY)
+
+
+def _authority_name(cluster_id: str) -> x509.Name:
+    return _name(f"Cairn cluster {cluster_id}")
 
 
 def _name(text: str) -> x509.Name:

@@ -60,17 +60,18 @@ def make_cut(room: Room, cut: int) -> Checkpoint:
     pinned = _pin(room, pins.needed(room, cut, extremities) | relied, held)
     extremity_ids = tuple(sorted(map(room.event_id, extremities)))
     with _holding(room):
-        checkpoint = Checkpoint(
+        unlinked = Checkpoint(
             room_id=room.room_id,
-            number=room.head.checkpoints + 1,
+            number=0,
             cut=cut,
             state=state,
             extremities=extremity_ids,
             state_digest=digest,
             state_events=size,
             created_ts=now_ms(),
-            previous=None if previous is None else checkpoints.hash_of(previous),
+            previous=None,
         )
+        checkpoint = checkpoints.link(room, unlinked)
         new_pins = relied_on.pinned_events(room) - listed
         new_roots = relied_on.thread_roots(room, seen_through)
         relied |= relied_on.keep(room, chain(new_pins, new_roots), cut)

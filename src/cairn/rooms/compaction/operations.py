@@ -111,9 +111,9 @@ def checkpoint_state(
 ) -> list[tuple[StateKey, str]]:
     """A page of the keys and event IDs that a checkpoint's digest covers. Empty only at the end."""
     room = require_room(shard, room_id)
-    if not 1 <= number <= room.head.checkpoints:
+    checkpoint = next((each for each in checkpoints.chain(room) if each.number == number), None)
+    if checkpoint is None:
         raise not_found("The room has no such checkpoint")
-    checkpoint = next(islice(checkpoints.chain(room), number - 1, None))
     page, items = [], room.state_items(checkpoint.state, after=after)
     with shard.in_background():
         for key, event in islice(items, min(limit, MAX_ROWS)):

@@ -36,13 +36,13 @@ def _head(room: Room) -> Iterator[str]:
 
 
 def _checkpoints(room: Room, every_digest: bool) -> Iterator[str]:
-    expected, count = None, 0
+    last, count = None, 0
     for count, checkpoint in enumerate(checkpoints.chain(room), 1):
-        if (checkpoint.number, checkpoint.previous) != (count, expected):
+        if not checkpoints.follows(checkpoint, last):
             yield f"Checkpoint {checkpoint.number} does not follow the one before"
-        expected = checkpoints.hash_of(checkpoint)
+        last = checkpoint
         claimed = checkpoint.state_digest, checkpoint.state_events
-        is_due = every_digest or checkpoint.number == room.head.checkpoints
+        is_due = every_digest or count == room.head.checkpoints
         if is_due and digest_of(room, checkpoint.state) != claimed:
             yield f"The stored state does not give the digest in checkpoint {checkpoint.number}"
     if count != room.head.checkpoints:
