@@ -19,6 +19,7 @@ shows how the parts fit.
 | [where-a-failover-goes](where-a-failover-goes.md) | Age, not SQLite, and what else delayed recovery |
 | [a-dead-nodes-clients](a-dead-nodes-clients.md) | Why a kill at peak took so long: its clients, and not its shards |
 | [starting-on-starved-cores](starting-on-starved-cores.md) | Two ways in which a first start never ended |
+| [etcd-releases](etcd-releases.md) | Running on 3.4 to 3.6, without relying on what each gets wrong |
 | [when-a-disk-may-vote](when-a-disk-may-vote.md) | Stock etcd loses a write when a disk is rolled back. What a returning node does instead |
 | [operations-on-uncommitted-state](operations-on-uncommitted-state.md) | Synchronous state machines on greenlets, with replies held until the commit |
 | [leased-pushes](leased-pushes.md) | How fronts answer without a call and are never stale, and ownership without a coordinator |
@@ -92,6 +93,7 @@ shows how the parts fit.
 | Entry | Subject |
 |---|---|
 | [moving-by-mirroring-the-log](moving-by-mirroring-the-log.md) | Copying and verifying a running cluster with no code for any table |
+| [backups-at-one-instant](backups-at-one-instant.md) | A consistent backup with no pause, and what a restored server must not repeat |
 | [cutover-holds-and-relays](cutover-holds-and-relays.md) | Open requests, the key, and an exhaustive search of the handover |
 
 ## Measuring and checking
