@@ -3,7 +3,14 @@
 import pytest
 
 from cairn.cluster.budget.classes import INBOX, ROW_COST, STRANGERS, UPLOADS
-from cairn.cluster.budget.reservations import Ledger, held, make_room, release, reserve
+from cairn.cluster.budget.reservations import (
+    Ledger,
+    held,
+    make_room,
+    release,
+    reserve,
+    scratch_space,
+)
 from cairn.protocol.errors import MatrixError
 from tests.rigs.local import LocalCluster
 
@@ -61,3 +68,17 @@ async def test_reservations_and_loans_outlive_their_worker(tmp_path):
         await local.start_worker("w0")
         assert await fill(local, 2, UPLOADS, "@b:x", 10_000_000) == 0
         assert await fill(local, 1, UPLOADS, "@a:x", 10_000_000) == taken
+
+
+async def test_large_snapshots_take_turns(tmp_path):
+    async with LocalCluster(tmp_path, shards=SHARDS, budget=BUDGET) as local:
+        first, second = await local.shard(1), await local.shard(2)
+        async with scratch_space(first, BUDGET) as has_room:
+            assert has_room
+            async with scratch_space(second, BUDGET // 50) as has_room:
+                assert not has_room
+            async with scratch_space(second, 1000) as has_room:
+                assert has_room
+        await first.local(Ledger).settle()
+        async with scratch_space(second, BUDGET) as has_room:
+            assert has_room

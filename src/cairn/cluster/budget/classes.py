@@ -82,6 +82,8 @@ STRANGERS = BudgetClass(
     "strangers", lambda s: s.of(ShareSettings).strangers, owner_share=0.25, lifetime_ms=30 * DAY_MS
 )
 """Owned by the origin."""
+SCRATCH = BudgetClass("scratch", lambda _: 0.04, is_in_vault=True)
+"""A new snapshot, until the old one is deleted."""
 
 EVERYONE = "*"
 

@@ -26,6 +26,10 @@ def capacity(host: Host, budget_class: BudgetClass) -> int:
     return int(budget_class.share(host.settings) * host.budget_bytes / cost)
 
 
+def common_part(host: Host, budget_class: BudgetClass) -> int:
+    return int(capacity(host, budget_class) * (1 - budget_class.guaranteed))
+
+
 @operation
 def set_loans(shard: Shard, index: int, borrower: int, wanted: dict[str, int]) -> dict[str, int]:
     """Replace a shard's loans with as much of what it wants as the other shards have left."""
@@ -33,7 +37,7 @@ def set_loans(shard: Shard, index: int, borrower: int, wanted: dict[str, int]) -
     for name, size in wanted.items():
         budget_class, before = CLASSES[name], LOANS.get(shard, name) or {}
         loans = {other: lent for other, lent in before.items() if other != borrower}
-        common = int(capacity(shard.host, budget_class) * (1 - budget_class.guaranteed))
+        common = common_part(shard.host, budget_class)
         # A loan that is in use stands, even if the budget has been lowered under it.
         most = max(common - sum(loans.values()), before.get(borrower, 0))
         granted[name] = min(size, most)

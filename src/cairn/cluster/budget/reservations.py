@@ -9,12 +9,12 @@ A reservation is a row, so it is committed, restored and moved with what it pays
 """
 
 import asyncio
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 
-from cairn.cluster.budget.classes import BudgetClass, shared_classes
-from cairn.cluster.budget.lending import LENDER, capacity, set_loans
+from cairn.cluster.budget.classes import SCRATCH, BudgetClass, shared_classes
+from cairn.cluster.budget.lending import LENDER, capacity, common_part, set_loans
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.outbox import Courier
 from cairn.cluster.shard.shard import Shard
@@ -121,6 +121,27 @@ def holders(shard: Shard, budget_class: BudgetClass) -> dict[str, int]:
     return dict(shard.local(Ledger).accounts[budget_class].owners)
 
 
+@asynccontextmanager
+async def scratch_space(shard: Shard, size: int) -> AsyncIterator[bool]:
+    """Whether there is room now for blobs that lie beside those they replace. For tasks.
+
+    More than the class can give is granted too, to one shard at a time. The governor keeps the
+    largest snapshot's worth of the budget free for that.
+    """
+    ledger = shard.local(Ledger)
+    account = ledger.accounts[SCRATCH]
+    size = min(size, account.own_part + common_part(shard.host, SCRATCH))
+    account.total += size
+    try:
+        if account.total > account.own_part + account.loan:
+            await ledger.settle()
+        yield account.total <= account.own_part + account.loan
+    finally:
+        account.total -= size
+        if shard.is_open:
+            ledger.review()
+
+
 def deletes(budget_class: BudgetClass) -> Callable[[Deleter], Deleter]:
     """Declare `delete(shard, owner, before_ms)`, which deletes and releases what an owner stored
     before that time. It serves the class's expiry and `cairn budget free`, and may pause."""
@@ -159,7 +180,8 @@ class Account:
         )
 
     def spare(self, size: int) -> int:
-        return min(size, int(self.capacity * SPARE_SHARE)) if self.budget_class.guaranteed else 0
+        """To borrow ahead of need. Whoever writes a blob can wait for a loan instead."""
+        return 0 if self.budget_class.is_in_vault else min(size, int(self.capacity * SPARE_SHARE))
 
     def wanted_loan(self) -> int:
         after = {o: self.owners.get(o, 0) + size for o, (size, _) in self.awaited.items()}
@@ -201,6 +223,13 @@ class Ledger:
         for account in self.accounts.values():
             account.awaited = {o: each for o, each in account.awaited.items() if each[1] > now}
         self._ask()
+
+    async def settle(self) -> None:
+        """Ask for what is wanted now, after any call that is under way."""
+        for _ in range(2):
+            self._ask()
+            if self.asking is not None:
+                await asyncio.wait([self.asking])
 
     def _read_budget(self) -> None:
         host = self._shard.host

@@ -11,13 +11,14 @@ from contextlib import contextmanager
 
 from msgspec.structs import replace
 
+from cairn.cluster.budget.reservations import scratch_space
 from cairn.cluster.commit.committer import Holding
 from cairn.cluster.commit.records import LargeRecord, encode_segment
 from cairn.cluster.commit.replica import RECORDS_PER_READ
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Manifest, Segment
 from cairn.cluster.shard.blobs import Condemned, Staging, epoch_of, folder_of, listed_blobs
-from cairn.cluster.shard.shard import now_ms
+from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.timetable import Timetable
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Log, read_key
@@ -42,6 +43,13 @@ PINNED_GROWTH, MIN_PINNED_BYTES = 3, 16 << 20
 UPKEEP_INTERVAL_S = 10.0
 
 
+class Archived:
+    """What the vault holds of a shard's tables, for operations that report on its size."""
+
+    def __init__(self, shard: Shard) -> None:
+        self.manifest = Manifest()
+
+
 class Archiver:
     def __init__(self, holding: Holding, log: Log, manifest: bytes | None) -> None:
         self.manifest = directory.decode(manifest, type=Manifest) if manifest else Manifest()
@@ -53,6 +61,7 @@ class Archiver:
         self._manifest_lock = asyncio.Lock()
         self._recent_heads = deque([holding.sequence], STANDBY_GRACE_TICKS + 1)
         self._segment_due = 0.0
+        self._shard.local(Archived).manifest = self.manifest
 
     def start(self) -> None:
         timetable, condemned = self._shard.local(Timetable), self._shard.local(Condemned)
@@ -108,13 +117,20 @@ class Archiver:
         self._holding.logged_bytes = max(0, self._holding.logged_bytes - size)
 
     async def _snapshot_if_due(self) -> None:
+        await self._delete_condemned()
+        if self._is_snapshot_due() and not await self._is_pinned():
+            most = self.manifest.snapshot_bytes + self.manifest.segment_bytes()
+            async with scratch_space(self._shard, most + self._holding.logged_bytes) as has_room:
+                if has_room:
+                    self._shard.wants_snapshot = False
+                    await self._snapshot()
+                    await self._delete_condemned()
+
+    async def _delete_condemned(self) -> None:
         condemned = self._shard.local(Condemned)
         if condemned.names:
             names, condemned.names = condemned.names, []
             await self._vault.delete(names)
-        if self._is_snapshot_due() and not await self._is_pinned():
-            self._shard.wants_snapshot = False
-            await self._snapshot()
 
     def _is_snapshot_due(self) -> bool:
         """When the segments outgrow the snapshot, or later where disk is plentiful."""
@@ -169,6 +185,7 @@ class Archiver:
             raise deposed
         self._shard.local(Condemned).names += self.manifest.blobs() - manifest.blobs()
         self.manifest, self._stored_manifest = manifest, value
+        self._shard.local(Archived).manifest = manifest
 
     @contextmanager
     def _staged(self) -> Iterator[list[str]]:
