@@ -1,24 +1,45 @@
 from types import SimpleNamespace
 
 from cairn.cluster.deployment.allowances import MIN_ETCD_NODE_BUDGET_BYTES, snapshot_entries
-from cairn.cluster.ownership.directory import Pressure
-from cairn.services.budget.policy import FREE_DOWN_TO, Gauge
+from cairn.services.budget.policy import CLOSES_ABOVE, LEAD_S, LEAST_HEADROOM, Gauge
 
 SPACE = 1_000_000
+SHARES, OUTAGE = 300_000, 50_000
+COSTS = (2, 4, 4)
 
 
-def test_nothing_is_freed_for_growth_that_holds_no_write():
-    growth = SPACE * 0.02
-    assert Gauge(SPACE, 810_000, growth).excess() == 0
-    assert 830_000 - Gauge(SPACE, 830_000, growth).excess() >= FREE_DOWN_TO * SPACE
+def gauge(lasting, reserved=0, passing=0, **more):
+    normal = lasting + reserved
+    return Gauge(SPACE, normal + passing, normal, reserved, shares=SHARES, outage=OUTAGE, **more)
 
 
-def test_writes_are_never_held_unless_space_is_being_freed():
-    for growth in range(0, SPACE // 5, SPACE // 200):
-        for data in range(0, SPACE, SPACE // 200):
-            gauge = Gauge(SPACE, data, growth)
-            after = Gauge(SPACE, data - gauge.excess(), growth)
-            assert after.pressure(is_shrinking=False) < Pressure.NO_WRITES
+def test_only_lasting_growth_costs_history():
+    room = gauge(0).room()
+    assert gauge(room, reserved=SHARES, passing=SPACE).excess() == 0
+    assert 0 < gauge(room + 1).excess() < room // 10
+
+
+def test_sends_go_on_with_every_class_full_and_a_minority_lost():
+    assert gauge(gauge(0).room(), reserved=SHARES, passing=OUTAGE).pace(COSTS, False)[1] > 0
+
+
+def test_the_floor_cannot_take_what_is_set_aside_for_an_outage_or_for_the_largest_snapshot():
+    assert gauge(870_000).pace(COSTS, False)[1] > 0
+    assert gauge(890_000).pace(COSTS, False)[1] == 0
+    assert gauge(700_000, largest_snapshot=250_000).pace(COSTS, False)[1] == 0
+
+
+def test_no_lane_lets_in_more_than_fits_before_the_next_measurement():
+    for data in range(0, SPACE, SPACE // 200):
+        pace = gauge(0, passing=data).pace(COSTS, False)
+        for rate, cost, line in zip(pace, COSTS, CLOSES_ABOVE, strict=True):
+            assert not rate or data + rate * cost * LEAD_S <= (line + LEAST_HEADROOM) * SPACE
+
+
+def test_the_cache_gives_way_without_putting_off_a_cut():
+    crowded = gauge(600_000, reserved=250_000, cached=1000)
+    assert crowded.cache_excess() == 1000
+    assert crowded.excess() == gauge(600_000).excess() > 0
 
 
 def test_at_the_least_budget_the_commits_between_snapshots_fit_one_write_ahead_file():

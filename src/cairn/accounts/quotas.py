@@ -1,9 +1,10 @@
 """How much of each kind a user may store."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError
 
 USED = Records(92, "quotas", int, Retention(Keep.FLOOR, "A few rows a user."))
@@ -18,11 +19,21 @@ class Quota:
     def used(self, shard: Shard, user_id: str) -> int:
         return USED.get(shard, user_id, self.name) or 0
 
-    def charge(self, shard: Shard, user_id: str, size: int) -> None:
-        """Count `size` more bytes or refuse them, so call it before writing. Negative refunds."""
+    def users(self, shard: Shard) -> Iterator[str]:
+        for key, _ in USED.under(shard):
+            user_id, name = parts_of(key, str, str)
+            if name == self.name:
+                yield user_id
+
+    def check(self, shard: Shard, user_id: str, size: int) -> int:
+        """What the user would have with `size` more bytes, unless that is refused."""
         used = self.used(shard, user_id) + size
         if size > 0 and used > self.limit_bytes:
             message = f"This account is at its limit of {self.limit_bytes} bytes of {self.name}"
             raise MatrixError(403, "M_FORBIDDEN", message)
+        return used
+
+    def charge(self, shard: Shard, user_id: str, size: int) -> None:
+        """Count `size` more bytes or refuse them, so call it before writing. Negative refunds."""
         if size:
-            USED.put(shard, user_id, self.name, value=max(0, used))
+            USED.put(shard, user_id, self.name, value=max(0, self.check(shard, user_id, size)))

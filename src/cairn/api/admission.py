@@ -1,67 +1,51 @@
-"""Turning writes away, with a retry, while the disk budget has no room for them."""
+"""Reserving a request's bytes against the disk budget, before its handler runs."""
 
-import asyncio
 import re
-import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from cairn.api.http import Request
-from cairn.cluster.front import Front
-from cairn.cluster.ownership.directory import Pressure
-from cairn.protocol.errors import retry_later
+from cairn.cluster.budget.pacing import Lane, Pacing
 
-POLL_S = 0.1
-HOLD_S = 20.0
-"""Compaction usually makes room within this. Clients give up at 30 s, and peers soon after."""
-RETRY_AFTER_MS = 30_000
-"""Some clients try only three times, so each wait must be long."""
-MAX_HELD = 10_000
-PACED_BELOW_BYTES = 1_000_000_000
-PACE_PER_S = 0.04
-"""The share of a small budget that may arrive in a second. Unpaced, a burst could fill all of it
-in the second or two that the governor takes to see the disks grow and to refuse."""
-BURST_S = 0.5
+T = TypeVar("T")
 
-_UPLOAD = re.compile(r"/_matrix/media/[^/]+/(upload|create)")
-_STORES_NOTHING_MUCH = re.compile(
-    r"/_(synapse|cairn)/|/_matrix/key/"
+ROWS_BYTES = 1000
+"""What even an empty write stores: an event's envelope and its indexes."""
+MOST_IN_ADVANCE = 64 << 10
+"""A length is only a claim until the request has succeeded, and then the rest is charged."""
+
+_EXCEPTIONS = re.compile(
+    r"(?P<essential>/_matrix/client/[^/]+/(rooms/[^/]+/redact/|user/[^/]+/filter))"
+    r"|/_(synapse|cairn)/|/_matrix/key/"
+    r"|/_matrix/media/[^/]+/upload"  # reserved chunk by chunk
     r"|/_matrix/federation/v1/(get_missing_events/|user/keys/|publicRooms)"
     r"|/_matrix/client/[^/]+/(login|logout|keys/(query|claim)|publicRooms|user_directory/"
-    r"|account/(password|deactivate)|delete_devices|user/[^/]+/filter|[^/]+/sync"
-    r"|rooms/[^/]+/(redact|typing)/)"
+    r"|account/(password|deactivate)|delete_devices|[^/]+/sync|rooms/[^/]+/typing/)"
 )
-_held: set[Request] = set()
+"""What is not an ordinary write. Apart from the essentials, these store nothing that grows."""
 
 
-class _Pace:
-    def __init__(self, front: Front) -> None:
-        self.paid_until = 0.0
+def lane_of(request: Request) -> Lane | None:
+    if request.method not in ("POST", "PUT"):
+        return None
+    if (exception := _EXCEPTIONS.match(request.path)) is None:
+        return Lane.WRITES
+    return Lane.ESSENTIALS if exception["essential"] else None
 
 
-def _is_write(request: Request) -> bool:
-    return request.method in ("POST", "PUT") and not _STORES_NOTHING_MUCH.match(request.path)
-
-
-def charge(request: Request) -> None:
-    """For an admitted request that succeeded, so that a stranger cannot slow others down."""
-    view, size = request.front.cluster.view, int(request.header("content-length") or 0)
-    if size and 0 < view.budget_bytes < PACED_BELOW_BYTES and _is_write(request):
-        pace, fronts = request.front.service(_Pace), max(1, len(view.fronts()))
-        cost_s = min(size * fronts / (PACE_PER_S * view.budget_bytes), HOLD_S / 2)
-        pace.paid_until = max(pace.paid_until, time.monotonic() - BURST_S) + cost_s
-
-
-async def admit(request: Request) -> None:
-    """Call this, and later `charge`, while the view shows any pressure or the budget is small."""
-    if not _is_write(request):
-        return
-    limit = Pressure.NO_UPLOADS if _UPLOAD.match(request.path) else Pressure.NO_WRITES
-    deadline, pace = time.monotonic() + HOLD_S, request.front.service(_Pace)
-    _held.add(request)
+async def admitted(request: Request, lane: Lane, handle: Callable[[], Awaitable[T]]) -> T:
+    """Holds the request while there is no room, and in the end refuses it with a retry."""
+    bucket, length = request.front.service(Pacing).lanes[lane], request.header("content-length")
+    size = ROWS_BYTES + (int(length) if length and length.isdigit() else MOST_IN_ADVANCE)
+    advance = min(size, MOST_IN_ADVANCE)
+    if not bucket.try_take(advance):
+        # A token, or the start of a server's signature, which names it.
+        sender = (request.header("authorization") or "").partition(",")[0]
+        await bucket.take(sender[:300], advance)
     try:
-        await asyncio.sleep(min(pace.paid_until - time.monotonic(), HOLD_S))
-        while request.front.cluster.view.pressure >= limit:
-            if time.monotonic() > deadline or len(_held) > MAX_HELD:
-                raise retry_later("The server's disk budget is full", RETRY_AFTER_MS)
-            await asyncio.sleep(POLL_S)
-    finally:
-        _held.remove(request)
+        reply = await handle()
+    except BaseException:
+        bucket.give_back(advance)
+        raise
+    bucket.give_back(advance - size)
+    return reply

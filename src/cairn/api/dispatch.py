@@ -2,10 +2,11 @@
 
 import logging
 import math
+from functools import partial
 
 import msgspec
 
-from cairn.api.admission import PACED_BELOW_BYTES, admit, charge
+from cairn.api.admission import admitted, lane_of
 from cairn.api.http import Reply, Request, Response
 from cairn.api.router import Router
 from cairn.monitoring.activity import COUNTS
@@ -36,12 +37,11 @@ async def dispatch(router: Router, request: Request) -> Answer:
     try:
         route, arguments = router.find(request.method, request.path)
         kind = route.kind
-        view = request.front.cluster.view
-        if is_tight := view.pressure or 0 < view.budget_bytes < PACED_BELOW_BYTES:
-            await admit(request)
-        answer = _answer(await route.endpoint(request, **arguments))
-        if is_tight:
-            charge(request)
+        if (lane := lane_of(request)) is None:
+            answer = _answer(await route.endpoint(request, **arguments))
+        else:
+            handle = partial(route.endpoint, request, **arguments)
+            answer = _answer(await admitted(request, lane, handle))
     except MatrixError as error:
         answer = refusal(error)
     except Unavailable as error:

@@ -2,12 +2,11 @@
 
 from datetime import UTC, datetime
 
-from cairn.cluster.quantities import parse_seconds
+from cairn.cluster.quantities import parse_age
 
 
 def duration_ms(text: str) -> int:
-    """These say what to delete, so a bare 30 is not taken for seconds."""
-    return int(parse_seconds(text, needs_unit=True) * 1000)
+    return int(parse_age(text) * 1000)
 
 
 def format_time(time_ms: int) -> str:

@@ -21,11 +21,16 @@ def parse_size(text: str) -> int:
     raise ValueError(f"Expected a size such as 600GB or 1.5 GiB, got {text!r}")
 
 
-def parse_seconds(text: str, *, needs_unit: bool = False) -> float:
-    if re.fullmatch(_NUMBER + r"M\s*", text):
-        raise ValueError(f"{text!r} could be minutes or months: write min, or a number of days")
-    if needs_unit and re.fullmatch(_NUMBER, text) and float(text):
+def parse_age(text: str) -> float:
+    """A duration that decides what is deleted, so nothing about it may be left to a guess."""
+    if re.fullmatch(_NUMBER, text) and float(text):
         raise ValueError(f"{text!r} needs a unit, such as {text.strip()}d or {text.strip()}h")
+    return parse_seconds(text, ambiguous_units="mM")
+
+
+def parse_seconds(text: str, ambiguous_units: str = "M") -> float:
+    if re.fullmatch(rf"{_NUMBER}[{ambiguous_units}]\s*", text):
+        raise ValueError(f"{text!r} could be minutes or months: write min, or a number of days")
     try:
         return float(humanfriendly.parse_timespan(text))
     except humanfriendly.InvalidTimespan:

@@ -5,7 +5,7 @@ from typing import Any, ClassVar, TypeVar, cast
 
 import msgspec
 
-from cairn.cluster.quantities import parse_seconds, parse_size
+from cairn.cluster.quantities import parse_age, parse_seconds, parse_size
 
 
 class Size(int):
@@ -14,6 +14,10 @@ class Size(int):
 
 class Seconds(float):
     """A duration, written as `24h` or `90 days`."""
+
+
+class Age(Seconds):
+    """A duration after which something is deleted. Neither `30` nor `6m` is accepted."""
 
 
 class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -43,6 +47,8 @@ class Settings:
 def _parse_quantity(kind: type, value: object) -> Size | Seconds:
     if kind is Size:
         return Size(parse_size(str(value)))
+    if kind is Age:
+        return Age(parse_age(str(value)))
     if kind is Seconds:
         return Seconds(parse_seconds(str(value)))
     raise NotImplementedError(kind)

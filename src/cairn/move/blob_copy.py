@@ -4,14 +4,17 @@ import asyncio
 import time
 from collections.abc import Callable, Iterable
 
+from cairn.cluster.budget.pacing import Bucket
 from cairn.cluster.shard.blobs import folder_of
 from cairn.move.channel import Peer
 from cairn.move.source import PIECE_BYTES, read_piece
+from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import Vault
 
 COPIES_PER_LANE = 4
 THROTTLE_POLL_S = 0.05
+FULL = "its disk budget is full. Raise that with cairn budget set SIZE --dir NEW"
 
 
 class Pipe:
@@ -23,6 +26,7 @@ class Pipe:
         vault: Vault,
         bytes_per_s: Callable[[], float],
         is_hurried: Callable[[], bool],
+        budget: Bucket,
     ) -> None:
         self.is_hurried = is_hurried
         """Whether a cutover is near, which lifts the limit."""
@@ -34,15 +38,27 @@ class Pipe:
         self.bulk_lane = asyncio.Semaphore(COPIES_PER_LANE)
         self._bytes_per_s = bytes_per_s
         self._paid_until = 0.0
+        self._budget = budget
+
+    async def reserve(self, size: int) -> None:
+        """Wait until the new cluster's budget has room for more of the copy."""
+        if self._budget.is_closed():
+            raise Unavailable(FULL)
+        try:
+            await self._budget.take("", size)
+        except MatrixError:
+            raise Unavailable(FULL) from None
 
     async def carry(self, name: str) -> int:
         pieces: list[bytes] = []
+        await self.reserve(0)
         address = await self.peer.reach(name)
         while not pieces or len(pieces[-1]) == PIECE_BYTES:
             offset = len(pieces) * PIECE_BYTES
             pieces.append(await self.peer.dialer.call(address, read_piece, name, offset))
             await self._pay(len(pieces[-1]))
         data = b"".join(pieces)
+        await self.reserve(len(data))
         await self.vault.put(name, data)
         if await self.vault.read(name) != data:
             raise RuntimeError(f"Blob {name} reads back differently")

@@ -6,6 +6,7 @@ from collections import deque
 
 import msgspec
 
+from cairn.cluster.budget.pacing import Bucket, Lane
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.worker import Worker
 from cairn.move import inspection
@@ -65,8 +66,9 @@ class Follower:
         self._bytes_per_s = terms.bytes_per_s
         if self._pipe is None:
             peer = Peer(terms.addresses, derive(self._access.home, b"channel"))
+            budget = Bucket(self._worker.cluster, self._tasks, Lane.WRITES, lambda v: v.workers)
             self._pipe = Pipe(
-                peer, self._worker.vault, self._allowed_rate, lambda: self._watch.is_hurried
+                peer, self._worker.vault, self._allowed_rate, lambda: self._watch.is_hurried, budget
             )
         self._pipe.peer.addresses = terms.addresses
         self._samples.append((time.monotonic(), self._pipe.carried_bytes))

@@ -14,6 +14,7 @@ from cairn.cluster.worker import Worker
 from cairn.move.pairing import Size
 from cairn.net.rpc.peers import remote
 from cairn.runtime.errors import Unavailable
+from cairn.services.budget.holdings import held_by_class
 from cairn.storage.engine import prefix_end
 
 DIGESTING_S = 0.25
@@ -89,4 +90,5 @@ async def take_inventory(inspector: Inspector, index: int) -> Inventory:
 async def measure_shard(inspector: Inspector, index: int) -> Size:
     holding, archiver = inspector.owned(index)
     manifest, catalogue = archiver.manifest, await read_catalogue(holding.replica)
-    return Size(manifest.snapshot_bytes + manifest.segment_bytes(), sum(catalogue.values()))
+    archived = manifest.snapshot_bytes + manifest.segment_bytes()
+    return Size(archived, sum(catalogue.values()), held_by_class(holding.shard))

@@ -161,6 +161,7 @@ class Mirror:
             after = self._copy.head.sequence
             excerpt = await self._pipe.peer.call(source.read_log, self._index, after)
             self._offered, goal = excerpt.manifest, goal or excerpt.head.sequence
+            await self._pipe.reserve(sum(map(len, excerpt.records)))
             if self._is_behind_log() or self._log.is_crowded():
                 return False
             await self._copy.append(after, excerpt)

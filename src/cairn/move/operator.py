@@ -85,6 +85,8 @@ class Operator:
 
     async def cut_over(self, is_rehearsal: bool) -> None:
         """Return once the attempt has succeeded. After a real one, the new cluster is serving."""
+        if shortage := await self._shortage_before_cutover():
+            raise Refused(f"{shortage}\nThe old cluster is still serving.")
         asked = await self._request(lambda now: cutover.begin(now, is_rehearsal))
         while True:
             now = await self._departure()
@@ -131,7 +133,26 @@ class Operator:
         if not departure.is_sealed:
             with contextlib.suppress(Unavailable):
                 size = await self._measure()
+                if shortage := await self._shortage(size):
+                    problems.append(shortage)
         return _status(departure, progress, size, self._access.charter.shard_count, problems)
+
+    async def _shortage_before_cutover(self) -> str | None:
+        departure = await self._departure()
+        if departure is None or departure.phase is not Phase.COPYING:
+            return None
+        try:
+            return await _persist(self._measured_shortage, PAIRING_PATIENCE_S)
+        except Unavailable:
+            return None  # The attempt itself will say which cluster does not answer.
+
+    async def _measured_shortage(self) -> str | None:
+        await pairing.adopt_terms(self._access)
+        return await self._shortage(await self._measure())
+
+    async def _shortage(self, size: Size) -> str | None:
+        peer = self._peer(await pairing.stored_invitation(self._log))
+        return await peer.call(target.space_shortage, size)
 
     async def _departure(self) -> Departure | None:
         return (await _persist(lambda: read_standing(self._log))).departure

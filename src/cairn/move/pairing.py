@@ -52,6 +52,8 @@ class Size(msgspec.Struct, frozen=True):
     archived_bytes: int
     """Snapshots and segments, from which an engine is built."""
     blob_bytes: int
+    reserved: dict[str, int] = {}
+    """The part that is held in each class of the budget."""
 
 
 class Terms(msgspec.Struct, frozen=True):

@@ -1,6 +1,7 @@
 """What the old cluster lets the new one read. It knows shards, records and blobs, and no table."""
 
 import asyncio
+from collections import Counter
 from dataclasses import dataclass
 
 import msgspec
@@ -101,7 +102,8 @@ async def measure(cluster: Cluster) -> Size:
             for index in range(cluster.shard_count)
         ]
     )
-    return Size(sum(s.archived_bytes for s in sizes), sum(s.blob_bytes for s in sizes))
+    reserved = dict(sum((Counter(s.reserved) for s in sizes), Counter[str]()))
+    return Size(sum(s.archived_bytes for s in sizes), sum(s.blob_bytes for s in sizes), reserved)
 
 
 OFFERED = (read_log, read_piece, pin, read_digests, read_inventory)

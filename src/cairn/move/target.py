@@ -9,9 +9,10 @@ from msgspec import Raw
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import ROTATIONS_KEY, VIEW_SPAN, parse_view
 from cairn.cluster.shard.shard import now_ms
-from cairn.move import custody, cutover, pairing
+from cairn.move import custody, cutover, pairing, space
 from cairn.move.cutover import Handover, Heads, Prepare, Prove, Refused, Reply, Request, Swap
 from cairn.move.follower import prove_shard, report_progress
 from cairn.move.mirror import Progress
@@ -43,14 +44,14 @@ class CopyProgress(msgspec.Struct, frozen=True):
 class Target:
     def __init__(self, access: Access) -> None:
         self.access = access
-        self.cluster: Cluster | None = None
+        self.front: Front | None = None
         """None until the cluster is paired and has shards."""
         self.activated_ms: int | None = None
 
     def workers(self) -> Cluster:
-        if self.cluster is None:
+        if self.front is None:
             raise Unavailable("The new cluster is starting its workers")
-        return self.cluster
+        return self.front.cluster
 
 
 @contextmanager
@@ -65,6 +66,11 @@ def _explaining() -> Iterator[None]:
 async def offer(target: Target, terms: pairing.Terms, size: pairing.Size) -> None:
     with _explaining():
         await pairing.accept(target.access, terms, size)
+
+
+@remote
+async def space_shortage(target: Target, size: pairing.Size) -> str | None:
+    return await space.shortage(target.front, size) if target.front else None
 
 
 @remote
@@ -145,4 +151,4 @@ async def relay(target: Target, index: int, name: str, body: Raw) -> Raw:
     return await target.workers().send(index, name, body)
 
 
-OFFERED = (offer, copy_progress, ask, relay)
+OFFERED = (offer, space_shortage, copy_progress, ask, relay)

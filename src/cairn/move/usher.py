@@ -18,6 +18,7 @@ from cairn.move.state import HURRIED_POLL_S, Watch
 from cairn.move.waking import wake_peers
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
+from cairn.services.budget.governor import Throttle
 from cairn.storage.log import read_key
 
 logger = logging.getLogger(__name__)
@@ -67,7 +68,7 @@ class Usher:
     def attend(self, front: Front) -> None:
         """Start the front's services if, and when, this cluster is the one that signs."""
         self._front = front
-        self._target.cluster = front.cluster
+        self._target.front = front
         self._watch = Watch(lambda: self._access.log, lambda: front.cluster.view, self._adapt)
         if self.stage is not Stage.RETIRED:
             self.tasks.repeat(self._watch.step, HURRIED_POLL_S)
@@ -93,6 +94,7 @@ class Usher:
             if terms := await pairing.stored_terms(access.log):
                 secret = pairing.derive(access.home, b"channel")
                 self.peer = self.peer or Peer(terms.addresses, secret)
+            self._front.service(Throttle)
             self._enter(Stage.STANDING_BY)
         elif standing.departure and standing.departure.handover:
             invitation = await pairing.stored_invitation(access.log)

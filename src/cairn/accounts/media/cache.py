@@ -2,16 +2,16 @@
 
 import msgspec
 
-from cairn.accounts.media.files import CACHED, media_usage, remove_file
+from cairn.accounts.media.files import CACHED, MEDIA_CACHE, media_usage, remove_file
 from cairn.accounts.media.settings import MediaSettings
+from cairn.cluster.budget.lending import capacity
+from cairn.cluster.budget.reservations import deletes, held
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import parts_of
 
 GRACE_MS = 60_000
 """A file this new is probably still being sent to whoever asked for it."""
-DISK_PER_BYTE = 2
-"""Erasure coding at most doubles a file."""
 
 
 class Freed(msgspec.Struct, array_like=True):
@@ -40,5 +40,11 @@ def trim_media_cache(shard: Shard) -> None:
     settings, host = shard.settings.of(MediaSettings), shard.host
     stale_ms = now_ms() - int(settings.cache_age * 1000)
     cached -= evict_media(shard, shard.index, cached, stale_ms).size
-    room = int(host.budget_bytes * settings.cache_share) // (host.shard_count * DISK_PER_BYTE)
+    # Down to the shard's own part, so that what can be borrowed is there for the next large file.
+    room = int(capacity(host, MEDIA_CACHE) * MEDIA_CACHE.guaranteed) // host.shard_count
     evict_media(shard, shard.index, cached - room, now_ms() - GRACE_MS)
+
+
+@deletes(MEDIA_CACHE)
+def _empty_cache(shard: Shard, owner: str, before_ms: int) -> None:
+    evict_media(shard, shard.index, held(shard, MEDIA_CACHE, owner), before_ms)

@@ -9,8 +9,11 @@ import msgspec
 
 from cairn.accounts.media.settings import MediaSettings
 from cairn.accounts.quotas import Quota
+from cairn.cluster.budget import classes as budget
+from cairn.cluster.budget.classes import BudgetClass
+from cairn.cluster.budget.reservations import charge, held
 from cairn.cluster.shard.blobs import condemn_blob
-from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 
@@ -19,6 +22,11 @@ ORIGINAL = ""
 USE_RESOLUTION_MS = 3_600_000
 LEAST_CHARGE_BYTES = 4096
 """No file takes less disk than a block."""
+
+MEDIA_CACHE = BudgetClass(
+    "media cache", lambda settings: settings.of(MediaSettings).cache_share, is_in_vault=True
+)
+"""Owned by `EVERYONE`. It is not set aside: it is evicted when others need the space."""
 
 Chunk = tuple[str, int]
 """A blob's name and size."""
@@ -32,6 +40,8 @@ class File(msgspec.Struct, array_like=True):
     chunks: list[Chunk] = []
     used_ms: int = 0
     """When an upload was made, or a cached file last read."""
+    promised: int = 0
+    """Bytes that are reserved for the rest of an unfinished file."""
 
     @property
     def size(self) -> int:
@@ -52,18 +62,34 @@ class Usage(msgspec.Struct, array_like=True):
 
 
 FILES = Records(
-    120, "media", File, Retention(Keep.FLOOR, "Uploads until deleted, the rest while cached.")
+    120,
+    "media",
+    File,
+    Retention(
+        Keep.FLOOR,
+        "Uploads until deleted or media.max_age, the rest while cached.",
+        (budget.UPLOADS, MEDIA_CACHE),
+    ),
 )
 UPLOADS = Records(121, "media by uploader", bool, Retention(Keep.FLOOR, "A row an upload."))
 CACHED = Records(
     122,
     "media cache",
     bool,
-    Retention(Keep.EXPIRES, "Least recently used first, by media.cache_age and media.cache_share."),
+    Retention(
+        Keep.EXPIRES,
+        "Least recently used first, by media.cache_age and media.cache_share.",
+        (MEDIA_CACHE,),
+    ),
 )
 USAGE = Records(123, "media usage", Usage, Retention(Keep.FLOOR, "One row."))
 QUARANTINED = Records(124, "quarantined media", bool, Retention(Keep.FLOOR, "Until lifted."))
-RESERVED = Records(125, "reserved media IDs", tuple[str, int], Retention(Keep.EXPIRES, "One day."))
+RESERVED = Records(
+    125,
+    "reserved media IDs",
+    tuple[str, int],
+    Retention(Keep.EXPIRES, "One day.", (budget.WORKING,)),
+)
 """By medium: who may upload it, and until when."""
 
 
@@ -114,15 +140,37 @@ def remove_medium(shard: Shard, medium: str) -> None:
         remove_file(shard, medium, *parts_of(variant, str))
 
 
+def class_and_owner(uploader: str) -> tuple[BudgetClass, str]:
+    return (budget.UPLOADS, uploader) if uploader else (MEDIA_CACHE, budget.EVERYONE)
+
+
+def media_quota(shard: Shard) -> Quota:
+    return Quota("media", shard.settings.of(MediaSettings).quota)
+
+
 def account_for(shard: Shard, uploader: str, size: int) -> None:
     """Count more bytes, or fewer. Refuses an upload past its user's quota."""
     usage = media_usage(shard, shard.index)
     if uploader:
-        Quota("media", shard.settings.of(MediaSettings).quota).charge(shard, uploader, size)
+        media_quota(shard).charge(shard, uploader, size)
         usage.uploaded += size
     else:
         usage.cached += size
     USAGE.put(shard, value=usage)
+    charge(shard, *class_and_owner(uploader), size)
+
+
+@job(86_400.0)
+def count_older_media(shard: Shard) -> None:
+    """Files stored before format 4 have no reservation, only the counts that quotas kept."""
+    usage = media_usage(shard, shard.index)
+    charge(shard, MEDIA_CACHE, budget.EVERYONE, usage.cached - held(shard, MEDIA_CACHE))
+    if usage.uploaded != held(shard, budget.UPLOADS):
+        quota = media_quota(shard)
+        for user_id in quota.users(shard):
+            uncounted = quota.used(shard, user_id) - held(shard, budget.UPLOADS, user_id)
+            charge(shard, budget.UPLOADS, user_id, uncounted)
+            shard.pause()
 
 
 def charge_for(chunk_size: int) -> int:
@@ -131,7 +179,7 @@ def charge_for(chunk_size: int) -> int:
 
 def release(shard: Shard, file: File) -> int:
     freed = sum(charge_for(size) for _, size in file.chunks)
-    account_for(shard, file.uploader, -freed)
+    account_for(shard, file.uploader, -freed - file.promised)
     for blob, _ in file.chunks:
         condemn_blob(shard, blob)
     return freed

@@ -2,7 +2,7 @@
 
 from typing import ClassVar
 
-from cairn.cluster.settings import Seconds, Section, Size
+from cairn.cluster.settings import Age, Section, Size
 
 
 class MediaSettings(Section, frozen=True):
@@ -12,11 +12,13 @@ class MediaSettings(Section, frozen=True):
     """The largest file that may be uploaded or fetched from another server."""
     quota: Size = Size(2 << 30)
     """How much one user may have uploaded in all."""
+    max_age: Age = Age(0)
+    """Uploads older than this are deleted for good. Zero keeps them, as people expect that."""
     max_pixels: int = 32_000_000
     """Larger images get no thumbnails."""
     cache_share: float = 0.1
     """The most of the disk budget that thumbnails and other servers' files may take."""
-    cache_age: Seconds = Seconds(90 * 86_400)
+    cache_age: Age = Age(90 * 86_400)
     """How long such a file is kept after its last use."""
     unauthenticated: bool = False
     """Also serve files to anyone, at the paths that clients used before Matrix 1.11."""

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from cairn.accounts.media.cache import GRACE_MS, evict_media
 from cairn.accounts.media.files import (
     FILES,
     ORIGINAL,
@@ -10,18 +11,23 @@ from cairn.accounts.media.files import (
     File,
     account_for,
     charge_for,
+    class_and_owner,
     list_file,
+    media_quota,
     release,
 )
+from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.budget.reservations import has_room, make_room, most_for_one
 from cairn.cluster.shard.blobs import publish_blob, store_blob
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
-from cairn.protocol.errors import MatrixError, forbidden, not_found, retry_later
+from cairn.protocol.errors import MatrixError, forbidden, not_found, retry_later, too_large
 
 DRAFT_LIFETIME_MS = 600_000
 RESERVATION_LIFETIME_MS = 86_400_000
 MAX_RESERVATIONS = 10
+FULL_RETRY_MS = 60_000
 
 
 class Draft(msgspec.Struct, array_like=True):
@@ -31,12 +37,19 @@ class Draft(msgspec.Struct, array_like=True):
     variant: str
     file: File
     """With no chunks."""
+    size: int = 0
+    """If it is known, it is all reserved at once, so that of many large files some finish."""
 
 
 DRAFTS = Records(
-    126, "unfinished media", File, Retention(Keep.EXPIRES, "Ten minutes after the last chunk.")
+    126,
+    "unfinished media",
+    File,
+    Retention(Keep.EXPIRES, "Ten minutes after the last chunk.", (WORKING,)),
 )
-RESERVATIONS = Records(127, "reservations by user", int, Retention(Keep.EXPIRES, "One day."))
+RESERVATIONS = Records(
+    127, "reservations by user", int, Retention(Keep.EXPIRES, "One day.", (WORKING,))
+)
 
 
 @command
@@ -44,16 +57,28 @@ def write_chunk(
     shard: Shard, index: int, draft: Draft, number: int, data: bytes, is_last: bool
 ) -> File | None:
     """Add the next chunk. After the last, return the file that is stored under the name."""
-    blob = store_blob(shard, data) if data else None
-    file = DRAFTS.get(shard, draft.draft_id) or draft.file
-    if len(file.chunks) != number:
-        raise MatrixError(408, "M_UNKNOWN", "The upload took too long")
-    if blob is not None:
-        account_for(shard, file.uploader, charge_for(len(data)))
+    size = charge_for(len(data)) if data else 0
+    file = _draft_at(shard, draft, number)
+    if (lacking := max(size, 0 if number else draft.size) - file.promised) > 0:
+        _make_room(shard, file.uploader, lacking)
+        file = _draft_at(shard, draft, number)
+        account_for(shard, file.uploader, lacking)
+        file.promised += lacking
+        file.used_ms = now_ms()
+        DRAFTS.put(shard, draft.draft_id, value=file)
+        shard.pause()
+    if data:
+        blob = store_blob(shard, data)
+        file = _draft_at(shard, draft, number)
+        if file.promised < size:
+            raise _too_slow()
         publish_blob(shard, blob, len(data))
         file.chunks.append((blob, len(data)))
+        file.promised -= size
     if is_last:
         DRAFTS.delete(shard, draft.draft_id)
+        account_for(shard, file.uploader, -file.promised)
+        file.promised = 0
         return _finish(shard, draft.medium, draft.variant, file)
     file.used_ms = now_ms()
     DRAFTS.put(shard, draft.draft_id, value=file)
@@ -102,6 +127,33 @@ def expire_unfinished_media(shard: Shard) -> None:
         if until_ms <= now_ms():
             _unreserve(shard, user_id, *parts_of(key, str))
         shard.pause()
+
+
+def _draft_at(shard: Shard, draft: Draft, number: int) -> File:
+    file = DRAFTS.get(shard, draft.draft_id) or msgspec.structs.replace(draft.file, chunks=[])
+    if len(file.chunks) != number:
+        raise _too_slow()
+    return file
+
+
+def _make_room(shard: Shard, uploader: str, size: int) -> None:
+    budget_class, owner = class_and_owner(uploader)
+    if uploader:
+        media_quota(shard).check(shard, uploader, size)
+    if size > (most := most_for_one(shard, budget_class)):
+        raise too_large(f"This server's disk budget has no space for a file over {most} bytes")
+    if make_room(shard, budget_class, owner, size):
+        return
+    if not uploader:
+        evict_media(shard, shard.index, size, now_ms() - GRACE_MS)
+        if has_room(shard, budget_class, owner, size):
+            return
+    what = "your uploads" if uploader else "other servers' files and thumbnails"
+    raise retry_later(f"This server has no more space for {what}", FULL_RETRY_MS)
+
+
+def _too_slow() -> MatrixError:
+    return MatrixError(408, "M_UNKNOWN", "The upload took too long")
 
 
 def _finish(shard: Shard, medium: str, variant: str, file: File) -> File:

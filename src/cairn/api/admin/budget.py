@@ -7,9 +7,8 @@ from msgspec import Meta, Struct
 
 from cairn.api.admin.auth import require_admin
 from cairn.api.http import Reply, Request, route
-from cairn.cluster.deployment.allowances import check_budget
+from cairn.cluster.budget.total import set_budget
 from cairn.cluster.deployment.home import SetupError
-from cairn.cluster.ownership.directory import BUDGET_KEY
 from cairn.cluster.shard.shard import now_ms
 from cairn.cluster.site import Site
 from cairn.protocol.errors import invalid_param
@@ -17,17 +16,24 @@ from cairn.rooms.compaction.auditing import rooms_on
 from cairn.rooms.compaction.retention import RoomRule, list_rules, set_rule
 from cairn.rooms.compaction.settings import HistorySettings
 from cairn.services.budget.by_hand import ByHand
+from cairn.services.budget.holdings import class_reports, free_owner
 from cairn.services.budget.report import budget_report
 from cairn.services.budget.verifying import check_fragments, check_room
-from cairn.storage.log import Change
 
 ADMIN = "/_cairn/admin/v1"
+MAX_OWNERS = 1000
 
 Count = Annotated[int, Meta(ge=0, le=2**62)]
 
 
 class _Budget(Struct):
     budget_bytes: Count
+
+
+class _Freeing(Struct, forbid_unknown_fields=True):
+    owner: str
+    classes: list[str] = []
+    dry_run: bool = False
 
 
 class _Compaction(Struct, forbid_unknown_fields=True):
@@ -45,14 +51,25 @@ async def get_budget(request: Request) -> Reply:
 @route("PUT", ADMIN + "/budget")
 async def put_budget(request: Request) -> Reply:
     await require_admin(request)
-    wish, access = await request.json(_Budget), request.front.service(Site).access
+    wish = await request.json(_Budget)
     try:
-        charter = access.charter
-        check_budget(wish.budget_bytes, len(charter.roster.storage()), charter.has_etcd)
+        await set_budget(request.front.service(Site).access, wish.budget_bytes)
     except SetupError as error:
         raise invalid_param(str(error)) from None
-    await access.log.commit([Change(put=[(BUDGET_KEY, b"%d" % wish.budget_bytes)])])
     return wish
+
+
+@route("GET", ADMIN + "/budget/owners")
+async def get_owners(request: Request) -> Reply:
+    await require_admin(request)
+    return await class_reports(request.front, min(request.count("limit", 10), MAX_OWNERS))
+
+
+@route("POST", ADMIN + "/budget/free")
+async def post_free(request: Request) -> Reply:
+    await require_admin(request)
+    wish = await request.json(_Freeing)
+    return await free_owner(request.front, wish.owner, wish.classes, wish.dry_run)
 
 
 @route("GET", ADMIN + "/rooms")

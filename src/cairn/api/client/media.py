@@ -96,10 +96,10 @@ async def _caller(request: Request) -> str | None:
 
 
 async def _receive(request: Request, medium: Medium, user_id: str) -> None:
-    if (length := request.header("content-length") or "").isdigit():
-        check_size(request.front, int(length))
+    size = int(length) if (length := request.header("content-length") or "").isdigit() else 0
+    check_size(request.front, size)
     file = described(request.header("content-type"), request.param("filename"), user_id)
-    await store(request.front, medium, ORIGINAL, file, request.chunks())
+    await store(request.front, medium, ORIGINAL, file, request.chunks(), size)
 
 
 def _response(request: Request, file: File, name: str = "") -> Response:

@@ -1,5 +1,6 @@
 """`cairn budget`."""
 
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -10,9 +11,13 @@ from rich.table import Table
 
 from cairn.cli import options
 from cairn.cli.batches import ADMIN, room_path
-from cairn.cli.connect import AdminClient
+from cairn.cli.confirming import confirm_loss, yes_option
+from cairn.cli.connect import AdminClient, with_access
 from cairn.cli.quantities import duration_ms, format_time
+from cairn.cluster.budget.total import set_budget
+from cairn.cluster.deployment.access import Access
 from cairn.cluster.quantities import parse_size
+from cairn.move.state import read_standing
 
 
 @click.group("budget")
@@ -35,9 +40,14 @@ def show(directory: Path, as_json: bool) -> None:
 @command.command("set")
 @click.argument("size", type=parse_size)
 @options.directory_option
-def set_budget(size: int, directory: Path) -> None:
-    """Set the budget. If use is above SIZE, the oldest messages are dropped for good."""
-    AdminClient(directory).call("PUT", f"{ADMIN}/budget", {"budget_bytes": size})
+@yes_option
+def set_size(size: int, directory: Path, yes: bool) -> None:
+    """Set the budget. If it is too small for all messages, the oldest are dropped for good."""
+    client = AdminClient(directory)
+    # A standby passes HTTP requests on to the cluster that is moving into it.
+    if not (client.charter.is_standby and with_access(directory, partial(_set_on_standby, size))):
+        confirm_loss(yes, lambda: _loss_at(size, client.call("GET", f"{ADMIN}/budget")))
+        client.call("PUT", f"{ADMIN}/budget", {"budget_bytes": size})
     click.echo(f"The budget is {format_size(size)}.")
 
 
@@ -46,11 +56,89 @@ def set_budget(size: int, directory: Path) -> None:
 @click.option("--keep", type=duration_ms, metavar="AGE", help="Drop messages older than AGE.")
 @click.option("--exempt", is_flag=True, help="Never compact this room to save space.")
 @options.directory_option
-def room(room_id: str, keep: int | None, exempt: bool, directory: Path) -> None:
+@yes_option
+def room(room_id: str, keep: int | None, exempt: bool, directory: Path, yes: bool) -> None:
     """Set one room's rule. With no option, the room follows the budget like any other."""
-    rule = {"is_exempt": exempt, "max_age_ms": keep}
-    AdminClient(directory).call("PUT", room_path(room_id, "retention"), rule)
+    client, rule = AdminClient(directory), {"is_exempt": exempt, "max_age_ms": keep}
+
+    def describe() -> str:
+        wish = {"older_than_ms": keep, "dry_run": True}
+        events = client.call("POST", room_path(room_id, "compact"), wish)["events"]
+        return f"If {room_id} {_describe(rule)}, {events} events go now, and others as they age."
+
+    confirm_loss(yes or keep is None, describe)
+    client.call("PUT", room_path(room_id, "retention"), rule)
     click.echo(f"{room_id} {_describe(rule)}.")
+
+
+@command.command()
+@click.option("--limit", type=click.IntRange(1, 1000), default=10, help="Owners for each class.")
+@options.directory_option
+@options.json_option
+def owners(limit: int, directory: Path, as_json: bool) -> None:
+    """List the members and servers that hold most: uploads, queues, and what strangers sent."""
+    classes = AdminClient(directory).call("GET", f"{ADMIN}/budget/owners?limit={limit}")
+    if as_json:
+        options.print_json(classes)
+        return
+    for name, each in classes.items():
+        held, most = format_size(each["held_bytes"]), format_size(each["capacity_bytes"])
+        click.echo(f"{name}: {held} of {most}")
+        for owner, size in each["owners"].items():
+            click.echo(f"  {format_size(size):>10}  {owner}")
+
+
+@command.command()
+@click.argument("owner")
+@click.option("--class", "classes", multiple=True, metavar="NAME", help="Default: all but uploads.")
+@click.option("--dry-run", is_flag=True, help="Say what would go, and change nothing.")
+@options.directory_option
+@options.json_option
+@yes_option
+def free(
+    owner: str, classes: tuple[str, ...], dry_run: bool, directory: Path, as_json: bool, yes: bool
+) -> None:
+    """Delete what OWNER, a member or a server, holds. See cairn budget owners."""
+    client = AdminClient(directory)
+
+    def ask(dry_run: bool) -> dict[str, int]:
+        wish = {"owner": owner, "classes": classes, "dry_run": dry_run}
+        freed = client.persist("POST", f"{ADMIN}/budget/free", wish)
+        return {name: size for name, size in freed.items() if size}
+
+    def listed(freed: dict[str, int]) -> str:
+        sizes = [f"{format_size(size)} of {name}" for name, size in freed.items()]
+        return f"{', '.join(sizes) or 'nothing'} held by {owner}"
+
+    confirm_loss(yes or dry_run, lambda: f"This deletes {listed(ask(dry_run=True))}.")
+    freed = ask(dry_run)
+    if as_json:
+        options.print_json({"dry_run": dry_run, "freed": freed})
+    else:
+        click.echo(f"{'Would free' if dry_run else 'Freed'} {listed(freed)}.")
+
+
+async def _set_on_standby(size: int, access: Access) -> bool:
+    """False if the cluster has taken the server over, and so is a standby no more."""
+    standing = await read_standing(access.log)
+    if standing.arrival is not None and not standing.is_arriving:
+        return False
+    await set_budget(access, size)
+    return True
+
+
+def _loss_at(size: int, report: dict[str, Any]) -> str | None:
+    """An estimate: the room for messages shrinks in proportion to the space for data."""
+    messages, room = report["layers"]["messages"], report["room_bytes"]
+    space = report["space_bytes"]
+    smaller = room * max(0, space + size - report["budget_bytes"]) // max(1, space)
+    lasting = room - (report["usable_bytes"] - report["disk_bytes"])
+    if size >= report["budget_bytes"] or (lost := min(messages, lasting - smaller)) <= 0:
+        return None
+    return (
+        f"A budget of {format_size(size)} drops the oldest messages: about {format_size(lost)} "
+        f"of the {format_size(messages)} that are stored."
+    )
 
 
 def _describe(rule: dict[str, Any]) -> str:
@@ -67,12 +155,19 @@ def _show(report: dict[str, Any]) -> None:
     console.print(f"{used} of {budget} is in use. Compaction starts at {usable}.\n", style="bold")
     table = Table("Layer", "Disk", box=None, pad_edge=False)
     for name, size in sorted(report["layers"].items(), key=lambda layer: -layer[1]):
-        table.add_row(name, format_size(size))
+        if size:
+            table.add_row(name, format_size(size))
     console.print(table)
     console.print(f"\nThe floor, which compaction cannot free, is {floor}.")
     if (days := report["days_until_full"]) is not None:
         growth = format_size(report["floor_growth_per_day"])
         console.print(f"It grows by {growth} a day, and would fill the budget in {days} days.")
+    uploads = report["classes"]["uploads"]
+    held, most = format_size(uploads["held_bytes"]), format_size(uploads["capacity_bytes"])
+    console.print(f"Uploads hold {held} of their {most}, before parity.")
+    if (days := report["days_until_uploads_full"]) is not None:
+        growth = format_size(report["upload_growth_per_day"])
+        console.print(f"They take {growth} more disk a day, and would fill that in {days} days.")
     if since_ms := report["history_since_ms"]:
         console.print(f"Every room has its messages since {format_time(since_ms)}.")
     for room_id, rule in report["room_rules"].items():

@@ -1,12 +1,14 @@
 """`cairn compact`."""
 
 from pathlib import Path
+from typing import Any
 
 import click
-from humanfriendly import format_size
+from humanfriendly import format_size, format_timespan
 
 from cairn.cli import options
 from cairn.cli.batches import ADMIN, post_all, room_path
+from cairn.cli.confirming import confirm_loss, yes_option
 from cairn.cli.connect import AdminClient
 from cairn.cli.quantities import duration_ms
 
@@ -18,6 +20,7 @@ from cairn.cli.quantities import duration_ms
 @click.option("--dry-run", is_flag=True, help="Say what would go, and change nothing.")
 @options.directory_option
 @options.json_option
+@yes_option
 def command(
     room: str | None,
     keep_newest: int | None,
@@ -25,23 +28,38 @@ def command(
     dry_run: bool,
     directory: Path,
     as_json: bool,
+    yes: bool,
 ) -> None:
     """Drop old messages for good: by default, those older than history.min_age."""
     if keep_newest is not None and older_than is not None:
         raise click.UsageError("Give --keep-newest or --older-than, not both.")
     client = AdminClient(directory)
     rooms = [room] if room else _rooms_not_exempt(client)
-    wish = {"keep_newest": keep_newest, "older_than_ms": older_than, "dry_run": dry_run}
-    results = post_all(client, "Compacting", [room_path(r, "compact") for r in rooms], wish)
+
+    def compact(label: str, dry_run: bool) -> list[dict[str, Any]]:
+        wish = {"keep_newest": keep_newest, "older_than_ms": older_than, "dry_run": dry_run}
+        results = post_all(client, label, [room_path(r, "compact") for r in rooms], wish)
+        return [result for result in results if result["events"]]
+
+    def describe() -> str | None:
+        age = f", older than {format_timespan(older_than / 1000)}" if older_than else ""
+        cut = compact("Counting", dry_run=True)
+        return f"This drops {_summary(cut)}{age}." if cut else None
+
+    confirm_loss(yes or dry_run, describe)
+    cut = compact("Compacting", dry_run)
     if not dry_run:
         post_all(client, "Freeing space", [f"{ADMIN}/reclaim"])
-    cut = [result for result in results if result["events"]]
-    events, size = (sum(result[key] for result in cut) for key in ("events", "message_bytes"))
     if as_json:
+        events = sum(result["events"] for result in cut)
         options.print_json({"dry_run": dry_run, "events": events, "rooms": cut})
     else:
-        verb = "Would compact" if dry_run else "Compacted"
-        click.echo(f"{verb} {events} events in {len(cut)} rooms: {format_size(size)} of JSON.")
+        click.echo(f"{'Would compact' if dry_run else 'Compacted'} {_summary(cut)}.")
+
+
+def _summary(cut: list[dict[str, Any]]) -> str:
+    events, size = (sum(result[key] for result in cut) for key in ("events", "message_bytes"))
+    return f"{events} events in {len(cut)} rooms: {format_size(size)} of JSON"
 
 
 def _rooms_not_exempt(client: AdminClient) -> list[str]:

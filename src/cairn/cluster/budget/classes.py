@@ -9,10 +9,12 @@ from dataclasses import dataclass
 from typing import Annotated, ClassVar
 
 from msgspec import Meta
+from msgspec.structs import astuple
 
 from cairn.cluster.settings import Section, Settings
 
 Fraction = Annotated[float, Meta(ge=0, le=0.6)]
+MOST_IN_SHARES = 0.85
 
 ROW_COST = 4
 """Bytes on disk for one in a table: the owner's, the standby's, and a snapshot with its parity."""
@@ -36,6 +38,13 @@ class ShareSettings(Section, frozen=True):
     """For invites to rooms that we are not in, from servers that share some other room."""
     strangers: Fraction = 0.01
     """For all that is sent by servers with no standing here: invites, messages and events."""
+
+    def __post_init__(self) -> None:
+        if (total := sum(astuple(self))) > MOST_IN_SHARES:
+            raise ValueError(
+                f"The shares add up to {total:g}, which leaves too little for messages. "
+                f"The most is {MOST_IN_SHARES}"
+            )
 
 
 @dataclass(frozen=True, eq=False, slots=True)
@@ -65,7 +74,11 @@ WORKING = BudgetClass("working")
 """Rows that last minutes or have a fixed count. They live in the budget's margin."""
 
 UPLOADS = BudgetClass(
-    "uploads", lambda s: s.of(ShareSettings).uploads, guaranteed=0.0, is_in_vault=True
+    "uploads",
+    lambda s: s.of(ShareSettings).uploads,
+    owner_share=0.5,
+    guaranteed=0.0,
+    is_in_vault=True,
 )
 """Owned by the uploader."""
 INBOX = BudgetClass("inbox", lambda s: s.of(ShareSettings).inbox, owner_share=0.75)

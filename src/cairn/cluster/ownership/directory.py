@@ -17,7 +17,7 @@ RETRY_S = 0.05
 FORMAT_KEY = b"c/format"
 PLAN_KEY = b"c/plan"
 BUDGET_KEY = b"c/budget"
-PRESSURE_KEY = b"c/pressure"
+PACE_KEY = b"c/pace"
 ROTATIONS_KEY = b"c/rotations"
 """What makes each signing key after the first."""
 SEAL_KEY = b"c/seal"
@@ -137,8 +137,13 @@ class View(msgspec.Struct, frozen=True):
     seal: bytes | None = None
     departure: bytes | None = None
     arrival: bytes | None = None
-    pressure: Pressure = Pressure.NONE
+    pace: tuple[int, ...] | None = None
+    """The bytes a second that the budget has room for, by `Lane`. None until it is measured."""
     rotations: bytes | None = None
+
+    @property
+    def pressure(self) -> Pressure:
+        return Pressure(self.pace[: Pressure.NO_WRITES].count(0) if self.pace else 0)
 
     def fronts(self) -> list[str]:
         return sorted({front for worker in self.workers.values() for front in worker.fronts})
@@ -171,7 +176,7 @@ def parse_view(rows: list[Row]) -> View:
         seal=values.get(SEAL_KEY),
         departure=values.get(DEPARTURE_KEY),
         arrival=values.get(ARRIVAL_KEY),
-        pressure=Pressure(int(values.get(PRESSURE_KEY, 0))),
+        pace=decode(values[PACE_KEY], type=tuple[int, ...]) if PACE_KEY in values else None,
         rotations=values.get(ROTATIONS_KEY),
     )
 

@@ -4,7 +4,6 @@ from collections.abc import Iterator
 
 from msgspec import Struct
 
-from cairn.accounts.media.files import media_usage
 from cairn.cluster.sealed import usage
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
@@ -53,8 +52,7 @@ class Ages(Struct, array_like=True):
 
 @operation
 def stored_layers(shard: Shard, index: int) -> dict[str, Stored]:
-    media = media_usage(shard, index)
-    layers = {"uploads": Stored(0, media.uploaded), "media cache": Stored(0, media.cached)}
+    layers: dict[str, Stored] = {}
     for table, used in usage(shard).items():
         layer = layers.setdefault(_LAYER_OF.get(table, "state history and indexes"), Stored())
         layer.hot += used.hot_bytes

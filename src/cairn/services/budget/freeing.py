@@ -1,4 +1,4 @@
-"""One round of freeing space: cached media, then the oldest messages, then old anchors."""
+"""Freeing space: cached media, or else the oldest messages and then old anchors."""
 
 import asyncio
 import logging
@@ -8,25 +8,29 @@ from humanfriendly import format_size
 
 from cairn.accounts.media.cache import evict_media
 from cairn.cluster.front import Front
-from cairn.cluster.shard.shard import now_ms
+from cairn.cluster.site import Site
+from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, reclaim_anchors
 from cairn.rooms.compaction.settings import HistorySettings
 from cairn.rooms.compaction.surveying import Ages
+from cairn.runtime import clock
+from cairn.runtime.errors import Unavailable
 from cairn.services.budget.meter import Meter
 from cairn.services.budget.policy import choose_cut, choose_horizon, share_to_cut
 
 logger = logging.getLogger(__name__)
 
 
-async def free_space(front: Front, meter: Meter, wanted: int) -> bool:
+async def evict_cache(front: Front, wanted: int) -> None:
+    parity = front.service(Site).access.vault.parity_cost()
+    await front.cluster.call_all(evict_media, int(wanted / parity) // front.cluster.shard_count + 1)
+
+
+async def cut_history(front: Front, meter: Meter, wanted: int) -> bool:
     """Whether there was anything to free."""
     layers = await meter.layers()
-    if layers["media cache"]:
-        each = int(wanted / meter.parity_cost()) // front.cluster.shard_count + 1
-        if any(freed.files for freed in await front.cluster.call_all(evict_media, each)):
-            return True
     rooms = await meter.ages()
-    latest_ms = now_ms() - int(front.settings.of(HistorySettings).min_age * 1000)
+    latest_ms = clock.now_ms() - int(front.settings.of(HistorySettings).min_age * 1000)
     cut = choose_cut(rooms, share_to_cut(wanted, layers["messages"]), latest_ms)
     if cut:
         logger.info("Compacting %d rooms to free %s", len(cut), format_size(wanted))
@@ -38,7 +42,7 @@ async def free_space(front: Front, meter: Meter, wanted: int) -> bool:
 
 
 async def free_anchors(front: Front, rooms: list[Ages]) -> bool:
-    latest_ms = now_ms() - int(front.settings.of(HistorySettings).anchor_min_age * 1000)
+    latest_ms = clock.now_ms() - int(front.settings.of(HistorySettings).anchor_min_age * 1000)
     horizon = choose_horizon(rooms, latest_ms)
     expired = await _in_rooms(
         front,
@@ -58,6 +62,14 @@ async def _in_rooms(
     queues = front.cluster.by_shard(room_ids)
 
     async def work_through(queue: list[str]) -> int:
-        return sum([await action(room_id) for room_id in queue])
+        done = 0
+        for room_id in queue:
+            try:
+                done += await action(room_id)
+            except Unavailable:
+                break
+            except MatrixError as error:
+                logger.error("%s was passed over: %s", room_id, error.message)
+        return done
 
     return sum(await asyncio.gather(*map(work_through, queues.values())))

@@ -4,11 +4,12 @@ import asyncio
 import logging
 
 from cairn.cluster.front import Front, standing
-from cairn.cluster.ownership.directory import PRESSURE_KEY, Pressure
+from cairn.cluster.ownership import directory
 from cairn.cluster.site import Site
+from cairn.runtime import clock
 from cairn.services.budget import forecast
-from cairn.services.budget.freeing import free_anchors, free_space
-from cairn.services.budget.meter import Meter, floor_of
+from cairn.services.budget.freeing import cut_history, evict_cache, free_anchors
+from cairn.services.budget.meter import MIN_SETTLING_S, Meter, floor_of
 from cairn.services.budget.policy import ANCHOR_SHARE, Gauge
 from cairn.services.budget.report import budget_report
 from cairn.storage.log import Change
@@ -18,65 +19,106 @@ logger = logging.getLogger(__name__)
 TICK_S = 0.25
 REVIEW_INTERVAL_S = 600.0
 STILL_FALLING = 0.01
-MIN_SETTLING_S, MAX_SETTLING_S = 3.0, 120.0
-SETTLING_BYTES_PER_S = 2_000_000_000
-"""A larger disk takes longer to give space back and to be measured."""
+NOTICEABLE_SHARE = 0.005
+"""Of the space. A smaller change on the disks is no reason to ask every shard what it holds."""
+LONGEST_REST = 20
+"""Between surveys, in settling times."""
+
+
+class Throttle:
+    """Measures the disks, and tells the cluster how fast it may write. A standby has one too."""
+
+    def __init__(self, front: Front) -> None:
+        self.meter = Meter(front)
+        self.is_shrinking = False
+        """The server was found over its budget, and there is still history to free."""
+        self.budget_bytes = 0
+        """As of the last tick. Zero on a front that is not in charge."""
+        self._front = front
+        self._saved_bytes = 0
+        front.tasks.repeat(self._tick, TICK_S)
+
+    async def _tick(self) -> None:
+        front, meter = self._front, self.meter
+        if not front.is_in_charge():
+            self.budget_bytes = 0
+            return
+        if not self.budget_bytes:
+            meter.distrust_engines()
+        gauge, view = await meter.read(), front.cluster.view
+        if view.budget_bytes != self.budget_bytes:
+            self.budget_bytes = view.budget_bytes
+            # What dead nodes hold cannot be freed, and a standby has nothing of its own to free.
+            can_shrink = view.seal is None and not meter.silent_nodes()
+            self.is_shrinking = can_shrink and gauge.data > gauge.space
+        pace = gauge.pace(meter.lane_costs(), self.is_shrinking)
+        if pace != view.pace:
+            row = directory.PACE_KEY, directory.encode(pace)
+            await front.service(Site).access.log.commit([Change(put=[row])])
+        if abs(gauge.data - self._saved_bytes) > NOTICEABLE_SHARE * gauge.space:
+            await meter.save()
+            self._saved_bytes = gauge.data
 
 
 @standing
 class Governor:
     def __init__(self, front: Front) -> None:
         self._front = front
-        self._meter = Meter(front)
-        self._budget_bytes = self._data_bytes = 0
-        self._is_shrinking = False
-        """The server was found over its budget, and there is still history to free."""
-        self._round: asyncio.Task[None] | None = None
-        front.tasks.repeat(self._tick, TICK_S)
+        self._throttle = front.service(Throttle)
+        self._meter = self._throttle.meter
+        self._surveyed_at = 0.0
+        self._surveyed = Gauge(0, 0)
+        front.tasks.repeat(self._govern, TICK_S)
         front.tasks.repeat(self._review, REVIEW_INTERVAL_S)
 
     def _is_in_charge(self) -> bool:
-        return self._front.cluster.view.seal is None and self._front.is_in_charge()
+        return self._front.cluster.view.seal is None and self._throttle.budget_bytes > 0
 
-    async def _tick(self) -> None:
-        if not self._is_in_charge():
-            self._budget_bytes = 0
+    async def _govern(self) -> None:
+        if not (self._is_in_charge() and self._is_survey_due()):
             return
-        gauge, view = await self._meter.read(), self._front.cluster.view
-        self._data_bytes = gauge.data
-        if view.budget_bytes != self._budget_bytes:
-            self._budget_bytes, self._is_shrinking = view.budget_bytes, gauge.data > gauge.space
-            self._meter.forget_growth()
+        gauge = await self._survey()
+        # Apart, as a trickle of remote media must not put off a cut, nor stand in for one.
+        if gauge.cache_excess():
+            await evict_cache(self._front, gauge.cache_excess())
         if not gauge.excess():
-            self._is_shrinking = False
-        elif self._round is None or self._round.done():
-            self._round = self._front.tasks.spawn(self._free(gauge))
-        pressure = gauge.pressure(self._is_shrinking)
-        if pressure != view.pressure:
-            await self._announce(pressure)
+            self._throttle.is_shrinking = False
+            return
+        try:
+            if not await cut_history(self._front, self._meter, gauge.excess()):
+                self._throttle.is_shrinking = False
+        finally:
+            await self._settle()
 
-    async def _free(self, gauge: Gauge) -> None:
-        if not await free_space(self._front, self._meter, gauge.excess()):
-            self._is_shrinking = False
-        settling_s = min(max(gauge.data / SETTLING_BYTES_PER_S, MIN_SETTLING_S), MAX_SETTLING_S)
+    def _is_survey_due(self) -> bool:
+        """Often while the disks change, and seldom at rest."""
+        now, before = self._meter.gauge(), self._surveyed
+        rests = (clock.monotonic_s() - self._surveyed_at) / self._meter.settling_s()
+        change = abs(now.data - before.data) + abs(now.space - before.space)
+        is_changing = change > NOTICEABLE_SHARE * now.space or now.excess() or now.cache_excess()
+        return rests > (1 / 3 if is_changing else LONGEST_REST)
+
+    async def _survey(self) -> Gauge:
+        await self._meter.survey()
+        self._surveyed_at, self._surveyed = clock.monotonic_s(), self._meter.gauge()
+        return self._surveyed
+
+    async def _settle(self) -> None:
+        """Another round before the space has all come back would free it twice over."""
         while True:
-            # Another round before the space has all come back would free it twice over.
-            before = self._data_bytes
-            await asyncio.sleep(settling_s)
-            if self._data_bytes > before * (1 - STILL_FALLING):
+            before = self._meter.data()
+            await asyncio.sleep(self._meter.settling_s())
+            if self._meter.data() > before * (1 - STILL_FALLING):
                 return
-
-    async def _announce(self, pressure: Pressure) -> None:
-        log = self._front.service(Site).access.log
-        await log.commit([Change(put=[(PRESSURE_KEY, b"%d" % pressure)])])
 
     async def _review(self) -> None:
         """The slow work: the floor's history, the anchors' share, and early warnings."""
-        while not (self._is_in_charge() and self._budget_bytes):
+        while not self._is_in_charge():
             await asyncio.sleep(MIN_SETTLING_S)
-        layers = await self._meter.layers()
-        await self._front.cluster.call(forecast.note_floor, forecast.HOME_SHARD, floor_of(layers))
-        if layers["anchors"] > ANCHOR_SHARE * self._budget_bytes:
+        report = await budget_report(self._front)
+        sample = floor_of(report.layers), report.layers["uploads"]
+        await self._front.cluster.call(forecast.note_sizes, forecast.HOME_SHARD, *sample)
+        if report.layers["anchors"] > ANCHOR_SHARE * report.budget_bytes:
             await free_anchors(self._front, await self._meter.ages())
-        for warning in (await budget_report(self._front)).warnings:
+        for warning in report.warnings:
             logger.warning("%s", warning)

@@ -1,90 +1,190 @@
-"""Measuring the cluster's disk, and working out what it is spent on."""
+"""Measuring the cluster's disk, and telling what lasts from what is passing.
 
-import time
+The disks say how much is used. The shards say how much they would use at rest with every node
+up, which leaves out narrow stripes, dead nodes' engines, scratch space and garbage.
+"""
+
 from collections import Counter, deque
 
+from cairn.accounts.media.files import MEDIA_CACHE
+from cairn.cluster.budget.classes import CLASSES, ROW_COST, SCRATCH, shared_classes
 from cairn.cluster.deployment.allowances import allowances, log_reserve
 from cairn.cluster.deployment.reports import gather_reports
 from cairn.cluster.front import Front
+from cairn.cluster.ownership import directory
 from cairn.cluster.site import Site
 from cairn.rooms.compaction.surveying import Ages, message_ages, stored_layers
+from cairn.runtime import clock
+from cairn.services.budget.holdings import Survey, survey
 from cairn.services.budget.policy import Gauge
-from cairn.storage.vault.placement import spares
+from cairn.storage.log import Change, read_key
+from cairn.storage.vault.placement import DISK_BLOCK_BYTES, spares
 
-GROWTH_WINDOW_S = 5.0
-PEAK_HALF_LIFE_S = 20.0
 HOT_COST = 3
 """Bytes on disk for one in the engine: the owner's, the standby's, and compressed snapshots."""
 OVERHEAD_PARTS = ("log", "process-logs")
-FREEABLE = ("messages", "media cache")
+MIN_SETTLING_S, MAX_SETTLING_S = 3.0, 120.0
+SETTLING_BYTES_PER_S = 2_000_000_000
+"""A larger disk takes longer to give space back and to be measured."""
+ENGINE_WINDOW = 10
+"""Engines count as lasting at their smallest within this many settling times. They swell for a
+while when shards move, and before they drop deleted rows."""
+DISKS_KEY = b"b/disks"
+"""Each node's parts, for a governor that takes over while that node is down."""
+
+Disks = dict[str, dict[str, int]]
 
 
 class Meter:
     def __init__(self, front: Front) -> None:
         self._front = front
         self._access = front.service(Site).access
-        self._disks: dict[str, dict[str, int]] = {}
+        self._disks: Disks = {}
         """A node that is down still holds what it last reported."""
-        self._readings: deque[tuple[float, int]] = deque()
-        self._peak_growth = 0.0
+        self._up: set[str] = set()
+        self._surveys: list[Survey] = []
+        self._engines: deque[tuple[float, int]] = deque()
+        """Readings that may yet be the smallest in the window. The first one is."""
 
     async def read(self) -> Gauge:
+        """Asks only the nodes. What the shards hold is as of the last `survey`."""
         reports = await gather_reports(self._access)
-        if any(report and not self._disks.get(name) for name, report in reports.items()):
-            self._readings.clear()  # What a node held before it first answered is not growth.
+        if any(not report and name not in self._disks for name, report in reports.items()):
+            stored = await read_key(self._access.log, DISKS_KEY)
+            self._disks = (directory.decode(stored, type=Disks) if stored else {}) | self._disks
+        self._up = {name for name, report in reports.items() if report}
         self._disks = {
             name: report.disk if report else self._disks.get(name, {})
             for name, report in reports.items()
         }
-        charter = self._access.charter
-        logs = [self._disks.get(node.name, {}).get("log", 0) for node in charter.roster.storage()]
-        reserved = sum(log_reserve(charter, size) for size in logs)
-        reserved += len(reports) * allowances(charter).process_logs
-        data = sum(size for part, size in self.parts().items() if part not in OVERHEAD_PARTS)
-        budget = self._front.cluster.view.budget_bytes or charter.budget_bytes
-        return Gauge(max(0, budget - reserved), data, self._growth_per_s(data))
+        self._note_engines()
+        return self.gauge()
 
-    def forget_growth(self) -> None:
-        self._readings.clear()
-        self._peak_growth = 0.0
+    async def survey(self) -> None:
+        self._surveys = await self._front.cluster.call_all(survey)
+
+    async def save(self) -> None:
+        await self._access.log.commit([Change(put=[(DISKS_KEY, directory.encode(self._disks))])])
+
+    def distrust_engines(self) -> None:
+        """For a governor that has not been watching: shards may just have moved."""
+        self._engines = deque([(clock.monotonic_s(), 0)])
+
+    def gauge(self) -> Gauge:
+        parts, space, parity = self.parts(), self._space(), self._parity_cost()
+        nodes, reserved = self._nodes(), self.reserved()
+        snapshots = [each.snapshot_bytes for each in self._surveys]
+        # Each lost engine is made again, and each snapshot may be rewritten as a narrow stripe.
+        lost, engines = spares(nodes) / nodes, self._engines[0][1] if self._engines else 0
+        narrowing = self._narrow_cost() - parity * (1 - lost)
+        return Gauge(
+            space=space,
+            data=self.data(),
+            normal=min(parts["vault"], self._listed()) + engines,
+            reserved=reserved.total(),
+            cached=reserved[MEDIA_CACHE.name],
+            shares=self._shares(space),
+            outage=int(engines * lost + sum(snapshots) * narrowing),
+            largest_snapshot=int(max(snapshots, default=0) * parity),
+        )
 
     def parts(self) -> Counter[str]:
         """Allocated bytes on all nodes, as of the last reading."""
         return sum(map(Counter, self._disks.values()), Counter[str]())
 
-    def parity_cost(self) -> float:
-        nodes = len(self._access.charter.roster.storage())
-        return nodes / (nodes - spares(nodes))
+    def data(self) -> int:
+        return sum(size for part, size in self.parts().items() if part not in OVERHEAD_PARTS)
+
+    def silent_nodes(self) -> list[str]:
+        return sorted(self._disks.keys() - self._up)
+
+    def settling_s(self) -> float:
+        return min(max(self.data() / SETTLING_BYTES_PER_S, MIN_SETTLING_S), MAX_SETTLING_S)
+
+    def lane_costs(self) -> tuple[float, float, float]:
+        """A blob costs its stripe. A row is in the engines, and in a segment."""
+        stripe = self._narrow_cost() if self.silent_nodes() else self._parity_cost()
+        row = stripe + min(self._nodes(), 2)
+        return stripe, row, row
+
+    def reserved(self) -> Counter[str]:
+        return self.disk_bytes_of(sum((Counter(s.reserved) for s in self._surveys), Counter[str]()))
+
+    def disk_bytes_of(self, reserved: dict[str, int]) -> Counter[str]:
+        """An estimate, by class."""
+        parity = self._parity_cost()
+        return Counter(
+            {
+                name: int(size * (parity if CLASSES[name].is_in_vault else ROW_COST))
+                for name, size in reserved.items()
+            }
+        )
 
     async def layers(self) -> dict[str, int]:
         """Estimated bytes on disk. They add up to the last reading."""
-        layers: Counter[str] = Counter()
+        layers: Counter[str] = Counter(
+            {"messages": 0, "anchors": 0, "uploads": 0, "media cache": 0}
+        )
         for share in await self._front.cluster.call_all(stored_layers):
             for name, stored in share.items():
-                layers[name] += int(stored.sealed * self.parity_cost()) + stored.hot * HOT_COST
-        parts = self.parts()
-        overhead = sum(parts[part] for part in OVERHEAD_PARTS)
-        rest = max(0, parts.total() - overhead - layers.total())
-        return {**layers, "accounts and current state": rest, "logs": overhead}
+                layers[name] += int(stored.sealed * self._parity_cost()) + stored.hot * HOT_COST
+        gauge = self.gauge()
+        layers["accounts and current state"] = max(0, gauge.lasting() - layers.total())
+        layers.update(self.reserved())
+        layers["passing"] = max(0, gauge.data - layers.total())
+        return {**layers, "logs": self.parts().total() - gauge.data}
 
     async def ages(self) -> list[Ages]:
         return [
             room for share in await self._front.cluster.call_all(message_ages) for room in share
         ]
 
-    def _growth_per_s(self, data: int) -> float:
-        """The recent peak of net growth. Writers that are held back resume at their old rate."""
-        now, readings = time.monotonic(), self._readings
-        if readings:
-            self._peak_growth *= 0.5 ** ((now - readings[-1][0]) / PEAK_HALF_LIFE_S)
-        readings.append((now, data))
-        while len(readings) > 2 and readings[1][0] < now - GROWTH_WINDOW_S:
-            readings.popleft()
-        then, earlier = readings[0]
-        self._peak_growth = max(self._peak_growth, (data - earlier) / max(now - then, 1.0))
-        return self._peak_growth
+    def _space(self) -> int:
+        charter = self._access.charter
+        logs = [self._disks.get(node.name, {}).get("log", 0) for node in charter.roster.storage()]
+        overhead = sum(log_reserve(charter, size) for size in logs)
+        overhead += len(self._disks) * allowances(charter).process_logs
+        return max(0, (self._front.cluster.view.budget_bytes or charter.budget_bytes) - overhead)
+
+    def _shares(self, space: int) -> int:
+        """Scratch space is in the margin, and the cache gives way."""
+        return sum(
+            int(each.share(self._front.settings) * space)
+            for each in shared_classes()
+            if each.share and each not in (SCRATCH, MEDIA_CACHE)
+        )
+
+    def _listed(self) -> int:
+        """A blob wastes about half a disk block on each node."""
+        if not self._surveys:
+            return self.parts()["vault"]
+        size = sum(each.blob_bytes for each in self._surveys) * self._parity_cost()
+        blocks = sum(each.blobs for each in self._surveys) * self._nodes()
+        return int(size) + blocks * DISK_BLOCK_BYTES // 2
+
+    def _note_engines(self) -> None:
+        now, readings = clock.monotonic_s(), self._engines
+        size = sum(self._disks[name].get("engines", 0) for name in self._up)
+        while readings and readings[-1][1] >= size:
+            readings.pop()
+        readings.append((now, size))
+        if self._front.cluster.view.is_settled():
+            while readings[0][0] < now - ENGINE_WINDOW * self.settling_s():
+                readings.popleft()
+
+    def _nodes(self) -> int:
+        return len(self._access.charter.roster.storage())
+
+    def _parity_cost(self) -> float:
+        return self._access.vault.parity_cost()
+
+    def _narrow_cost(self) -> float:
+        """Of a stripe that is written while the largest minority is down."""
+        left = self._nodes() - spares(self._nodes())
+        return left / (left - spares(self._nodes()))
 
 
 def floor_of(layers: dict[str, int]) -> int:
-    """What compaction cannot free. Anchors count, as they are kept for months."""
-    return sum(size for name, size in layers.items() if name not in FREEABLE)
+    """What compaction cannot free, apart from the classes. Anchors are kept for months."""
+    apart = {"messages", "passing", *CLASSES}
+    return sum(size for name, size in layers.items() if name not in apart)

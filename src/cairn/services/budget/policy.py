@@ -4,17 +4,21 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from cairn.cluster.ownership.directory import Pressure
 from cairn.rooms.compaction.surveying import Ages
 
-# Shares of the space for data. What is above them is kept for repair, merges and snapshots.
-FREE_ABOVE, FREE_DOWN_TO = 0.82, 0.76
-NO_UPLOADS_ABOVE, NO_WRITES_ABOVE = 0.88, 0.93
-REFUSING_LEAD_S = 4.0
-"""How long it takes for refusing to show on disk."""
-MAX_LEAD_SHARE = 0.25
-FREEING_GAP = 0.03
-"""Freeing starts at least this far below the use at which writes would be held."""
+CLOSES_ABOVE = (0.88, 0.93, 0.95)
+"""The share of the space for data at which each `Lane` closes. What is above the last is for
+snapshots, merges and repair."""
+EVICT_ABOVE, EVICT_DOWN_TO = 0.86, 0.83
+ALL_FULL = 0.90
+"""The use with every class at its share, and lasting data at the point where it is cut."""
+CUT_DOWN_TO = 0.93
+"""Of the room for lasting data."""
+MARGIN_FOR_ONE_SNAPSHOT = 0.02
+LEAD_S = 2.5
+"""How long it takes for a write to be measured, and for the fronts to hear of it."""
+LEAST_HEADROOM, SHRINKING_HEADROOM = 0.02, 0.1
+"""Shares of the space that stand for what is left: in an open lane, and while over budget."""
 ANCHOR_SHARE = 0.1
 SAFE_STEP = 0.2
 MIN_CUT_BYTES = 16_000
@@ -23,31 +27,66 @@ MIN_CUT_BYTES = 16_000
 
 @dataclass(frozen=True, slots=True)
 class Gauge:
+    """Bytes on all disks together."""
+
     space: int
     """The budget, less the most that the log and the process logs may take."""
     data: int
-    growth_per_s: float
+    """Measured, with what silent nodes last held."""
+    normal: int = 0
+    """What `data` would be with every node up, and nothing half written or awaiting deletion."""
+    reserved: int = 0
+    """The part of `normal` that is held in classes with a share."""
+    cached: int = 0
+    """The part of `reserved` that can be fetched or made again."""
+    shares: int = 0
+    """Set aside for classes, used or not."""
+    outage: int = 0
+    """What losing the largest minority would add."""
+    largest_snapshot: int = 0
+
+    def lasting(self) -> int:
+        """History and the floor. Nothing else can cause a cut."""
+        return max(0, self.normal - self.reserved)
+
+    def room(self) -> int:
+        """For lasting data."""
+        taken = self.shares + self.outage + self._snapshot_overhang()
+        return max(0, int(ALL_FULL * self.space) - taken)
 
     def excess(self) -> int:
-        """How much to free now.
+        """How much history to cut now."""
+        lasting, room = self.lasting(), self.room()
+        return int(lasting - CUT_DOWN_TO * room) if lasting > room else 0
 
-        Nothing is freed for growth that may not come, unless writes would else be held for it.
-        Holding them is what keeps the budget, and unlike a cut it loses nothing.
+    def cache_excess(self) -> int:
+        """The cache lives in whatever the others leave unused."""
+        if self._use() <= EVICT_ABOVE * self.space:
+            return 0
+        return min(self.cached, int(self._use() - EVICT_DOWN_TO * self.space))
+
+    def pace(self, costs: Sequence[float], is_shrinking: bool) -> tuple[int, ...]:
+        """Bytes a second for each lane, given what one of its bytes costs on disk at first.
+
+        A server that began over its budget goes on taking sends, so long as it can get under.
+        Rates are rounded down to two binary digits, as each change is a write to the log.
         """
-        held_above = NO_WRITES_ABOVE * self.space - self._lead()
-        start = min(FREE_ABOVE * self.space, held_above - FREEING_GAP * self.space)
-        target = start - (FREE_ABOVE - FREE_DOWN_TO) * self.space
-        return int(self.data - target) if self.data > start else 0
+        rates = []
+        for lane, (line, cost) in enumerate(zip(CLOSES_ABOVE, costs, strict=True)):
+            headroom = line * self.space - self._use()
+            if is_shrinking and lane:
+                headroom = max(headroom, SHRINKING_HEADROOM * self.space)
+            rate = int(max(headroom, LEAST_HEADROOM * self.space) / cost / LEAD_S)
+            coarse = max(0, rate.bit_length() - 2)
+            rates.append(rate >> coarse << coarse if headroom > 0 else 0)
+        return tuple(rates)
 
-    def pressure(self, is_shrinking: bool) -> Pressure:
-        """A server that began over its budget goes on serving, so long as it can get under."""
-        expected = self.data + self._lead()
-        if expected > NO_WRITES_ABOVE * self.space and not is_shrinking:
-            return Pressure.NO_WRITES
-        return Pressure.NO_UPLOADS if expected > NO_UPLOADS_ABOVE * self.space else Pressure.NONE
+    def _use(self) -> int:
+        """With what is set aside for an outage, unless an outage is using it."""
+        return max(self.data, self.normal + self.outage) + self._snapshot_overhang()
 
-    def _lead(self) -> float:
-        return min(self.growth_per_s * REFUSING_LEAD_S, MAX_LEAD_SHARE * self.space)
+    def _snapshot_overhang(self) -> int:
+        return max(0, self.largest_snapshot - int(MARGIN_FOR_ONE_SNAPSHOT * self.space))
 
 
 Cut = dict[str, int]

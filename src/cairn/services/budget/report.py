@@ -3,19 +3,21 @@
 from humanfriendly import format_size
 from msgspec import Struct
 
+from cairn.cluster.budget.classes import UPLOADS, ShareSettings
 from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import Pressure
 from cairn.rooms.compaction.retention import RoomRule, list_rules
 from cairn.rooms.compaction.surveying import newest_cut_ms
 from cairn.services.budget import forecast
+from cairn.services.budget.holdings import ClassReport, class_reports
 from cairn.services.budget.meter import Meter, floor_of
-from cairn.services.budget.policy import FREE_ABOVE
 
 WARNING_DAYS = 90
+NEARLY_FULL = 0.9
 _ADVICE = "Raise the budget with cairn budget set, or lower history.min_age."
 _REFUSALS = {
-    Pressure.NO_UPLOADS: f"The disk budget is nearly spent, so uploads are refused. {_ADVICE}",
-    Pressure.NO_WRITES: f"The disk budget is spent, so sends and uploads are refused. {_ADVICE}",
+    Pressure.NO_UPLOADS: "The disk budget is nearly spent, so uploads are refused.",
+    Pressure.NO_WRITES: "The disk budget is spent, so sends and uploads are refused.",
 }
 
 
@@ -23,12 +25,19 @@ class BudgetReport(Struct):
     budget_bytes: int
     disk_bytes: int
     usable_bytes: int
-    """The use at which compaction starts. The rest is reserved."""
+    """The use at which compaction starts, if only history and the floor grow."""
+    space_bytes: int
+    """The budget, less what logs may take."""
+    room_bytes: int
+    """The part of that which history and the floor may fill."""
     layers: dict[str, int]
+    classes: dict[str, ClassReport]
     floor_bytes: int
     floor_growth_per_day: int | None
     days_until_full: int | None
     floor_history: list[tuple[int, int]]
+    upload_growth_per_day: int | None
+    days_until_uploads_full: int | None
     history_since_ms: int | None
     """Every room has all of its messages from this time on. None if none was compacted."""
     refusing: str
@@ -38,29 +47,58 @@ class BudgetReport(Struct):
 
 async def budget_report(front: Front) -> BudgetReport:
     meter, view = Meter(front), front.cluster.view
-    gauge = await meter.read()
-    layers = await meter.layers()
-    floor, usable = floor_of(layers), int(FREE_ABOVE * gauge.space) + layers["logs"]
-    samples = await front.cluster.call(forecast.floor_samples, forecast.HOME_SHARD)
-    growth = forecast.growth_per_day(samples)
-    days = max(0, usable - floor) // growth if growth and growth > 0 else None
-    warnings = [_REFUSALS[view.pressure]] if view.pressure else []
-    if floor > usable:
-        warnings.append(f"What must be kept, {format_size(floor)}, leaves no room for messages.")
-    elif days is not None and days < WARNING_DAYS:
-        warnings.append(f"What must be kept will fill the budget in about {days} days.")
+    await meter.read()
+    await meter.survey()
+    gauge, layers, classes = meter.gauge(), await meter.layers(), await class_reports(front)
+    floor, disk = floor_of(layers), meter.parts().total()
+    samples = await front.cluster.call(forecast.read_samples, forecast.HOME_SHARD)
+    growth, upload_growth = map(forecast.growth_per_day, samples)
+    left = gauge.room() + layers["logs"] - floor
+    uploads_left = int(front.settings.of(ShareSettings).uploads * gauge.space) - layers["uploads"]
     rules = await front.cluster.call_all(list_rules)
-    return BudgetReport(
+    report = BudgetReport(
         budget_bytes=view.budget_bytes,
-        disk_bytes=meter.parts().total(),
-        usable_bytes=usable,
+        disk_bytes=disk,
+        usable_bytes=disk + gauge.room() - gauge.lasting(),
+        space_bytes=gauge.space,
+        room_bytes=gauge.room(),
         layers=layers,
+        classes=classes,
         floor_bytes=floor,
         floor_growth_per_day=growth,
-        days_until_full=days,
-        floor_history=samples,
+        days_until_full=forecast.days_left(left, growth),
+        floor_history=samples.floor,
+        upload_growth_per_day=upload_growth,
+        days_until_uploads_full=forecast.days_left(uploads_left, upload_growth),
         history_since_ms=max(await front.cluster.call_all(newest_cut_ms)) or None,
         refusing=("nothing", "uploads", "sends and uploads")[view.pressure],
         room_rules={room_id: rule for share in rules for room_id, rule in share.items()},
-        warnings=warnings,
+        warnings=[],
     )
+    if view.pressure:
+        report.warnings.append(f"{_REFUSALS[view.pressure]} {_advice(meter.silent_nodes())}")
+    if left < 0:
+        kept = format_size(floor)
+        report.warnings.append(f"What must be kept, {kept}, leaves no room for messages.")
+    report.warnings += _early_warnings(report, is_floor_full=left < 0)
+    return report
+
+
+def _advice(silent_nodes: list[str]) -> str:
+    if not silent_nodes:
+        return _ADVICE
+    names = ", ".join(silent_nodes)
+    return f"Data takes more space while nodes are down: start or replace {names}."
+
+
+def _early_warnings(report: BudgetReport, is_floor_full: bool) -> list[str]:
+    warnings = []
+    if not is_floor_full and (days := report.days_until_full) is not None and days < WARNING_DAYS:
+        warnings.append(f"What must be kept will fill the budget in about {days} days.")
+    uploads = report.classes[UPLOADS.name]
+    advice = "Raise shares.uploads, set media.max_age, or see cairn budget owners."
+    if uploads.held_bytes > NEARLY_FULL * uploads.capacity_bytes:
+        warnings.append(f"Uploads have nearly filled their share. {advice}")
+    elif (days := report.days_until_uploads_full) is not None and days < WARNING_DAYS:
+        warnings.append(f"Uploads will fill their share in about {days} days. {advice}")
+    return warnings

@@ -5,12 +5,13 @@ import secrets
 from collections.abc import AsyncIterator
 from typing import cast
 
-from cairn.accounts.media.files import File
+from cairn.accounts.media.files import File, charge_for
 from cairn.accounts.media.settings import MediaSettings
 from cairn.accounts.media.writing import Draft, abandon_draft, write_chunk
+from cairn.cluster.budget.pacing import Lane, Pacing
 from cairn.cluster.front import Front
 from cairn.cluster.site import Site
-from cairn.protocol.errors import too_large
+from cairn.protocol.errors import MatrixError, too_large
 from cairn.services.media.names import Medium
 
 CHUNK_BYTES = 2 << 20
@@ -34,10 +35,28 @@ def check_size(front: Front, size: int) -> None:
 
 
 async def store(
-    front: Front, medium: Medium, variant: str, file: File, pieces: AsyncIterator[bytes]
+    front: Front,
+    medium: Medium,
+    variant: str,
+    file: File,
+    pieces: AsyncIterator[bytes],
+    size: int = 0,
 ) -> File:
-    draft, call = Draft(secrets.token_hex(12), medium.key, variant, file), front.cluster.call
+    """`size` is that of the whole file, if its sender gave it."""
+    draft = Draft(secrets.token_hex(12), medium.key, variant, file, size)
     buffer, number = bytearray(), 0
+
+    async def write(chunk: bytes, is_last: bool) -> File | None:
+        bucket, cost = front.service(Pacing).lanes[Lane.MEDIA], charge_for(len(chunk))
+        await bucket.take(file.uploader, cost)
+        try:
+            return await front.cluster.call(
+                write_chunk, medium.shard, draft, number, chunk, is_last
+            )
+        except MatrixError:
+            bucket.give_back(cost)
+            raise
+
     try:
         async for piece in pieces:
             buffer += piece
@@ -45,12 +64,12 @@ async def store(
             while len(buffer) > CHUNK_BYTES:
                 chunk = bytes(buffer[:CHUNK_BYTES])
                 del buffer[:CHUNK_BYTES]
-                await call(write_chunk, medium.shard, draft, number, chunk, False)
+                await write(chunk, is_last=False)
                 number += 1
-        return cast(File, await call(write_chunk, medium.shard, draft, number, bytes(buffer), True))
+        return cast(File, await write(bytes(buffer), is_last=True))
     except Exception:
-        if number:
-            await call(abandon_draft, medium.shard, draft.draft_id)
+        if number or size > CHUNK_BYTES:
+            await front.cluster.call(abandon_draft, medium.shard, draft.draft_id)
         raise
 
 

@@ -1,0 +1,101 @@
+"""What each shard holds of each class, who holds it, and freeing one owner's part."""
+
+from collections import Counter
+
+from msgspec import Struct
+
+from cairn.cluster.budget.classes import CLASSES, SCRATCH, UPLOADS, shared_classes
+from cairn.cluster.budget.lending import LENDER, capacity
+from cairn.cluster.budget.reservations import DELETERS, held, holders
+from cairn.cluster.commit.archiver import Archived
+from cairn.cluster.front import Front
+from cairn.cluster.shard.blobs import listed_blobs
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.protocol.errors import invalid_param
+from cairn.runtime import clock
+
+LISTED_OWNERS = 10
+OWNERS_PER_SHARD = 100
+
+
+class Survey(Struct, array_like=True):
+    """One shard, before copies and parity."""
+
+    blobs: int
+    blob_bytes: int
+    """Of every live blob. Those being written or waiting to be deleted are left out."""
+    snapshot_bytes: int
+    reserved: dict[str, int]
+    """By class."""
+
+
+class ClassReport(Struct):
+    """Before copies and parity."""
+
+    held_bytes: int
+    capacity_bytes: int
+    owners: dict[str, int]
+    """The heaviest, in order."""
+
+
+def held_by_class(shard: Shard) -> dict[str, int]:
+    """Scratch space is left out, as it has no owner."""
+    return {each.name: sum(holders(shard, each).values()) for each in shared_classes()}
+
+
+@operation
+def survey(shard: Shard, index: int) -> Survey:
+    with shard.in_background():
+        listed = listed_blobs(shard)
+    manifest = shard.local(Archived).manifest
+    return Survey(
+        blobs=len(listed) + len(manifest.blobs()),
+        blob_bytes=sum(listed.values()) + manifest.snapshot_bytes + manifest.segment_bytes(),
+        snapshot_bytes=manifest.snapshot_bytes,
+        reserved=held_by_class(shard),
+    )
+
+
+@operation
+def heaviest_owners(shard: Shard, index: int, limit: int) -> dict[str, ClassReport]:
+    reports = {}
+    for each in shared_classes():
+        owners = Counter(holders(shard, each))
+        heaviest = dict(owners.most_common(max(limit, OWNERS_PER_SHARD)))
+        reports[each.name] = ClassReport(owners.total(), capacity(shard.host, each), heaviest)
+    return reports
+
+
+@operation
+def free_on_shard(shard: Shard, index: int, class_name: str, owner: str, dry_run: bool) -> int:
+    budget_class = CLASSES[class_name]
+    if not (before := held(shard, budget_class, owner)) or dry_run:
+        return before
+    with shard.in_background():
+        for delete in DELETERS[budget_class]:
+            delete(shard, owner, clock.now_ms() + 1)
+            shard.pause()
+    return max(0, before - held(shard, budget_class, owner))
+
+
+async def free_owner(front: Front, owner: str, names: list[str], dry_run: bool) -> dict[str, int]:
+    """The bytes freed in each class. A member's uploads go only if that class is named."""
+    freeable = [each.name for each in shared_classes() if each in DELETERS]
+    if unknown := [name for name in names if name not in freeable]:
+        raise invalid_param(f"{unknown[0]} cannot be freed. These can: {', '.join(freeable)}")
+    return {
+        name: sum(await front.cluster.call_all(free_on_shard, name, owner, dry_run))
+        for name in names or [name for name in freeable if name != UPLOADS.name]
+    }
+
+
+async def class_reports(front: Front, limit: int = LISTED_OWNERS) -> dict[str, ClassReport]:
+    shards = await front.cluster.call_all(heaviest_owners, limit)
+    reports = {}
+    for name, first in shards[LENDER].items():
+        owners = sum((Counter(shard[name].owners) for shard in shards), Counter[str]())
+        total = sum(shard[name].held_bytes for shard in shards)
+        reports[name] = ClassReport(total, first.capacity_bytes, dict(owners.most_common(limit)))
+    del reports[SCRATCH.name]
+    return reports
