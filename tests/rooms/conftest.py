@@ -9,11 +9,11 @@ from tests.rigs.local import LocalCluster
 def on_shard(tmp_path):
     """Runs each function as an operation on one fresh shard, which is reopened in between."""
 
-    async def run(*steps):
-        async with LocalCluster(tmp_path, shards=1) as local:
+    async def run(steps, directory):
+        async with LocalCluster(tmp_path / directory, shards=1) as local:
             for step in steps:
                 await local.on_shard(0, step)
                 if step is not steps[-1]:
                     await local.reopen(0)
 
-    return lambda *steps: asyncio.run(run(*steps))
+    return lambda *steps, directory=".": asyncio.run(run(steps, directory))

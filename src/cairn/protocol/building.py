@@ -19,6 +19,10 @@ from cairn.protocol.versions import EventIds, RoomVersion
 MAX_CITED_PARENTS = 10
 """How many parents our own events cite: the most that stock servers fetch across a gap."""
 
+MAX_PREV_EVENTS = 20
+"""For a new event. Old rooms have events with more in their state, and stock servers take those."""
+TOO_MANY_PARENTS = f"An event may have at most {MAX_PREV_EVENTS} prev_events"
+
 _SIGNATURE_ALLOWANCE_BYTES = 160
 """A signature with its key ID and punctuation, but without the server's name."""
 
@@ -87,6 +91,8 @@ def _finish(pdu: JsonObject, version: RoomVersion) -> Event:
         digest = content_hash(pdu, version)
     pdu["hashes"], pdu["signatures"] = {"sha256": encode_base64(digest)}, {}
     event, _ = check_pdu(pdu, version)
+    if len(event.prev_events) > MAX_PREV_EVENTS:
+        raise bad_json(TOO_MANY_PARENTS)
     # A member event may be signed by a second server too.
     signers = 2 if event.membership else 1
     allowance = signers * _SIGNATURE_ALLOWANCE_BYTES + len(sender) + (signers - 1) * 255

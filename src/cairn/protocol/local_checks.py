@@ -34,6 +34,8 @@ def check_local_event(event: Event, version: RoomVersion, create: Event | None =
     """
     if event.type in _STATE_ONLY and event.state_key is None:
         raise bad_json(f"{event.type} must be a state event")
+    if not version.strict_json and _has_huge_integer(event.content):
+        raise bad_json("An integer may have at most 64 bits. Other servers fail on larger ones")
     if event.type == "m.room.encrypted":
         return
     content = event.content
@@ -53,6 +55,17 @@ def check_local_event(event: Event, version: RoomVersion, create: Event | None =
         raise invalid_param("This ACL would shut this server out of the room")
     elif event.type == _TOMBSTONE and content["replacement_room"] == event.room_id:
         raise bad_json("A room cannot replace itself")
+
+
+def _has_huge_integer(content: JsonObject) -> bool:
+    values: list[object] = [content]
+    while values:
+        value = values.pop()
+        if isinstance(value, dict | list):
+            values += value.values() if isinstance(value, dict) else value
+        elif isinstance(value, int) and not -(2**63) <= value < 2**63:
+            return True
+    return False
 
 
 def _check_mentions(mentions: object) -> None:

@@ -23,7 +23,7 @@ from cairn.rooms.model import (
     StateVersion,
 )
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import importing, ingest, local_events
+from cairn.rooms.write import expired, importing, ingest, local_events
 from cairn.rooms.write.settling import Writing
 
 _NO_STATES: Mapping[str, StateVersion] = {}
@@ -74,6 +74,10 @@ class Room(StoredRoom):
         `unproven` events only link their children to their parents. Each stays a gap.
         """
         return ingest.backfill(self, events, parent_states, unproven)
+
+    def note_fetched(self, events: Iterable[Event]) -> None:
+        """Say that these were asked for and not sent, before they come to `receive`."""
+        expired.note_fetched(self, events)
 
     def missing_for(self, events: Sequence[Event]) -> Missing:
         """The parents and auth events that these events need, and that are not among them."""

@@ -28,8 +28,9 @@ from cairn.rooms.store.event_store import EventStore
 from cairn.rooms.store.ground import GROUND_KEYS, Ground
 from cairn.rooms.store.head import Head, Tip, head_saver
 from cairn.rooms.store.history import StateHistory
-from cairn.rooms.store.record import KEPT
+from cairn.rooms.store.record import KEPT, Record
 from cairn.rooms.store.roster import Roster
+from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.store.timeline import Timeline
 
 
@@ -102,7 +103,7 @@ class StoredRoom:
             return Unknown(expired, self.checkpoint if expired else None)
         if (entry := self.events.entry(record.number)) is not None:
             return Found(entry)
-        checkpoint = checkpoints.covering(self, record.number)
+        checkpoint = checkpoints.covering(self, self._first_slot(record))
         return Compacted(event_id, checkpoint, record.verdict, *record.states)
 
     def sender_of(self, event_id: str) -> str | None:
@@ -256,6 +257,12 @@ class StoredRoom:
     def is_joined(self) -> bool:
         """Whether one of our users is in the room."""
         return self.shard.server_name in self.roster.servers
+
+    def _first_slot(self, record: Record) -> int:
+        """A message that came back after it had expired has a new number, but an old place."""
+        if record.number <= self.head.cut:
+            return record.number
+        return int.from_bytes(self.order.cursor_of(record.number)[:NUMBER_BYTES])
 
     def _or_current(self, state: StateVersion | None) -> StateVersion:
         return self.head.current if state is None else state

@@ -11,6 +11,7 @@ from cairn.rooms.registry import OpenRooms
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.schema import ORIGINALS, PREFIX_BYTES, STAGED
+from cairn.rooms.write import parking
 from cairn.rooms.write.importing import clear_some_staged
 from cairn.storage.engine import prefix_end
 
@@ -27,10 +28,11 @@ ORIGINALS_KEPT_MS = 5 * 86_400_000
 @job(1.0)
 def merge_extremities(shard: Shard) -> None:
     """Otherwise a room where none of our users speak would keep every extremity it ever had."""
-    for room in [room for room in shard.local(OpenRooms).recent.values() if room.head.tips[1:]]:
-        disagree = len({tip.state for tip in room.head.tips}) > 1
+    rooms = shard.local(OpenRooms).recent.values()
+    for room in [room for room in rooms if room.head.tips[1:] or room.head.parked]:
+        disagree = len(room.head.tip_states()) > 1
         room.forked_s = room.forked_s + 1 if disagree else 0
-        if len(room.head.tips) > MAX_CITED_PARENTS or room.forked_s > MAX_FORKED_S:
+        if _count_tips(room) > MAX_CITED_PARENTS or room.forked_s > MAX_FORKED_S:
             room.forked_s = 0
             merge(room)
 
@@ -41,10 +43,16 @@ def merge(room: Room) -> None:
         members = islice(room.members("join", room.shard.server_name), MAX_SENDERS_TRIED)
         for user_id, _ in list(members):
             with suppress(MatrixError):
-                for _ in range(0, len(room.head.tips) - 1, MAX_CITED_PARENTS - 1):
+                for _ in range(0, _count_tips(room) - 1, MAX_CITED_PARENTS - 1):
+                    if len(room.head.tips) == 1 and not parking.citable(room, 1):
+                        break
                     room.send(user_id, MERGE_EVENT, {})
                     room.shard.pause()
                 return
+
+
+def _count_tips(room: Room) -> int:
+    return len(room.head.tips) + sum(group.count for group in room.head.parked)
 
 
 @job(60.0)

@@ -39,4 +39,8 @@ def expire(room: Room, horizon: int) -> None:
             room.head.waiting_redactions -= 1
             save_head(shard, prefix, room.head)
         shard.pause()
+    for key, noted_at in schema.FETCHED_AGAIN.under(shard, prefix):
+        if int.from_bytes(noted_at) <= horizon:
+            schema.FETCHED_AGAIN.delete(shard, key)
+        shard.pause()
     lapsing.lapse(room)

@@ -79,7 +79,7 @@ def _spare_reachable(room: Room, dead: set[int]) -> None:
 
 def _states_inside(room: Room) -> Iterator[StateVersion]:
     head = room.head
-    yield from [tip.state for tip in (*head.tips, head.own_tip) if tip is not None]
+    yield from [*head.tip_states(), *([head.own_tip.state] if head.own_tip else ())]
     for record in _records_inside(room):
         room.shard.pause()
         if record.number > head.horizon:

@@ -283,15 +283,17 @@ class EventStore:
 
     # Writing. The caller saves the head in the same step.
 
-    def add(self, event: Event, fingerprint: bytes, flags: int) -> Record:
+    def add(self, event: Event, fingerprint: bytes, flags: int, keeps_body: bool = True) -> Record:
         """Store a body and its anchor. The caller fills in the record and saves it."""
         shard, head, record = self._shard, self._head, self.new_record(flags)
         number, is_kept = record.number, flags & KEPT
         place = self._prefix + number.to_bytes(NUMBER_BYTES)
         schema.ANCHORS.put(shard, fingerprint, place + (b"\1" if is_kept else b"\0"))
+        _numbers[self._owner, event.event_id] = number
+        if not keeps_body:
+            return record
         _BODIES[flags & KIND].put(shard, self._prefix + number.to_bytes(8), self._body(event))
         _events.put(self._owner + number, event)
-        _numbers[self._owner, event.event_id] = number
         if is_kept:
             head.state_bytes += len(event.json)
         else:

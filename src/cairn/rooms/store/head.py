@@ -25,6 +25,14 @@ class Tip(Struct, array_like=True, gc=False):
     state: StateVersion
 
 
+class Parked(Struct, array_like=True, gc=False):
+    """Forward extremities that share a state, and are only counted. See `write.parking`."""
+
+    id: int
+    state: StateVersion
+    count: int
+
+
 class Card(Struct, array_like=True, gc=False):
     """The few facts by which a client's list of rooms is sorted and filtered."""
 
@@ -97,6 +105,12 @@ class Head(Struct, array_like=True):
     precautions: int = 0
     """How many of those restrict the room. See `write.precautions`."""
     veils: list[Veil] = []
+    parked: list[Parked] = []
+    """By rising ID."""
+
+    def tip_states(self) -> set[StateVersion]:
+        """The states whose resolution is the current one."""
+        return {tip.state for tip in self.tips} | {group.state for group in self.parked}
 
 
 _encode = msgspec.msgpack.Encoder().encode

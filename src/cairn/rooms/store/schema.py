@@ -70,6 +70,10 @@ ORIGINALS = Table(52, "redacted auth events", Retention(Keep.EXPIRES, "For five 
 """When each was redacted, and its JSON until then."""
 MOVES = Table(53, "moves in the timeline", _HORIZON)
 """By event number: for each move, how many the room had had before it, and the cursor it left."""
+PARKED = Table(57, "parked extremities", Retention(Keep.FLOOR, "Until an event descends from it."))
+"""By event number: the ID of its group in the room's head."""
+FETCHED_AGAIN = Table(58, "old messages that were fetched", _HORIZON)
+"""By fingerprint: the room's last event number at the time. See `write.expired`."""
 
 
 def pack_numbers(numbers: Iterable[int]) -> bytes:

@@ -36,7 +36,7 @@ from cairn.rooms.store.schema import (
     unpack_numbers,
 )
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import current, failures, redactions
+from cairn.rooms.write import current, failures, parking, redactions
 from cairn.rooms.write.arrival import Arrival
 from cairn.runtime.errors import Unavailable
 
@@ -56,6 +56,8 @@ class Outcome(Struct, gc=False):
     """The extremities that it descends from."""
     tips: list[Tip] | None = None
     """The extremities that stay. None if they do not change."""
+    parked: list[StateVersion] = []
+    """The states of the parked extremities that stay."""
     is_tip: bool = False
     changes: dict[StateKey, int] = {}
     target: StateVersion | None = None
@@ -76,7 +78,8 @@ def store(room: StoredRoom, arrival: Arrival) -> Record:
         redacted_by = events.redacted_by(old.number)
         events.discard_message(old)
     verdict = REJECTED if arrival.verdict is REJECTED else ACCEPTED
-    record = events.add(event, arrival.fingerprint, kind_of(event, verdict) | verdict)
+    flags = kind_of(event, verdict) | verdict
+    record = events.add(event, arrival.fingerprint, flags, arrival.keeps_body)
     arrival.record = record
     if record.flags & KEPT:
         plain = is_plain(event, room.head.create_id)
@@ -87,7 +90,7 @@ def store(room: StoredRoom, arrival: Arrival) -> Record:
         record.author = arrival.auth.get((MEMBER, event.sender), 0)
     if room.head.waiting_redactions and not redacted_by:
         redacted_by = redactions.take_waiting(room, event, arrival.fingerprint)
-    if redacted_by:
+    if redacted_by and arrival.keeps_body:
         redactions.redact(room, record, event, redacted_by)
     return record
 
@@ -121,8 +124,10 @@ def admit(
     outcome = Outcome(arrival.before, _covered(room, arrival))
     if moves_tips and arrival.verdict is ACCEPTED:
         outcome.tips = [tip for tip in head.tips if tip.number not in outcome.covered]
+        if head.parked:
+            outcome.parked = parking.states_without(room, outcome.covered)
         outcome.is_tip = not (outcome.tips and arrival.children and _has_heir(room, arrival))
-    if outcome.is_tip and not outcome.tips and arrival.before == head.current:
+    if outcome.is_tip and not (outcome.tips or outcome.parked) and arrival.before == head.current:
         # The usual case: nothing to resolve, so nothing to pause for.
         if is_state:
             is_stored = arrival.record is not None and arrival.record.flags & KEPT
@@ -148,7 +153,7 @@ def _only_lags(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> bool:
         return False
     # If it replaces only its own parents, it has every step that the extremities lose with them.
     if not (room.tips_only_lag and len(outcome.covered) == len(arrival.parents)):
-        states = [tip.state for tip in outcome.tips or ()]
+        states = [tip.state for tip in outcome.tips or ()] + outcome.parked
         if room.lags.union(states, lag) != (room.head.current, 0):
             return False
     if event.state_key is not None:
@@ -176,10 +181,10 @@ def _has_heir(room: StoredRoom, arrival: Arrival) -> bool:
 
 
 def _resolve_tips(room: StoredRoom, outcome: Outcome, staying: list[Tip]) -> None:
-    states = {tip.state for tip in staying}
+    states = {tip.state for tip in staying}.union(outcome.parked)
     if outcome.is_tip:
         states.add(outcome.after)
-    if states == {tip.state for tip in room.head.tips}:
+    if states == room.head.tip_states():
         return
     changes, equal = room.resolvers.changes_to_current(states)
     if len(changes) <= current.MAX_STEP_CHANGES:
@@ -233,11 +238,15 @@ def _move_tips(
     head, event = room.head, arrival.event
     if outcome.tips is None:
         watched = {tip.number for tip in (*head.tips, head.own_tip) if tip is not None}
+        if head.parked:
+            watched.update(parking.parked_among(room, outcome.covered))
         if arrival.verdict is not ACCEPTED and (behind := watched & outcome.covered):
             COVERED.put(room.shard, room.events.key(number), pack_numbers(sorted(behind)))
         return []
     changes = current.apply(room, outcome.changes, room.event_id) if outcome.changes else []
     head.tips, head.target = outcome.tips, outcome.target
+    if head.parked:
+        parking.remove(room, outcome.covered)
     if outcome.equal:
         current.repoint_tips(room, outcome.equal)
         if outcome.after in outcome.equal:
@@ -245,9 +254,11 @@ def _move_tips(
     tip = Tip(number, event.event_id, event.depth, outcome.after)
     if outcome.is_tip:
         head.tips.append(tip)
-    if not outcome.needs_resolver:
+    if len(head.tips) > parking.MAX_TIPS and head.target is None:
+        parking.park_oldest(room)
+    elif not outcome.needs_resolver:
         room.lagging = head.tips, head.current
-    elif 1 < len(head.tips) <= MAX_CITED_PARENTS and head.target is None:
+    elif 1 < len(head.tips) <= MAX_CITED_PARENTS and head.target is None and not head.parked:
         room.resolvers.remember_tips(each.number for each in head.tips)
     if is_own or (head.own_tip is not None and head.own_tip.number in outcome.covered):
         head.own_tip = tip

@@ -47,6 +47,7 @@ class Arrival(Struct, gc=False):
     """Set if `before` is the current state, or only lags behind it."""
     cursor: Cursor | None = None
     """Its place in a gap. None for the end of the timeline."""
+    keeps_body: bool = True
 
     def refuse(self, verdict: Verdict, reason: str | None) -> None:
         if reason is not None:

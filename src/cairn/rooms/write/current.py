@@ -38,3 +38,6 @@ def repoint_tips(room: StoredRoom, equal: Iterable[StateVersion]) -> None:
         for tip in room.head.tips:
             if tip.state == version:
                 tip.state = room.head.current
+        for group in room.head.parked:
+            if group.state == version:
+                group.state = room.head.current

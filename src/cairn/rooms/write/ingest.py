@@ -3,6 +3,7 @@
 import heapq
 from collections.abc import Callable, Mapping, Sequence
 
+from cairn.protocol.building import MAX_PREV_EVENTS, TOO_MANY_PARENTS
 from cairn.protocol.events import Event
 from cairn.rooms.model import (
     ACCEPTED,
@@ -17,7 +18,7 @@ from cairn.rooms.model import (
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import failures, precautions
+from cairn.rooms.write import expired, failures, precautions
 from cairn.rooms.write.admission import admit, store_outlier
 from cairn.rooms.write.arrival import (
     Arrival,
@@ -44,9 +45,13 @@ def receive(
     """A refused event is not stored if it is our own, or if `keeps_refused` says no."""
     if room.head.target is not None:
         settle(room)
+    if len(event.prev_events) > MAX_PREV_EVENTS:
+        return Received(REJECTED, 0, TOO_MANY_PARENTS)
     arrival = _judge(room, event, supplied)
     if not isinstance(arrival, Arrival):
         return arrival
+    if room.head.horizon and expired.was_fetched(room, arrival) and _has_expired(room, arrival):
+        return Received(arrival.verdict, admit(room, arrival, moves_tips=False).number)
     if arrival.before != room.head.current:
         if arrival.absent_parents or not arrival.cites_current:
             check_state(room, arrival, _state_for_soft_failure(room, arrival), SOFT_FAILED)
@@ -83,7 +88,8 @@ def backfill(
         elif event.event_id not in sound:
             _pass_over(room, event, states)
         elif isinstance(arrival := _judge(room, event, states), Arrival):
-            _take_place(room, arrival, filler, places[event.event_id])
+            if not (room.head.horizon and _has_expired(room, arrival)):
+                _take_place(room, arrival, filler, places[event.event_id])
             number = admit(room, arrival, moves_tips=False).number
             results[event.event_id] = Received(arrival.verdict, number, arrival.reason)
         else:
@@ -179,7 +185,7 @@ def _find_state_before(room: StoredRoom, arrival: Arrival, states: set[StateVers
 def state_before(room: StoredRoom, states: set[StateVersion]) -> StateVersion:
     if len(states) <= 1:
         return next(iter(states), 0)
-    if states == {tip.state for tip in room.head.tips}:
+    if states == room.head.tip_states():
         return room.head.current
     lag = room.lags.union(states)
     return room.resolvers.resolve(states) if lag is None else room.lags.name(lag)
@@ -189,7 +195,14 @@ def _state_for_soft_failure(room: StoredRoom, arrival: Arrival) -> StateVersion:
     """Across a gap our own state may be the stale one, so the sender's counts too."""
     if not arrival.absent_parents or arrival.verdict is not ACCEPTED:
         return room.head.current
-    return state_before(room, {arrival.before, *(tip.state for tip in room.head.tips)})
+    return state_before(room, {arrival.before, *room.head.tip_states()})
+
+
+def _has_expired(room: StoredRoom, arrival: Arrival) -> bool:
+    """If so, the fetched event has been given its place. A redaction's body is still needed."""
+    if (place := expired.place_of(room, arrival)) is not None:
+        arrival.cursor, arrival.keeps_body = place, arrival.event.redacts is not None
+    return place is not None
 
 
 def _take_place(

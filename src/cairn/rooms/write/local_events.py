@@ -10,7 +10,7 @@ from cairn.protocol.names import CREATE, StateKey
 from cairn.rooms.model import Entry, Received, StateVersion, Verdict
 from cairn.rooms.store.head import Head, Tip
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import failures, ingest, local_policy, precautions
+from cairn.rooms.write import failures, ingest, local_policy, parking, precautions
 from cairn.rooms.write.arrival import authorities, check_auth_events, identify
 from cairn.rooms.write.settling import settle
 
@@ -50,6 +50,9 @@ def _draft(
         raise forbidden("A room has only one create event")
     settle(room)
     parents = choose_parents(room.head)
+    if room.head.parked:
+        parked = parking.citable(room, MAX_CITED_PARENTS - len(parents))
+        parents = list({tip.number: tip for tip in (*parked, *parents)}.values())
     before = ingest.state_before(room, {tip.state for tip in parents})
 
     def state_id(key: StateKey) -> str | None:

@@ -15,7 +15,7 @@ from cairn.rooms.store.head import IMPORTED, save_head
 from cairn.rooms.store.record import MARK
 from cairn.rooms.store.schema import NUMBER_BYTES, STAGED
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import current, failures
+from cairn.rooms.write import current, failures, parking
 from cairn.rooms.write.admission import Outcome, commit, store
 from cairn.rooms.write.arrival import check_auth_events, find_parents, identify
 from cairn.runtime.errors import Unavailable
@@ -63,6 +63,7 @@ def settle(room: StoredRoom) -> None:
     try:
         if target == IMPORTED:
             _apply_in_slices(room, towards_import(room))
+            parking.clear(room)
             room.shard.atomically(_place_join, room)
         else:
             _move_to(room, target)

@@ -1,0 +1,49 @@
+"""Messages that come back after their anchors have expired.
+
+A late event's parents are fetched until a known one is reached, which past the anchor horizon is a
+state event. The messages on the way cannot be told from ones that we never had. So each gets an
+anchor and a state, for its descendants' sake, and counts as compacted from the start: showing it
+could repeat it out of order, and undo its redaction.
+"""
+
+from collections.abc import Iterable
+
+from cairn.protocol.events import Event
+from cairn.rooms.model import Cursor
+from cairn.rooms.store import checkpoints
+from cairn.rooms.store.schema import FETCHED_AGAIN, NUMBER_BYTES
+from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write.arrival import Arrival
+
+CLOCK_ERROR_MS = 3_600_000
+"""How far ahead of ours a sender's clock may have been."""
+
+
+def note_fetched(room: StoredRoom, events: Iterable[Event]) -> None:
+    """For events that we asked for, and that will wait in the inbox among those that were sent."""
+    if room.head.horizon:
+        for event in events:
+            if _is_old_message(room, event):
+                key = room.prefix + room.events.fingerprint(event.event_id)
+                FETCHED_AGAIN.put(room.shard, key, room.head.last.to_bytes(NUMBER_BYTES))
+
+
+def was_fetched(room: StoredRoom, arrival: Arrival) -> bool:
+    return FETCHED_AGAIN.get(room.shard, room.prefix + arrival.fingerprint) is not None
+
+
+def place_of(room: StoredRoom, arrival: Arrival) -> Cursor | None:
+    """For a fetched event: a place behind the horizon, if it may have had one there before."""
+    slot = room.head.horizon.to_bytes(NUMBER_BYTES)
+    slots = (room.order.cursor_of(parent.number)[:NUMBER_BYTES] for parent in arrival.parents)
+    if _is_old_message(room, arrival.event) and all(each <= slot for each in slots):
+        return slot
+    return None
+
+
+def _is_old_message(room: StoredRoom, event: Event) -> bool:
+    """Whatever has expired had arrived before the next event did, and before it was cut off."""
+    arrived_ms = checkpoints.covering(room, room.head.horizon).created_ts
+    if (following := room.events.record(room.head.horizon + 1)) is not None:
+        arrived_ms = min(arrived_ms, following.received_s * 1000)
+    return event.state_key is None and event.origin_server_ts <= arrived_ms + CLOCK_ERROR_MS

@@ -1,0 +1,92 @@
+"""Keeping the cost of an event bounded, however many forward extremities its room has.
+
+Our members' events merge extremities, but in some rooms none of them may speak. So all but the
+newest are *parked*: each moves from the head to a row of its own, and the head only counts those
+that share a state. A parked extremity counts in the current state until an event descends from it.
+
+Too many different states are then *folded*: all their extremities count as having the current
+state, as they would if we had sent one event that cites them all. That changes neither the current
+state nor the state at any event.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from cairn.rooms.model import StateVersion
+from cairn.rooms.store.head import Head, Parked, Tip
+from cairn.rooms.store.schema import PARKED
+from cairn.rooms.stored_room import StoredRoom
+from cairn.storage.engine import prefix_end
+
+MAX_TIPS = 64
+KEPT_TIPS = 32
+MAX_PARKED_STATES = 32
+_GROUP_BYTES = 4
+
+
+def park_oldest(room: StoredRoom) -> None:
+    """For a settled room with more than `MAX_TIPS`. The caller saves the head."""
+    head = room.head
+    own = head.own_tip.number if head.own_tip else 0
+    oldest = [tip for tip in head.tips[:-KEPT_TIPS] if tip.number != own]
+    head.tips = [tip for tip in head.tips[:-KEPT_TIPS] if tip.number == own] + head.tips[
+        -KEPT_TIPS:
+    ]
+    groups = {group.state: group for group in head.parked}
+    for tip in oldest:
+        if (group := groups.get(tip.state)) is None:
+            last_id = head.parked[-1].id if head.parked else 0
+            head.parked.append(group := Parked(last_id + 1, tip.state, 0))
+            groups[tip.state] = group
+        group.count += 1
+        PARKED.put(room.shard, room.events.key(tip.number), group.id.to_bytes(_GROUP_BYTES))
+    if len(head.parked) > MAX_PARKED_STATES:
+        count = sum(group.count for group in head.parked)
+        head.parked = [Parked(head.parked[-1].id, head.current, count)]
+
+
+def parked_among(room: StoredRoom, numbers: Iterable[int]) -> dict[int, int]:
+    """Those of these events that are parked, each with its group's ID."""
+    rows = ((number, PARKED.get(room.shard, room.events.key(number))) for number in numbers)
+    return {number: _group_of(room.head, row).id for number, row in rows if row is not None}
+
+
+def states_without(room: StoredRoom, covered: set[int]) -> list[StateVersion]:
+    """The states of the parked extremities that an event leaves."""
+    taken = Counter(parked_among(room, covered).values())
+    return [group.state for group in room.head.parked if group.count > taken[group.id]]
+
+
+def remove(room: StoredRoom, covered: set[int]) -> None:
+    """The caller saves the head."""
+    taken = parked_among(room, covered)
+    for number in taken:
+        PARKED.delete(room.shard, room.events.key(number))
+    counts = Counter(taken.values())
+    for group in room.head.parked:
+        group.count -= counts[group.id]
+    room.head.parked = [group for group in room.head.parked if group.count]
+
+
+def clear(room: StoredRoom) -> None:
+    """For a join that replaces every extremity. Pauses."""
+    for key, _ in PARKED.under(room.shard, room.prefix):
+        remove(room, {int.from_bytes(key[-8:])})
+        room.save_head()
+        room.shard.pause()
+
+
+def citable(room: StoredRoom, most: int) -> list[Tip]:
+    """Parked extremities that lie after the cut, so that a peer could fetch them from us."""
+    start = room.events.key(room.head.cut + 1)
+    tips = []
+    for key, _ in PARKED.scan(room.shard, start, prefix_end(room.prefix), most) if most else ():
+        if (entry := room.entry(int.from_bytes(key[-8:]))) and entry.state_after is not None:
+            event = entry.event
+            tips.append(Tip(entry.number, event.event_id, event.depth, entry.state_after))
+    return tips
+
+
+def _group_of(head: Head, row: bytes) -> Parked:
+    """A fold gives its group the greatest ID of those that it replaces."""
+    return next(group for group in head.parked if group.id >= int.from_bytes(row))

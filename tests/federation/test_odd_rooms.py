@@ -1,0 +1,59 @@
+"""What old room versions let in, and what our own members may not send."""
+
+import asyncio
+from urllib.parse import quote
+
+import pytest
+
+from tests.federation.scenes import Scene, bodies, text
+
+
+async def test_a_mention_under_malformed_levels_is_an_ordinary_message(cairn, peers, new_user):
+    alice = await new_user(cairn)
+    scene = await Scene.set(alice, peers, room_version="9")
+    room, signer = scene.room, scene.peer.signer
+    levels = await alice.call("GET", "rooms", room.id, "state", "m.room.power_levels", "")
+    levels["users"][scene.bob] = 100
+    await alice.set_state(room.id, "m.room.power_levels", levels)
+    await scene.peer.wait_for_pdu(lambda pdu: pdu["type"] == "m.room.power_levels")
+    odd = room.add(signer, scene.bob, "m.room.power_levels", levels | {"notifications": []}, "")
+    mention = {"m.mentions": {"room": True}}
+    loud = room.add(signer, scene.bob, "m.room.message", text("theirs") | mention)
+    assert await scene.link.send([odd, loud]) == {}
+    path = f"/rooms/{quote(room.id)}/send/m.room.message/once"
+    first, second = [(await alice.request("PUT", path, text("ours") | mention)).ok() for _ in "12"]
+    assert first == second
+    assert await bodies(alice, room.id) == ["theirs", "ours"]
+    await scene.peer.wait_for_pdu(lambda pdu: pdu["content"].get("body") == "ours")
+    synced = (await alice.sync(0))["rooms"]["join"][room.id]
+    assert synced["timeline"]["events"][-1]["event_id"] == first["event_id"]
+    await asyncio.to_thread(cairn.run, "verify", "--room", room.id)
+
+
+@pytest.mark.parametrize("version", ["10", "12"])
+async def test_a_redaction_sent_as_state_needs_the_power_to_redact(cairn, new_user, version):
+    alice, mallory = await new_user(cairn), await new_user(cairn)
+    lax = {"state_default": 0}
+    room = await alice.create_room(room_version=version, power_level_content_override=lax)
+    await mallory.join(room)
+    target = await alice.send(room, text("mine"))
+    path = f"/rooms/{quote(room)}/state/m.room.redaction/"
+    assert (await mallory.request("PUT", path, {"redacts": target})).status == 403
+    assert await bodies(alice, room) == ["mine"]
+
+
+async def test_one_and_true_are_different_state(cairn, new_user):
+    alice = await new_user(cairn)
+    room = await alice.create_room()
+    ids = [await alice.set_state(room, "x.y", {"on": value}) for value in (1, True, True)]
+    assert ids[0] != ids[1] == ids[2]
+    assert (await alice.call("GET", "rooms", room, "state", "x.y", ""))["on"] is True
+
+
+async def test_an_integer_that_stock_servers_fail_on_is_refused(cairn, new_user):
+    alice = await new_user(cairn)
+    room = await alice.create_room(room_version="5")
+    path = f"/rooms/{quote(room)}/send/m.room.message/"
+    for number, status in ((2**63, 400), (2**63 - 1, 200)):
+        reply = await alice.request("PUT", f"{path}{number}", text("big") | {"n": [{"n": number}]})
+        assert reply.status == status

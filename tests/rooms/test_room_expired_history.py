@@ -1,0 +1,63 @@
+"""A late event from behind the anchor horizon brings no compacted message back."""
+
+import pytest
+
+from cairn.cluster.shard.shard import now_ms
+from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
+from cairn.rooms.model import Compacted, Missing, Unknown, Verdict
+from tests.rooms.room_rig import Branch, facts, new_room, receive, say, state_ids, whole_timeline
+
+
+def expired_story(shard):
+    room = new_room(shard)
+    branch, state = Branch(room), state_ids(room)
+    old = [branch.say(body=f"old {n}") for n in range(10)]
+    receive(room, *old)
+    for n in range(80):
+        say(room, f"new {n}")
+    compact_room(shard, room.room_id, 3)
+    expire_anchors(shard, room.room_id, now_ms() + 1)
+    assert isinstance(room.lookup(old[-1].event_id), Unknown)
+    return room, branch, old, state
+
+
+def bodies(room):
+    return [entry.event.content["body"] for entry in whole_timeline(room)[0]]
+
+
+@pytest.mark.parametrize("way", ["walking back", "backfill"])
+def test_expired_messages_that_are_fetched_again_stay_compacted(on_shard, way):
+    def check(shard):
+        room, branch, old, state = expired_story(shard)
+        late = branch.say(body="late")
+        assert isinstance(receive(room, late)[0], Missing)
+        with room.writing():
+            if way == "backfill":
+                room.receive(late, {old[-1].event_id: room.current})
+                room.backfill(old)
+            else:
+                room.note_fetched(old)
+                receive(room, *old, late)
+        assert bodies(room) == ["new 77", "new 78", "new 79", "late"]
+        assert whole_timeline(room)[1] == []
+        assert facts(room, late.event_id) == (Verdict.ACCEPTED, state, state)
+        for _ in range(2):
+            assert all(isinstance(room.lookup(event.event_id), Compacted) for event in old)
+            assert all(outcome.is_duplicate for outcome in receive(room, *old))
+            assert verify_room(shard, room.room_id).problems == []
+            compact_room(shard, room.room_id, 0)
+
+    on_shard(check)
+
+
+def test_fetched_messages_that_are_too_new_to_have_expired_are_shown(on_shard):
+    def check(shard):
+        room, branch, old, _ = expired_story(shard)
+        branch.clock += 86_400_000
+        missed = branch.say(body="missed")
+        with room.writing():
+            room.note_fetched([*old, missed])
+        receive(room, *old, missed, branch.say(body="late"))
+        assert bodies(room)[3:] == ["missed", "late"]
+
+    on_shard(check)

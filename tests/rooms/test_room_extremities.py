@@ -1,0 +1,109 @@
+"""However many forward extremities a room has, its head and its checkpoints stay small."""
+
+import random
+
+import pytest
+
+from cairn.rooms import upkeep
+from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.model import Verdict
+from cairn.rooms.registry import require_room
+from cairn.rooms.store.schema import PARKED
+from cairn.rooms.write import parking
+from tests.rooms.room_rig import (
+    ADA,
+    Branch,
+    distinct_graphs,
+    events_of,
+    facts,
+    new_room,
+    receive,
+    room_of,
+    say,
+    state_ids,
+)
+
+
+def count_of(room):
+    parked = sum(group.count for group in room.head.parked)
+    assert parked == len(list(PARKED.under(room.shard, room.prefix)))
+    return len(room.head.tips) + parked
+
+
+@pytest.mark.parametrize("version", ["1", "10", "12"])
+def test_parking_changes_no_state(on_shard, monkeypatch, version):
+    """Twins take the same forks. One parks all but its newest extremity."""
+
+    def story(shard, graph, most):
+        monkeypatch.setattr(parking, "MAX_TIPS", most)
+        monkeypatch.setattr(parking, "KEPT_TIPS", most)
+        room, seen, parked = room_of(shard, graph), [], 0
+        for event in events_of(graph).values():
+            (outcome,) = receive(room, event)
+            seen.append((outcome.verdict, state_ids(room), facts(room, event.event_id)))
+            seen.append(count_of(room))
+            parked += bool(room.head.parked)
+        return seen, parked
+
+    monkeypatch.setattr(upkeep, "MAX_SENDERS_TRIED", 0)
+    graphs, results = distinct_graphs(version, range(6), 80), []
+    on_shard(lambda shard: results.append([story(shard, graph, 1) for graph in graphs]))
+
+    def twin(shard):
+        for graph, (seen, _) in zip(graphs, results[0], strict=True):
+            assert story(shard, graph, 1000) == (seen, 0)
+
+    on_shard(twin, directory="twin")
+    assert sum(parked for _, parked in results[0]) > 50
+
+
+@pytest.mark.parametrize("differ", [False, True])
+def test_a_flood_of_extremities_is_bounded_and_can_still_be_merged(on_shard, monkeypatch, differ):
+    rooms, forks = [], []
+    monkeypatch.setattr(upkeep, "MAX_SENDERS_TRIED", 0)
+
+    def flood(shard):
+        room = new_room(shard)
+        rooms.append(room.room_id)
+        start = say(room)
+        for n in range(400):
+            branch = Branch(room, start)
+            event = branch.event(ADA, "x", {}, str(n)) if differ else branch.say(body=str(n))
+            assert receive(room, event)[0].verdict is Verdict.ACCEPTED
+            forks.append(branch)
+            assert len(room.head.tips) <= parking.MAX_TIPS
+            assert len(room.head.parked) <= parking.MAX_PARKED_STATES
+            assert len(list(room.state_items(type="x"))) == differ * (n + 1)
+        assert count_of(room) == 400
+
+    def go_on(shard):
+        room = require_room(shard, rooms[0])
+        expected = state_ids(room)
+        for branch in random.Random(1).sample(forks, 20):
+            receive(room, event := branch.say())
+            assert facts(room, event.event_id)[1] == branch.state
+            assert state_ids(room) == expected
+        monkeypatch.undo()
+        upkeep.merge(room)
+        assert (count_of(room), state_ids(room)) == (1, expected)
+        assert state_ids(room, say(room).state_before) == expected
+        assert verify_room(shard, room.room_id).problems == []
+
+    on_shard(flood, go_on)
+
+
+def test_a_checkpoint_names_a_bounded_number_of_extremities(on_shard):
+    def check(shard):
+        room = new_room(shard)
+        start = say(room)
+        with room.writing():
+            receive(room, *(Branch(room, start).say(body=str(n)) for n in range(300)))
+            checkpoint = compact_room(shard, room.room_id, 0).checkpoint
+        assert 0 < len(checkpoint.extremities) <= parking.MAX_TIPS
+        upkeep.merge(room)
+        last = room.last_number
+        upkeep.merge(room)
+        assert (len(room.head.tips), room.last_number) == (1, last)
+        assert verify_room(shard, room.room_id).problems == []
+
+    on_shard(check)
