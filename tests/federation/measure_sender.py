@@ -116,7 +116,7 @@ async def shards(options, folder, start):
 
 
 async def send(options, folder, start, port):
-    sender.share_lanes = lambda fronts: {"sender": masks(options)[0]}
+    sender.share_lanes = lambda fronts, senders: {"sender": masks(options)[0]}
     (key := folder / "key").write_text(SigningKey.generate("cairn.test").to_text())
     hosts = {f"s{number}.peers.test": f"localhost:{port}" for number in range(3000)}
     given = {"hosts": hosts, "extra_ca": str(folder / "ca.pem"), "allow_networks": "127.0.0.1/32"}
@@ -165,9 +165,7 @@ async def listen(options, folder, start, listener):
     await asyncio.get_running_loop().create_server(Peer, sock=listener, ssl=tls, backlog=4096)
     await asyncio.sleep(start + WARMUP_S + options.seconds + 1 - time.monotonic())
     rates = [f"{len(each) / options.seconds:.0f}" for each in (transactions, delays)]
-    print(
-        f"peers: {rates[0]} transactions and {rates[1]} events a second, after {percentiles(delays)}"
-    )
+    print(f"peers: {rates[0]} transactions/s, {rates[1]} events/s, after {percentiles(delays)}")
 
 
 def percentiles(seconds):

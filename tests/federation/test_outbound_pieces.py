@@ -5,21 +5,30 @@ import pytest
 
 from cairn.federation.transactions import Signal, TransactionMaker, pack_signals
 from cairn.protocol.canonical import encode_canonical
-from cairn.rooms.remote.lanes import LANES, Recipients, lane_of, lanes_in, share_lanes
+from cairn.rooms.remote.lanes import (
+    LANES,
+    Recipients,
+    fewest_senders,
+    lane_of,
+    lanes_in,
+    share_lanes,
+)
 
 
 @pytest.mark.parametrize("nodes", [1, 2, 3, 12, 48])
 def test_each_lane_has_one_sender_and_senders_are_few_and_apart(nodes):
-    shares = share_lanes([f"node{n}/front{f}" for n in range(nodes) for f in range(2)])
+    shares = share_lanes(
+        [f"node{n}/front{f}" for n in range(nodes) for f in range(2)], fewest_senders(2 * nodes)
+    )
     assert sorted(n for mask in shares.values() for n in lanes_in(mask)) == list(range(LANES))
     assert len({front.split("/")[0] for front in shares}) == len(shares) <= max(2, nodes // 3)
 
 
 def test_a_dead_senders_lanes_move_whole_and_another_death_moves_none():
     fronts = [f"node{n}/front{f}" for n in range(12) for f in range(2)]
-    before = share_lanes(fronts)
+    before = share_lanes(fronts, 4)
     for dead in fronts:
-        after = share_lanes([front for front in fronts if front != dead])
+        after = share_lanes([front for front in fronts if front != dead], 4)
         assert sorted(after.values()) == sorted(before.values())
         assert dead in before or after == before
 

@@ -6,12 +6,13 @@ from functools import partial
 import pytest
 
 from cairn.cluster.front import Front
-from cairn.federation.outbound import sender
+from cairn.federation.outbound import sender, sender_count
 from cairn.federation.outbound.transmitter import Transmitter
 from cairn.protocol.signing import SigningKey
 from cairn.rooms.remote.outbound_log import ROWS, OutboundLog
 from cairn.rooms.remote.outbound_rows import DurableEdu
 from cairn.rooms.remote.subscribers import WINDOW_BYTES
+from cairn.runtime.load import load
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
 
@@ -19,22 +20,31 @@ from tests.rigs.waiting import eventually
 @pytest.fixture
 async def local(tmp_path, monkeypatch):
     async def deliver(self, edus, pdus, patience_s):
+        await local.gate.wait()
         local.delivered += edus
+        local.transmitters.add(self)
         return True
 
     monkeypatch.setattr(Transmitter, "deliver", deliver)
     monkeypatch.setattr(sender, "ACKNOWLEDGE_INTERVAL_S", 0.02)
     (key := tmp_path / "key").write_text(SigningKey.generate("cairn.test").to_text())
     async with LocalCluster(tmp_path, shards=2) as local:
-        local.delivered = []
-        front = Front("f0", local.server_name, key, local.settings, local.cluster)
-        front.service(sender.Sender)
+        local.delivered, local.transmitters, local.gate = [], set(), asyncio.Event()
+        local.gate.set()
+        clusters = [local.cluster, local.add_front()[0]]
+        await eventually(lambda: all(len(each.view.fronts()) == 2 for each in clusters))
+        fronts = [
+            Front(each.node, local.server_name, key, local.settings, each) for each in clusters
+        ]
+        local.senders = [front.service(sender.Sender) for front in fronts]
+        local.clusters = clusters
         yield local
-        front.stop()
+        for front in fronts:
+            front.stop()
 
 
-def add(local, json):
-    edu = DurableEdu(["b.test"], json, "")
+def add(local, json, server="b.test"):
+    edu = DurableEdu([server], json, "")
     return local.on_shard(0, lambda shard: shard.local(OutboundLog).add_edu(edu))
 
 
@@ -68,6 +78,34 @@ async def test_with_everything_delivered_it_makes_no_calls(local, monkeypatch):
     await add(local, b"1")
     await eventually(partial(is_trimmed, local))
     calls = []
-    monkeypatch.setattr(local.cluster, "send", lambda *call: calls.append(call))
+    for cluster in local.clusters:
+        monkeypatch.setattr(cluster, "send", lambda *call: calls.append(call))
     await asyncio.sleep(20 * sender.ACKNOWLEDGE_INTERVAL_S)
     assert calls == []
+
+
+async def test_senders_are_added_under_load_and_dropped_after_it_and_nothing_is_lost(
+    local, monkeypatch
+):
+    async def has_senders(count):
+        await add(local, b"more")
+        return sum(each._assignment is not None for each in local.senders) == count
+
+    await eventually(partial(has_senders, 1))
+    local.gate.clear()
+    rows = [b"%d" % number for number in range(20)]
+    for json in rows:
+        await add(local, json, f"s{json.decode()}.test")
+    with monkeypatch.context() as patch:
+        patch.setattr(load, "busy_share", lambda: 1.0)
+        patch.setattr(sender_count, "SPARE_SHARE", 0.0)
+        patch.setattr(sender_count, "GROW_AFTER_S", 0.1)
+        await eventually(partial(has_senders, 2))
+    local.gate.set()
+    await eventually(partial(is_trimmed, local))
+    assert sorted(json for json in local.delivered if json != b"more") == sorted(rows)
+    assert len({each._equipment for each in local.transmitters}) == 2
+    monkeypatch.setattr(load, "busy_share", lambda: 0.0)
+    monkeypatch.setattr(sender_count, "SHRINK_AFTER_S", 0.1)
+    await eventually(partial(has_senders, 1))
+    await eventually(partial(is_trimmed, local))

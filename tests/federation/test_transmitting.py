@@ -9,7 +9,7 @@ from aiohttp import web
 from cairn.federation.outbound import destination, transmitter
 from cairn.federation.outbound.destination import Destination, Parcel
 from cairn.federation.outbound.pacing import Pacer
-from cairn.federation.outbound.transmitter import Transmitter
+from cairn.federation.outbound.transmitter import Equipment, Transmitter
 from cairn.federation.transactions import TransactionMaker
 from cairn.rooms.remote.outbound_rows import Pdu
 from cairn.runtime.backoff import Backoff
@@ -31,7 +31,10 @@ async def network(authority, tmp_path, monkeypatch):
 
 def to(network, server):
     maker = TransactionMaker("home.test")
-    made = Transmitter(server, lambda: network.key, maker, network.web, network.discovery)
+    made = Transmitter(
+        server,
+        Equipment(lambda: network.key, maker, network.web, network.discovery, lambda seconds: None),
+    )
     network.callback(made.abandon)
     return made
 
@@ -135,7 +138,6 @@ def queue_for(deliver):
         patience_s=0,
         pacer=Pacer(1.0),
         tasks=Tasks(),
-        is_open=True,
     )
     return Destination(context, SimpleNamespace(server="b", is_connected=True, deliver=deliver))
 

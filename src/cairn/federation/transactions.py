@@ -2,7 +2,7 @@
 
 import itertools
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from msgspec import Struct
 
@@ -38,10 +38,12 @@ class TransactionMaker:
         return Transaction(f"{self._stem}{next(self._numbers)}", body)
 
 
-def how_many_fit(parts: Iterable[bytes], most: int, room_bytes: int = TARGET_BYTES // 2) -> int:
+def how_many_fit(parts: Sequence[bytes], most: int, room_bytes: int = TARGET_BYTES // 2) -> int:
     """At least one, if there is one."""
+    if sum(map(len, parts := parts[:most])) <= room_bytes:
+        return len(parts)
     taken = 0
-    for part in itertools.islice(parts, most):
+    for part in parts:
         room_bytes -= len(part)
         if room_bytes < 0 and taken:
             break

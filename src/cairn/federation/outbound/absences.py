@@ -10,7 +10,15 @@ from itertools import islice
 import msgspec
 
 from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
-from cairn.cluster.budget.reservations import charge, deletes, has_room, holders, make_room, release
+from cairn.cluster.budget.reservations import (
+    charge,
+    deletes,
+    has_room,
+    holders,
+    is_lender_heard,
+    make_room,
+    release,
+)
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -18,6 +26,7 @@ from cairn.cluster.subscriptions.topics import Topic, key_on_shard
 from cairn.rooms.remote.debts import OWED_FOR_MS
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
 from cairn.runtime.clock import now_ms
+from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 
@@ -139,6 +148,8 @@ def _find_room(shard: Shard, server: str, size: int) -> None:
     """When the share is full, the server that holds the most loses its oldest EDUs."""
     if make_room(shard, OUTBOUND, server, size):
         return
+    if not is_lender_heard(shard):
+        raise Unavailable("The space for EDUs cannot be borrowed yet")
     held, losers = holders(shard, OUTBOUND), set()
     held.pop(EVERYONE, None)
     while held and not has_room(shard, OUTBOUND, server, size):

@@ -78,7 +78,7 @@ class Connection(asyncio.Protocol):
 
     def put(self, uri: str, authorisation: str, body: bytes) -> asyncio.Future[int]:
         """The answer's status, or `Unreachable`."""
-        if not self.is_open or self._transport.is_closing():
+        if not self.is_open or self._transport.is_closing() or self._answer is not None:
             self.close()
             raise ClosedUnanswered(self.route.address, "The connection is closed")
         answer = self._answer = self._loop.create_future()

@@ -2,10 +2,9 @@
 
 import asyncio
 import logging
-import math
-from collections import deque
+from bisect import bisect_left
 from collections.abc import Iterator
-from itertools import chain, islice, takewhile
+from itertools import chain
 
 from msgspec import Struct
 
@@ -54,7 +53,6 @@ class Context:
         self.patience_s = settings.patience
         self.pacer = Pacer(settings.longest_hold)
         self.tasks = Tasks()
-        self.is_open = True
 
 
 class Destination:
@@ -62,12 +60,12 @@ class Destination:
 
     def __init__(self, context: Context, transmitter: Transmitter) -> None:
         self.server = transmitter.server
-        self.pdus: deque[Parcel] = deque()
+        self.pdus: list[Parcel] = []
         self.is_active = False
         """It is waiting for its turn, sending, or waiting for an absent server."""
         self._context = context
         self._transmitter = transmitter
-        self._edus: deque[Parcel] = deque()
+        self._edus: list[Parcel] = []
         self._signals: dict[tuple[str, ...], Parcel] = {}
         """The newest on each subject."""
         self._signals_sent: list[Parcel] = []
@@ -76,6 +74,7 @@ class Destination:
         """Set while the server is written off."""
         self._owed_rooms: set[str] = set()
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
+        self._task: asyncio.Task[None] | None = None
         self._alarm: asyncio.Future[None] | None = None
 
     def add_pdu(self, parcel: Parcel, room_id: str) -> None:
@@ -115,6 +114,10 @@ class Destination:
             self._wake()
 
     def stop(self) -> None:
+        """For good. Another sender takes over from the shards' cursors."""
+        self._is_running = True  # So that a turn that it is waiting for starts nothing.
+        if self._task is not None:
+            self._task.cancel()
         if self._is_sending:
             self._transmitter.abandon()
 
@@ -143,10 +146,10 @@ class Destination:
         return since
 
     def _start(self) -> bool:
-        if self._is_running or not self._context.is_open:
+        if self._is_running:
             return False
         self.is_active = self._is_running = True
-        self._context.tasks.spawn(self._run())
+        self._task = self._context.tasks.spawn(self._run())
         return not (self._retry_at_ms or self._transmitter.is_connected)
 
     async def _run(self) -> None:
@@ -191,10 +194,12 @@ class Destination:
 
     async def _send_queued(self) -> None:
         edus = _fitting(self._edus, MAX_EDUS)
-        durable_count = len(edus)
-        # A room key must not be overtaken by the message that it decrypts.
-        barrier = self._edus[durable_count].arrival if durable_count < len(self._edus) else math.inf
-        pdus = _fitting(self.pdus, MAX_PDUS, barrier)
+        durable_count, most_pdus = len(edus), MAX_PDUS
+        if durable_count < len(self._edus):
+            # A room key must not be overtaken by the message that it decrypts.
+            waiting = self._edus[durable_count].arrival
+            most_pdus = min(MAX_PDUS, bisect_left(self.pdus, waiting, key=lambda p: p.arrival))
+        pdus = _fitting(self.pdus, most_pdus)
         if self._signals or self._signals_sent:
             edus += self._take_signals(MAX_EDUS - durable_count)
         if not (edus or pdus):
@@ -205,8 +210,7 @@ class Destination:
         finally:
             self._is_sending = False
         if is_delivered:
-            _drop(self.pdus, len(pdus))
-            _drop(self._edus, durable_count)
+            del self.pdus[: len(pdus)], self._edus[:durable_count]
             self._signals_sent = []
         elif not self._must_write_off:
             await self._write_off()
@@ -221,14 +225,13 @@ class Destination:
 
     async def _write_off(self) -> None:
         while self.pdus or self._edus:
-            pdus = [p.row for p in islice(self.pdus, MAX_QUEUED) if isinstance(p.row, Pdu)]
+            pdus = [p.row for p in self.pdus[:MAX_QUEUED] if isinstance(p.row, Pdu)]
             edu_count = len(_fitting(self._edus, MAX_QUEUED))
-            edus = [p.row for p in islice(self._edus, edu_count) if isinstance(p.row, DurableEdu)]
+            edus = [p.row for p in self._edus[:edu_count] if isinstance(p.row, DurableEdu)]
             await write_off_rows(self._context.front, self.server, pdus, edus)
             self._is_checked = False
             self._owed_rooms.update(pdu.event.room_id for pdu in pdus)
-            _drop(self.pdus, len(pdus))
-            _drop(self._edus, len(edus))
+            del self.pdus[: len(pdus)], self._edus[: len(edus)]
         self._signals, self._signals_sent = {}, []
         self._must_write_off = False
 
@@ -263,16 +266,8 @@ class Destination:
             await self._postpone()
 
 
-def _fitting(queue: deque[Parcel], most: int, barrier: float = math.inf) -> list[bytes]:
+def _fitting(queue: list[Parcel], most: int) -> list[bytes]:
     if not queue:
         return []
-    parcels: Iterator[Parcel] = islice(queue, most)
-    if barrier < math.inf:
-        parcels = takewhile(lambda parcel: parcel.arrival < barrier, parcels)
-    parts = [parcel.json for parcel in parcels]
+    parts = [parcel.json for parcel in queue[:most]]
     return parts[: how_many_fit(parts, most)]
-
-
-def _drop(queue: deque[Parcel], count: int) -> None:
-    for _ in range(count):
-        queue.popleft()

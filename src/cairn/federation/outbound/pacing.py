@@ -13,8 +13,8 @@ from itertools import count
 from cairn.runtime.clock import cpu_s, monotonic_s
 from cairn.runtime.load import load
 
-SHARE_OF_SPARE_TIME = 0.25
-"""Of the time for which the process is idle, this much may go on starting transactions early."""
+EARLY_SHARE = 0.2
+"""The CPU time for starting transactions early, in a process that is idle. It falls with load."""
 BURST_S = 0.25
 """The CPU time that can be saved up, for one event in a room with very many servers."""
 SLICE_S = 0.002
@@ -45,7 +45,7 @@ class Pacer:
     def _release(self) -> None:
         now, waiting = monotonic_s(), self._waiting
         since_s, self._released_at = now - self._released_at, now
-        earned_s = since_s * SHARE_OF_SPARE_TIME * (1 - load.busy_share())
+        earned_s = (since_s - load.hold_s(since_s)) * EARLY_SHARE
         self._credit_s = min(BURST_S, max(0.0, self._credit_s) + earned_s)
         # However long the loop's turns are, servers that are overdue get half of its time.
         overdue, overdue_slice_s = now - self._longest_hold_s, min(since_s / 2, TICK_S)

@@ -1,7 +1,7 @@
 """A front's share of outbound federation: it is pushed every shard's log for the lanes it holds.
 
-Nothing here needs to survive. When the lanes change, the work is dropped and starts again from the
-shards' cursors, which repeats at most the last few seconds. Receivers ignore repeats.
+Nothing here needs to survive. A front that gains lanes starts again from the shards' cursors, which
+repeats at most the last few seconds. Receivers ignore repeats.
 """
 
 import asyncio
@@ -16,7 +16,8 @@ from msgspec import Raw, Struct
 from cairn.cluster.client import Moved
 from cairn.cluster.front import Front, standing
 from cairn.federation.outbound.destination import Context, Destination, Parcel
-from cairn.federation.outbound.transmitter import RETRY, Transmitter
+from cairn.federation.outbound.sender_count import SenderCount
+from cairn.federation.outbound.transmitter import RETRY, Equipment, Transmitter
 from cairn.federation.outside import remote, web
 from cairn.federation.signer import Signer
 from cairn.federation.transactions import Signal, TransactionMaker
@@ -29,6 +30,7 @@ from cairn.rooms.remote.outbound_rows import Cursor, Pdu, Progress, Push, RoomEd
 from cairn.rooms.remote.subscribers import OUTBOUND_PUSH, WINDOW_BYTES
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import Tasks
 
 logger = logging.getLogger(__name__)
 
@@ -54,12 +56,16 @@ class Backlog(Struct):
 class Sender:
     def __init__(self, front: Front) -> None:
         self._front = front
-        self._transactions = TransactionMaker(front.server_name)
         self._transmitters: dict[str, Transmitter] = {}
         """They outlast a change of lanes, as each connection took a handshake."""
         self._assignment: _Assignment | None = None
-        self._view_changed = asyncio.Event()
+        self._lanes_may_change = asyncio.Event()
         self._fronts: list[str] = []
+        self.count = SenderCount(front, self._lanes_may_change.set)
+        signer, maker = front.service(Signer), TransactionMaker(front.server_name)
+        self._equipment = Equipment(
+            lambda: signer.key, maker, web(front), remote(front).discovery, self.count.add_work
+        )
         front.cluster.on_view.append(self._on_view)
         front.cluster.dialer.handlers[OUTBOUND_PUSH] = self._on_push
         front.tasks.spawn(self._follow_lanes())
@@ -70,10 +76,7 @@ class Sender:
 
     def transmitter(self, server: str) -> Transmitter:
         if (found := self._transmitters.get(server)) is None:
-            front, signer = self._front, self._front.service(Signer)
-            found = self._transmitters[server] = Transmitter(
-                server, lambda: signer.key, self._transactions, web(front), remote(front).discovery
-            )
+            found = self._transmitters[server] = Transmitter(server, self._equipment)
         return found
 
     def forget(self, server: str) -> None:
@@ -81,7 +84,7 @@ class Sender:
 
     def _on_view(self) -> None:
         if self._front.cluster.view.fronts() != self._fronts:
-            self._view_changed.set()
+            self._lanes_may_change.set()
 
     def _on_push(self, connection: Connection, number: int, body: Raw) -> None:
         if self._assignment:
@@ -89,24 +92,27 @@ class Sender:
 
     async def _follow_lanes(self) -> None:
         front, mask = self._front, 0
+        await self.count.first_answer()
         try:
             while True:
-                self._view_changed.clear()
+                self._lanes_may_change.clear()
                 self._fronts = front.cluster.view.fronts()
-                if (share := share_lanes(self._fronts).get(front.name, 0)) != mask:
+                shares = share_lanes(self._fronts, self.count.among(len(self._fronts)))
+                if (share := shares.get(front.name, 0)) != mask:
                     self._take_lanes(mask := share)
-                await self._view_changed.wait()
+                await self._lanes_may_change.wait()
         finally:
             if self._assignment:
                 self._assignment.end()
 
     def _take_lanes(self, mask: int) -> None:
         front = self._front
-        if self._assignment:
-            self._assignment.end()
+        if not (mask and self._assignment and self._assignment.narrow(mask)):
+            if self._assignment:
+                self._assignment.end()
+            self._assignment = _Assignment(self, front, mask) if mask else None
         for server in [each for each in self._transmitters if not mask >> lane_of(each) & 1]:
             self.forget(server)
-        self._assignment = _Assignment(self, front, mask) if mask else None
         if not mask:
             ending = front.cluster.call_all(subscribe, front.name, next(_subscriptions), b"", 0)
             front.tasks.spawn(ending)
@@ -144,18 +150,29 @@ class _Assignment:
         self._arrivals = count()
         self._streams = [_Stream(index) for index in range(front.cluster.shard_count)]
         self._has_news = asyncio.Event()
-        for stream in self._streams:
-            context.tasks.spawn(self._keep_reading(stream))
+        self._readers = Tasks()
+        self._start_reading()
         context.tasks.repeat(self._report_progress, 0)
         context.sightings.on_absence = self._on_absence
         for server, retry_at_ms in context.sightings.retry_at_ms.items():
             self._on_absence(server, retry_at_ms)
 
     def end(self) -> None:
-        self._mask, self._context.is_open = 0, False
+        self._mask = 0
+        self._readers.cancel()
         self._context.tasks.cancel()
         for destination in self._destinations.values():
             destination.stop()
+
+    def narrow(self, mask: int) -> bool:
+        """Go on with some of the lanes, repeating nothing. False if there are new ones too."""
+        if mask & ~self._mask:
+            return False
+        self._mask = mask
+        self._start_reading()
+        for server in [each for each in self._destinations if not mask >> lane_of(each) & 1]:
+            self._destinations.pop(server).stop()
+        return True
 
     def receive(self, push: Push) -> None:
         if push.subscription == (stream := self._streams[push.shard]).subscription:
@@ -178,6 +195,12 @@ class _Assignment:
         added = Destination(self._context, self._sender.transmitter(server))
         self._destinations[server] = added
         return added
+
+    def _start_reading(self) -> None:
+        self._readers.cancel()
+        for stream in self._streams:
+            stream.subscription = 0  # No later acknowledgement may speak for earlier lanes.
+            self._readers.spawn(self._keep_reading(stream))
 
     async def _keep_reading(self, stream: _Stream) -> None:
         """Whatever goes wrong, it subscribes again, after the last row that it passed on."""
@@ -214,8 +237,7 @@ class _Assignment:
     async def _distribute(self, stream: _Stream, push: Push) -> None:
         if push.forgets_rooms:
             stream.servers.clear()
-        now = monotonic_s()
-        slice_end = now + SLICE_S
+        now = slice_start = monotonic_s()
         for number, room_id, servers, encoded in push.rows:
             if servers is not None:
                 stream.servers[room_id] = servers
@@ -224,9 +246,11 @@ class _Assignment:
             if number:
                 stream.read = number
                 self._has_news.set()
-            if monotonic_s() > slice_end:
+            if (spent_s := monotonic_s() - slice_start) > SLICE_S:
+                self._sender.count.add_work(spent_s)
                 await asyncio.sleep(0)
-                slice_end = monotonic_s() + SLICE_S
+                slice_start = monotonic_s()
+        self._sender.count.add_work(monotonic_s() - slice_start)
 
     def _parcel(self, index: int, number: int, now: float, row: SentRow) -> Parcel:
         if isinstance(row, Pdu):
@@ -263,6 +287,7 @@ class _Assignment:
             stream.progress, stream.read_earlier = cursor, stream.read
             if self._acknowledge_if_due(stream) or cursor != Cursor(stream.read):
                 self._has_news.set()
+        self._sender.count.review()
         if len(self._destinations) > MAX_IDLE_DESTINATIONS:
             for server in [name for name, each in self._destinations.items() if not each.is_active]:
                 del self._destinations[server]

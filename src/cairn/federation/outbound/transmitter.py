@@ -1,8 +1,9 @@
 """Getting transactions accepted by one server."""
 
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 from itertools import count
 
@@ -23,20 +24,23 @@ MALFORMED = (400, 413)
 REFUSALS_TO_SPLIT, REFUSALS_TO_DROP = 2, 6
 
 
+@dataclass(frozen=True, slots=True)
+class Equipment:
+    """What the transmitters of a front share."""
+
+    key: Callable[[], SigningKey]
+    transactions: TransactionMaker
+    web: WebClient
+    discovery: Discovery
+    add_work: Callable[[float], None]
+    """Takes the seconds spent in signing and writing."""
+
+
 class Transmitter:
-    def __init__(
-        self,
-        server: str,
-        key: Callable[[], SigningKey],
-        transactions: TransactionMaker,
-        web: WebClient,
-        discovery: Discovery,
-    ) -> None:
+    def __init__(self, server: str, equipment: Equipment) -> None:
         self.server = server
-        self._key = key
-        self._transactions = transactions
-        self._web = web
-        self._discovery = discovery
+        self._equipment = equipment
+        self._make = equipment.transactions.make
         self._connection: Connection | None = None
         self._is_abandoned = False
 
@@ -60,11 +64,11 @@ class Transmitter:
     async def _deliver(self, edus: Sequence[bytes], pdus: Sequence[bytes], deadline: float) -> bool:
         """A 400 may come from a proxy that is having a bad minute. It is blamed on the content only
         while an empty transaction is accepted, and then the one part at fault is sought."""
-        transaction, refusals = self._transactions.make(pdus, edus), 0
+        transaction, refusals = self._make(pdus, edus), 0
         for failures in count(1):
             if (status := await self._attempt(transaction)) == 200:
                 return True
-            if status in MALFORMED and await self._attempt(self._transactions.make((), ())) == 200:
+            if status in MALFORMED and await self._attempt(self._make((), ())) == 200:
                 refusals += 1
                 if refusals >= REFUSALS_TO_SPLIT and len(edus) + len(pdus) > 1:
                     return await self._deliver_halves(edus, pdus, deadline)
@@ -92,7 +96,9 @@ class Transmitter:
         if self._is_abandoned:
             return 0
         try:
-            return await self._discovery.connect(self.server, partial(self._put, transaction))
+            return await self._equipment.discovery.connect(
+                self.server, partial(self._put, transaction)
+            )
         except Unreachable as error:
             logger.debug("A transaction failed: %s", error.message)
             return 0
@@ -101,13 +107,16 @@ class Transmitter:
         connection = self._connection
         if connection is not None and connection.is_open and connection.route == route:
             with suppress(ClosedUnanswered):
-                return await connection.put(*self._signed(transaction))
+                return await self._write(connection, transaction)
         if connection is not None:
             connection.close()
         connection = self._connection = Connection(route)
-        await connection.open(self._web)
-        return await connection.put(*self._signed(transaction))
+        await connection.open(self._equipment.web)
+        return await self._write(connection, transaction)
 
-    def _signed(self, transaction: Transaction) -> tuple[str, str, bytes]:
-        uri, body = transaction.uri, transaction.body
-        return uri, authorisation(self._key(), "PUT", uri, self.server, body), body
+    def _write(self, connection: Connection, transaction: Transaction) -> Awaitable[int]:
+        began_s, uri, body = monotonic_s(), transaction.uri, transaction.body
+        header = authorisation(self._equipment.key(), "PUT", uri, self.server, body)
+        answer = connection.put(uri, header, body)
+        self._equipment.add_work(monotonic_s() - began_s)
+        return answer

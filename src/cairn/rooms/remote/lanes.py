@@ -17,21 +17,21 @@ def lane_of(server: str) -> int:
     return xxh3_64_intdigest(server.encode(), seed=LANES) % LANES
 
 
-def sender_count(fronts: int) -> int:
+def fewest_senders(fronts: int) -> int:
     """Each sender signs every event that it sends, and gets messages from every shard worker, so
-    the fewer the cheaper. Their work is bounded by the number of servers, not by our own size."""
+    the fewer the cheaper. But one that starts must shake hands with all of its servers."""
     return ceil(sqrt(fronts / 2))
 
 
-def share_lanes(fronts: Sequence[str]) -> dict[str, int]:
+def share_lanes(fronts: Sequence[str], senders: int) -> dict[str, int]:
     """Each sender's lanes. Senders are on different nodes, where there are enough.
 
     Lanes go to seats, and seats to fronts, by rendezvous hashing. So the front that replaces a
-    dead sender takes just its lanes, and the death of any other front usually moves none.
+    dead sender takes just its lanes, and a further sender takes some from each of the others.
     """
-    seats = range(sender_count(len(fronts)))
+    seats = range(senders)
     masks = [0 for _ in seats]
-    for lane in range(LANES if fronts else 0):
+    for lane in range(LANES if senders else 0):
         masks[max((xxh3_64_intdigest(b"%d" % seat, seed=lane), seat) for seat in seats)[1]] |= (
             1 << lane
         )
