@@ -15,7 +15,9 @@ The difficulty is that the blobs of that instant are deleted within a second of 
 | Have owners keep condemned blobs while a backup runs | Reasoned. It ends in one round, but spends the budget for as long as a throttled copy takes, and a failover's sweep would have to know of it |
 | **Choose a later instant if a blob has gone** | Built. Each round copies only what is new since the last. Only the move's pin, which puts off snapshots, touches the server |
 
-Rounds shrink only if the copy is faster than the server replaces data. After 100 the command says so.
+Rounds shrink only if the copy is faster than the server replaces data. On three nodes under `everyday` at 400/s with compaction
+running, where a backup of 6 to 14 MB was mostly new each time, it took 2 rounds at the default rate (twice) and 3 at 1 MB/s. At 200 kB/s, below what the
+server wrote, it was no nearer after a minute. So the command now gives up, and says why, after five long rounds that did not shrink.
 
 The records still in the log become one more segment, so a backup is only blobs and manifests. That was not the first plan, which wrote them into the new
 cluster's log as a move does. Nothing trims a sealed log, so a tail over half of a small cluster's allowance would have waited for ever.

@@ -7,6 +7,7 @@ instant is chosen. Each round copies only what is new since the last, so rounds 
 
 import asyncio
 import contextlib
+import math
 import shutil
 from dataclasses import dataclass
 
@@ -28,8 +29,10 @@ from cairn.runtime.tasks import Tasks
 from cairn.storage.log import read_keys
 from cairn.storage.vault import BlobMissing
 
-MAX_ROUNDS = 100
-VIEW_INTERVAL_S, PIN_INTERVAL_S, TELL_INTERVAL_S = 0.5, 10.0, 2.0
+MAX_ROUNDS, MAX_IDLE_ROUNDS = 100, 5
+"""A round is idle if it is long, and no shorter than the shortest before it."""
+LONG_ROUND_S = 10.0
+VIEW_INTERVAL_S, PIN_INTERVAL_S, TELL_INTERVAL_S = 0.5, 10.0, 5.0
 SAMPLE_BYTES = 4096
 
 
@@ -80,16 +83,25 @@ class _Backup:
         self._held: set[str] = set()
         """Blobs that this run has written or checked."""
         self._copied_bytes = 0
-        self._paid_until_s = self._told_at_s = 0.0
+        self._paid_until_s = self._told_at_s = clock.monotonic_s()
 
     async def run(self) -> Outcome:
         tasks = Tasks()
         tasks.repeat(self._refresh_view, VIEW_INTERVAL_S)
         tasks.repeat(self._pin_snapshots, PIN_INTERVAL_S)
+        shortest_s, idle_rounds = math.inf, 0
         try:
             for rounds in range(1, MAX_ROUNDS + 1):
+                began_s = clock.monotonic_s()
                 with contextlib.suppress(_Overtaken):
                     return Outcome(await self._try_an_instant(), self._copied_bytes, rounds)
+                if (took_s := clock.monotonic_s() - began_s) > LONG_ROUND_S:
+                    idle_rounds, shortest_s = (
+                        idle_rounds + (took_s >= shortest_s),
+                        min(took_s, shortest_s),
+                    )
+                if idle_rounds == MAX_IDLE_ROUNDS:
+                    break
                 await asyncio.sleep(RETRY_S)
         finally:
             tasks.cancel()

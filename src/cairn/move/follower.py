@@ -61,8 +61,8 @@ class Follower:
         """The operator may change the rate, or the old cluster's addresses, at any time."""
         if self._worker.cluster.view.seal != ARRIVING:
             return
-        if (terms := await stored_terms(self._worker.log)) is None:
-            return
+        if (terms := await stored_terms(self._worker.log)) is None or not terms.addresses:
+            return  # A restore has no old cluster to follow.
         self._bytes_per_s = terms.bytes_per_s
         if self._pipe is None:
             peer = Peer(terms.addresses, derive(self._access.home, b"channel"))

@@ -6,17 +6,22 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.profiles import node_profile
+from cairn.cluster.deployment.reports import ask_every_node
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Tenure
 from cairn.move import cutover, pairing, source, target
 from cairn.move.channel import Peer
+from cairn.move.comparison import Comparison, compare
 from cairn.move.cutover import Departure, Phase, Refused, Swap
 from cairn.move.pairing import Farewell, Invitation, Size
 from cairn.move.state import TENURES, carry_out, read_standing
 from cairn.move.target import CopyProgress
+from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.storage.engine import Row
@@ -44,6 +49,9 @@ class Status(msgspec.Struct, frozen=True):
     pause_s: float | None = None
     """How long the last cutover or rehearsal stayed sealed."""
     problems: list[str] = []
+    hazards: list[str] = []
+    """What a cutover would be refused over. Only `review` fills this and the next."""
+    differences: list[str] = []
 
 
 async def _persist(step: Callable[[], Awaitable[T]], patience_s: float = PATIENCE_S) -> T:
@@ -83,8 +91,10 @@ class Operator:
     async def abort(self) -> None:
         await self._request(cutover.abort)
 
-    async def cut_over(self, is_rehearsal: bool) -> None:
+    async def cut_over(self, is_rehearsal: bool, is_forced: bool = False) -> None:
         """Return once the attempt has succeeded. After a real one, the new cluster is serving."""
+        if not is_forced:
+            await self._refuse_hazards()
         if shortage := await self._shortage_before_cutover():
             raise Refused(f"{shortage}\nThe old cluster is still serving.")
         asked = await self._request(lambda now: cutover.begin(now, is_rehearsal))
@@ -136,6 +146,38 @@ class Operator:
                 if shortage := await self._shortage(size):
                     problems.append(shortage)
         return _status(departure, progress, size, self._access.charter.shard_count, problems)
+
+    async def review(self) -> Status:
+        """The status, with a comparison of the clusters while that can still be acted on."""
+        status = await self.status()
+        if status.phase == Phase.COPYING.value:
+            with contextlib.suppress(Unavailable):
+                found = await self.compare()
+                return replace(status, hazards=found.hazards, differences=found.differences)
+        return status
+
+    async def compare(self) -> Comparison:
+        """The settings and certificates that the two clusters are running with."""
+        peer = self._peer(await pairing.stored_invitation(self._log))
+        ours, theirs = await asyncio.gather(
+            ask_every_node(self._access, node_profile), peer.call(target.node_profiles)
+        )
+        old = next(filter(None, ours.values()), None)
+        if old is None or not any(theirs.values()):
+            raise Unavailable("No node gave its settings")
+        return compare(self._access.charter.server_name, old, theirs, clock.now_ms())
+
+    async def _refuse_hazards(self) -> None:
+        departure = await self._departure()
+        if departure is None or departure.phase is not Phase.COPYING:
+            return
+        try:
+            hazards = (await _persist(self.compare)).hazards
+        except Unavailable as error:
+            hazards = [f"The new cluster's settings could not be read: {error}."]
+        if hazards:
+            advice = "The old cluster is still serving. If this is as you want it, add --force."
+            raise Refused("\n".join([*hazards, advice]))
 
     async def _shortage_before_cutover(self) -> str | None:
         departure = await self._departure()

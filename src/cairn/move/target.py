@@ -9,6 +9,8 @@ from msgspec import Raw
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.profiles import NodeProfile, node_profile
+from cairn.cluster.deployment.reports import ask_every_node
 from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import ROTATIONS_KEY, VIEW_SPAN, parse_view
 from cairn.cluster.shard.shard import now_ms
@@ -151,4 +153,9 @@ async def relay(target: Target, index: int, name: str, body: Raw) -> Raw:
     return await target.workers().send(index, name, body)
 
 
-OFFERED = (offer, space_shortage, copy_progress, ask, relay)
+@remote
+async def node_profiles(target: Target) -> dict[str, NodeProfile | None]:
+    return await ask_every_node(target.access, node_profile)
+
+
+OFFERED = (offer, space_shortage, node_profiles, copy_progress, ask, relay)

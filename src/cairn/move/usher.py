@@ -91,7 +91,7 @@ class Usher:
         if access.charter.is_standby and standing.arrival is None:
             raise Unavailable("The view is older than the pairing")
         if standing.is_arriving:
-            if terms := await pairing.stored_terms(access.log):
+            if (terms := await pairing.stored_terms(access.log)) and terms.addresses:
                 secret = pairing.derive(access.home, b"channel")
                 self.peer = self.peer or Peer(terms.addresses, secret)
             self._front.service(Throttle)

@@ -82,7 +82,8 @@ def start(to: Path, rate: int, directory: Path, as_json: bool) -> None:
 
     async def work(operator: Operator) -> Status:
         await operator.start(invitation, rate)
-        return await _await_copy(operator)
+        await _await_copy(operator)
+        return await operator.review()
 
     _report(_operate(directory, work), as_json)
 
@@ -92,20 +93,21 @@ def start(to: Path, rate: int, directory: Path, as_json: bool) -> None:
 @options.json_option
 def status(directory: Path, as_json: bool) -> None:
     """Show bytes copied, lag and time left."""
-    _report(_operate(directory, Operator.status), as_json)
+    _report(_operate(directory, Operator.review), as_json)
 
 
 @command.command()
 @click.option("--rehearse", is_flag=True, help="Do all but the handover, and report the pause.")
+@click.option("--force", is_flag=True, help="Go on over a missing certificate or setting.")
 @options.directory_option
 @options.json_option
-def cutover(rehearse: bool, directory: Path, as_json: bool) -> None:
+def cutover(rehearse: bool, force: bool, directory: Path, as_json: bool) -> None:
     """Hand the server over to the new cluster. Requests wait for a moment, and none fails."""
 
     async def work(operator: Operator) -> Status:
         await _await_copy(operator)
-        await operator.cut_over(rehearse)
-        return await operator.status()
+        await operator.cut_over(rehearse, force)
+        return await operator.review()
 
     _report(_operate(directory, work), as_json)
 
@@ -174,7 +176,7 @@ def _report(now: Status, as_json: bool) -> None:
             click.echo(f"The last rehearsal stayed sealed for {now.pause_s:.2f} s.")
         if now.phase != Phase.COPYING.value:
             click.echo(f"A cutover is under way: {now.phase}.")
-        elif now.is_caught_up:
+        elif now.is_caught_up and not now.hazards:
             click.echo("The copy has caught up. Finish with: cairn move cutover")
-    for problem in now.problems:
+    for problem in (*now.problems, *now.hazards, *now.differences):
         click.echo(problem)

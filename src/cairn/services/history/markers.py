@@ -16,6 +16,10 @@ from cairn.rooms.model import Checkpoint, Compacted, Gap, Unknown
 GAPS_KEY = "coop.kettleworth.gaps"
 NOTICE_KEY = "coop.kettleworth.gap"
 NOTICE_TYPE = "m.room.message"
+_GAP_TEXTS = {
+    "missing": "Some messages are missing here. No other server could supply them.",
+    "restored": "This server was restored from a backup that ends here. Messages may be missing.",
+}
 
 
 def compacted_key(
@@ -59,9 +63,13 @@ def cut_notice_for(front: Front, news: News, wanted: EventFilter) -> bytes:
     return msgspec.json.encode(notice)
 
 
+def gap_reason(gap: Gap) -> str:
+    return "missing" if gap.missing else "restored"
+
+
 def gap_notice(front: Front, room_id: str, gap: Gap, ts: int) -> JsonObject:
-    body = "Some messages are missing here. No other server could supply them."
-    return _notice(front, room_id, b"gap " + gap.cursor, body, {"reason": "missing"}, ts)
+    reason = gap_reason(gap)
+    return _notice(front, room_id, b"gap " + gap.cursor, _GAP_TEXTS[reason], {"reason": reason}, ts)
 
 
 def _notice(

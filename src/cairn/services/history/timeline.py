@@ -109,6 +109,8 @@ async def _read_filling_gaps(front: Front, room_id: str, viewer: Viewer, walk: W
 
 async def _fill(front: Front, room_id: str, gap: Gap, deadline: float) -> bool:
     """Whether anything went into the gap by the deadline. The fetching goes on regardless."""
+    if not gap.missing:
+        return False
     fetching = front.tasks.spawn(_backfill(front, room_id, gap))
     await asyncio.wait([fetching], timeout=max(0, deadline - asyncio.get_running_loop().time()))
     return fetching.done() and fetching.result()
@@ -144,7 +146,7 @@ def _marks(front: Front, room_id: str, chunks: list[Chunk]) -> JsonObject:
     marks: JsonObject = {}
     for chunk in chunks:
         if chunk.gap is not None:
-            gap = {"reason": "missing", "token": cursor_token(chunk.gap.cursor)}
+            gap = {"reason": markers.gap_reason(chunk.gap), "token": cursor_token(chunk.gap.cursor)}
             marks.setdefault(markers.GAPS_KEY, []).append(gap)
         if chunk.cut is not None:
             cut = {"reason": "compacted", "checkpoint": chunk.cut.number}

@@ -1,0 +1,155 @@
+"""What members and peers, who remember the lost future, get from a restored server."""
+
+import asyncio
+from urllib.parse import quote
+
+import aiohttp
+
+from sim.clients import Client
+from sim.target import Target
+from tests.backup.backup_rig import back_up, restored
+from tests.move.moving_rig import in_thread, tracebacks
+from tests.real_clients.conftest import sign_in  # noqa: F401
+from tests.real_clients.conversation import Conversation
+from tests.real_clients.people import register
+from tests.rigs.waiting import eventually
+
+CHECKPOINTS = "/_matrix/client/unstable/coop.kettleworth.compaction/rooms/{}/checkpoints"
+GAPS = "coop.kettleworth.gaps"
+
+
+async def say(member, room_id, text):
+    return await member.send(room_id, {"msgtype": "m.text", "body": text})
+
+
+async def checkpoints(server, member, room_id, rest=""):
+    url = server.client_url + CHECKPOINTS.format(quote(room_id)) + rest
+    headers = {"Authorization": f"Bearer {member.access_token}"}
+    async with aiohttp.request("GET", url, headers=headers, raise_for_status=True) as reply:
+        return await reply.json()
+
+
+async def upload_keys(member, *names):
+    keys = {f"signed_curve25519:{name}": {"key": name} for name in names}
+    reply = await member.call("POST", "keys", "upload", body={"one_time_keys": keys})
+    return reply["one_time_key_counts"]["signed_curve25519"]
+
+
+async def claim(member):
+    wanted = {member.user_id: {member.device_id: "signed_curve25519"}}
+    reply = await member.call("POST", "keys", "claim", body={"one_time_keys": wanted})
+    keys = reply["one_time_keys"].get(member.user_id, {}).get(member.device_id, {})
+    return [key["key"] for key in keys.values()]
+
+
+async def new_key_backup(member):
+    body = {"algorithm": "m.megolm_backup.v1.curve25519-aes-sha2", "auth_data": {}}
+    return (await member.call("POST", "room_keys", "version", body=body))["version"]
+
+
+async def test_nothing_from_the_lost_future_is_given_out_again(start_cairn, tmp_path):
+    old = start_cairn(shards=3)
+    ada = await Client(Target.of(old)).register("ada")
+    compacted, quiet = await ada.create_room(), await ada.create_room()
+    await say(ada, compacted, "first")
+    await in_thread(old.run, "compact", "--room", compacted, "--keep-newest", "1")
+    kept = [await say(ada, room_id, "kept") for room_id in (compacted, quiet)]
+    assert await upload_keys(ada, "a", "b") == 2
+    await back_up(old, tmp_path / "backups")
+
+    assert await claim(ada) == ["a"]
+    lost_version = await new_key_backup(ada)
+    for number in range(10):
+        await say(ada, compacted, f"lost {number}")
+        await say(ada, quiet, f"lost {number}")
+    await in_thread(old.run, "compact", "--room", compacted, "--keep-newest", "1")
+    first, lost = (await checkpoints(old, ada, compacted))["checkpoints"]
+    await ada.sync(0)
+    await in_thread(old.stop)
+    ada.close()
+
+    async with restored(old, tmp_path / "backups", tmp_path / "new") as new:
+        assert await claim(ada) == []
+        assert await upload_keys(ada, "a", "c") == 1
+        assert [await claim(ada), await claim(ada)] == [["c"], []]
+        assert await new_key_backup(ada) != lost_version
+
+        after = [await say(ada, quiet, f"after {number}") for number in range(3)]
+        timeline = (await ada.sync(0))["rooms"]["join"][quiet]["timeline"]
+        assert timeline["limited"]
+        assert [event["event_id"] for event in timeline["events"]][-3:] == after
+        pages = [page async for page in ada.pages(quiet)]
+        assert {gap["reason"] for page in pages for gap in page.get(GAPS, [])} == {"restored"}
+        *_, before, notice, next_one, _, _ = await ada.history(quiet)
+        assert (before["event_id"], next_one["event_id"]) == (kept[1], after[0])
+        assert "restored from a backup" in notice["content"]["body"]
+
+        for _ in range(2):
+            await say(ada, compacted, "after")
+            await in_thread(new.run, "compact", "--room", compacted, "--keep-newest", "1")
+        same, second, third = (await checkpoints(new, ada, compacted))["checkpoints"]
+        assert same == first
+        assert lost["number"] < second["number"] == third["number"] - 1
+        assert second["previous"] == lost["previous"]
+        times = second["follows_restore"]
+        assert times["backup_ts"] < lost["created_ts"] < times["restored_ts"]
+        state = await checkpoints(new, ada, compacted, f"/{second['number']}/state")
+        assert len(state["state"]) == second["counts"]["state_events"]
+        await in_thread(new.run, "verify")
+        assert not tracebacks(new)
+
+
+async def test_synapse_and_a_real_client_go_on(
+    start_cairn,
+    start_synapse,
+    sign_in,  # noqa: F811
+    tmp_path,
+):
+    old, synapse = await asyncio.gather(
+        in_thread(start_cairn, nodes=3, shards=6), in_thread(start_synapse)
+    )
+    user_ids = [await register(old, "ada"), await register(synapse, "cy")]
+    ada, cy = devices = await asyncio.gather(
+        sign_in("js", old.client_url, "ada"), sign_in("js", synapse.client_url, "cy")
+    )
+    secret_room = await ada.create_encrypted_room("Committee", user_ids[1:])
+    await cy.accept_invitation(secret_room)
+    talk = Conversation(secret_room, devices)
+    bob, di = [await Client(Target.of(s)).register(n) for s, n in ((old, "bob"), (synapse, "di"))]
+    hall = await bob.create_room(room_alias_name="hall")
+    await di.join(f"#hall:{old.server_name}")
+    said = []
+
+    async def chatter():
+        while True:
+            said.extend([await say(bob, hall, "here"), await say(di, hall, "there")])
+
+    load = asyncio.create_task(chatter())
+    rounds = [await talk.go_round("before the backup")]
+    await back_up(old, tmp_path / "backups")
+    rounds.append(await talk.go_round("in the lost future"))
+    load.cancel()
+    said.append(last_own := await say(bob, hall, "last"))
+    await di.wait_for_event(hall, last_own)
+    ghost = await Client(Target.of(old)).register("ghost")
+    await in_thread(old.stop)
+    bob.close()
+
+    async with restored(old, tmp_path / "backups", tmp_path / "new", engine="sqlite") as new:
+        await bob.wait_for_event(hall, last_own)
+
+        async def has_all(member):
+            return set(said) <= {event["event_id"] for event in await member.history(hall)}
+
+        await eventually(lambda: has_all(bob))
+        said += [await say(bob, hall, "back"), await say(di, hall, "welcome")]
+        for member in (bob, di):
+            await eventually(lambda member=member: has_all(member))
+        await talk.go_round("after the restore")
+        for texts, _ in rounds:
+            for device in devices:
+                await talk.check(device, texts, {})
+        assert await bob.state(hall) == await di.state(hall)
+        assert (await ghost.request("GET", "/account/whoami")).status == 401
+        await in_thread(new.run, "verify", "--against", synapse.server_name)
+        assert not tracebacks(new)

@@ -1,0 +1,58 @@
+"""A cutover is refused if the new cluster's certificate or settings would do harm."""
+
+import pytest
+
+from cairn.cluster.deployment.profiles import Certificate, NodeProfile
+from cairn.move.comparison import compare
+from tests.move.moving_rig import move, refusal, start_pair
+
+NOW_MS = 1000
+
+
+def profile(*names, self_signed=False, expires_ms=2000, **tables):
+    return NodeProfile(tables, Certificate(list(names), self_signed, expires_ms) if names else None)
+
+
+DELEGATING = {"delegate_to": "m.a.test:443"}
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "hazard"),
+    [
+        (profile("a.test"), profile("a.test", "b.test"), None),
+        (profile(), profile(), None),
+        (profile("m.a.test"), profile("*.a.test"), None),
+        (profile("a.test"), profile("m.a.test", federation=DELEGATING), None),
+        (profile(history={"min_age": "1d"}), profile(history={"min_age": "30d"}), None),
+        (profile(media={"max_age": "1d"}), profile(), None),
+        (profile("a.test"), profile(), "self-signed"),
+        (profile("a.test"), profile("a.test", self_signed=True), "self-signed"),
+        (profile("a.test"), profile("a.test", expires_ms=999), "expired"),
+        (profile("a.test", "www.a.test"), profile("www.a.test"), "not for a.test"),
+        (profile("a.test"), profile("*.a.test"), "not for a.test"),
+        (profile(federation=DELEGATING), profile(), "federation.delegate_to is not set"),
+        (profile(history={"min_age": "30d"}), profile(), "history.min_age is lower"),
+        (profile(), profile(media={"max_age": "30d"}), "uploads will be deleted"),
+    ],
+)
+def test_what_is_a_hazard(old, new, hazard):
+    found = compare("a.test", old, {"x": old, "y": new, "z": None}, NOW_MS)
+    assert [each.startswith("On the new y:") and hazard in each for each in found.hazards] == (
+        [True] if hazard else []
+    )
+    assert "z is down, and was not compared." in found.differences
+
+
+async def test_a_rehearsal_and_a_cutover_are_refused_until_forced(start_cairn):
+    bare = {"tls.certificate": "", "tls.key": ""}
+    kept = {"history.min_age": "30d"}
+    old, new = await start_pair(start_cairn, {"settings": kept}, {"settings": bare})
+    status = await move(old, "start", "--to", new.data)
+    assert len(status["hazards"]) == 2
+    assert "registration.shared_secret" in status["differences"][0]
+    for options in (["--rehearse"], []):
+        reason = await refusal(old, "cutover", *options)
+        assert "self-signed" in reason
+        assert "history.min_age is lower" in reason
+    assert (await move(old, "status"))["phase"] == "copying"
+    assert (await move(old, "cutover", "--force"))["is_active"]
