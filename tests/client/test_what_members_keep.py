@@ -19,8 +19,9 @@ async def compact(cairn, member, room_id, *gone, keep=1):
 
 
 async def redact(member, room_id, event_id):
-    path = f"/rooms/{quote(room_id)}/redact/{quote(event_id)}/{quote(event_id)}"
-    return await member.request("PUT", path, {})
+    """With no retry, which would hide a reply that never came."""
+    path = f"/_matrix/client/v3/rooms/{quote(room_id)}/redact/{quote(event_id)}/{quote(event_id)}"
+    return await member.ask("PUT", path, {})
 
 
 async def relate(member, room_id, rel_type, event_id, body):

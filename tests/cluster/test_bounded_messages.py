@@ -6,8 +6,14 @@ from cairn.accounts import memberships
 from cairn.accounts.memberships import MEMBERSHIPS, ROOMS_OF_USER, Membership
 from cairn.net.rpc import connection
 from cairn.protocol.errors import MatrixError
+from cairn.rooms.actions import founding, summaries
+from cairn.rooms.client import pages
+from cairn.rooms.client.filters import EventFilter
+from cairn.rooms.client.news import Viewer
+from cairn.rooms.relations import reading
 from tests.cluster import ledger
 from tests.rigs.local import LocalCluster
+from tests.rooms.room_rig import new_room, say
 
 ADA = "@ada:cairn.test"
 
@@ -45,3 +51,33 @@ async def test_a_users_rooms_reach_a_front_in_pages_and_as_one_update(tmp_path, 
         await feed.follow([ADA])
         assert updates == [(ADA, rows, True)]
         assert await memberships.read_memberships(local.cluster, ADA) == rows
+
+
+async def test_replies_about_a_room_of_large_events_are_bounded_in_bytes(tmp_path):
+    large, viewer, count = "x" * 60_000, Viewer(ADA), 200
+
+    def work(shard):
+        room = new_room(shard)
+        room_id, root = room.room_id, say(room).event.event_id
+        thread = {"rel_type": "m.thread", "event_id": root}
+        for number in range(count):
+            with room.writing():
+                room.send(ADA, "reply", {"body": large, "m.relates_to": thread})
+                room.send(ADA, "m.room.member", {"membership": "ban", "x": large}, f"@{number}:a")
+                room.send(ADA, "m.space.child", {"via": ["a"], "x": large}, f"!{number}:a")
+            shard.pause()
+        with room.writing():
+            last = room.send(ADA, "m.room.topic", {"topic": large}, "").event.event_id
+        query, replies = reading.Query(None, None, True, 500), []
+        while not replies or query.start:
+            replies.append(reading.read_relations(shard, room_id, viewer, root, query)[0])
+            query.start = replies[-1].next
+        assert sum(len(page.events) for page in replies) == count
+        context, _ = pages.read_context(shard, room_id, viewer, last, 0, EventFilter())
+        assert b'"state_key":"@ada:cairn.test"' in context.state[0]
+        replies += context, founding.bans_of(shard, room_id, None), summaries._children(room)
+        assert max(len(connection.pack(reply)) for reply in replies) < 9 << 20 < count * len(large)
+        assert len(connection.pack(summaries.summarise(room))) < 4096
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, work)

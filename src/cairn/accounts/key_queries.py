@@ -10,6 +10,8 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
 
+PAGE_BYTES = 1 << 20
+
 
 class PublishedKeys(msgspec.Struct, array_like=True):
     version: int
@@ -17,10 +19,16 @@ class PublishedKeys(msgspec.Struct, array_like=True):
     """Each device's keys as JSON, and its name."""
     signing: dict[str, bytes]
 
+    @property
+    def size(self) -> int:
+        keys = [*self.signing.values(), *(key for key, _ in self.devices.values())]
+        return sum(map(len, keys))
+
 
 @operation
 def published_keys(shard: Shard, index: int, user_ids: list[str]) -> dict[str, PublishedKeys]:
-    found = {}
+    """Those of the first so many users."""
+    found, size = {}, 0
     for user_id in user_ids:
         devices = {
             device_id: (keys, device.name)
@@ -31,5 +39,7 @@ def published_keys(shard: Shard, index: int, user_ids: list[str]) -> dict[str, P
             parts_of(usage, str)[0]: key for usage, key in SIGNING_KEYS.under(shard, user_id)
         }
         found[user_id] = PublishedKeys(version_of(shard, user_id), devices, signing)
+        if (size := size + found[user_id].size) > PAGE_BYTES:
+            break
         shard.pause()
     return found

@@ -17,7 +17,7 @@ from cairn.rooms.registry import create_room, open_room, require_room
 
 TOMBSTONE = "m.room.tombstone"
 CANONICAL_ALIAS = "m.room.canonical_alias"
-BANS_PER_PAGE = 500
+BANS_PER_PAGE, PAGE_BYTES = 500, 1 << 20
 _INHERITED = (
     names.POWER_LEVELS,
     names.JOIN_RULES,
@@ -86,11 +86,12 @@ def legacy_of(shard: Shard, room_id: str, sender: str) -> Legacy:
 
 @operation
 def bans_of(shard: Shard, room_id: str, after: str | None) -> list[Setting]:
-    room = require_room(shard, room_id)
-    return [
-        Setting(names.MEMBER, user_id, encode_canonical(room.event(number).content))
-        for user_id, number in islice(room.members("ban", after=after), BANS_PER_PAGE)
-    ]
+    room, bans, size = require_room(shard, room_id), [], 0
+    for user_id, number in islice(room.members("ban", after=after), BANS_PER_PAGE):
+        bans.append(Setting(names.MEMBER, user_id, encode_canonical(room.event(number).content)))
+        if (size := size + len(bans[-1].content)) > PAGE_BYTES:
+            break
+    return bans
 
 
 @command

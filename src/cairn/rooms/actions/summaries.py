@@ -7,6 +7,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.client_format import stripped_event
+from cairn.protocol.identifiers import is_room_id
 from cairn.rooms.actions.restricted import admitting_rooms
 from cairn.rooms.client.summary import setting
 from cairn.rooms.registry import open_room
@@ -15,7 +16,9 @@ from cairn.rooms.room import Room
 from cairn.rooms.write.precautions import visibility_in
 
 SPACE_CHILD = "m.space.child"
-MAX_CHILDREN = 2000
+MAX_CHILDREN, MAX_CHILDREN_BYTES = 2000, 4 << 20
+MAX_TEXT_CHARS, MAX_ALLOWED_ROOMS = 2048, 100
+"""Summaries are listed by the hundred, so each must be small whatever its room holds."""
 
 
 class Summary(Struct, omit_defaults=True):
@@ -82,12 +85,12 @@ def summarise(room: Room) -> Summary:
         room_type=state_text(room, names.CREATE, "type"),
         room_version=room.version.identifier,
         encryption=state_text(room, "m.room.encryption", "algorithm"),
-        allowed_room_ids=admitting_rooms(room) or [],
+        allowed_room_ids=list(filter(is_room_id, admitting_rooms(room) or ()))[:MAX_ALLOWED_ROOMS],
     )
 
 
 def state_text(room: Room, type: str, field: str) -> str | None:
-    return setting(room, type, field) or None
+    return (setting(room, type, field) or "")[:MAX_TEXT_CHARS] or None
 
 
 def federates(room: Room) -> bool:
@@ -96,11 +99,13 @@ def federates(room: Room) -> bool:
 
 def _children(room: Room) -> list[JsonObject]:
     children: list[JsonObject] = []
+    size = 0
     for _, number in room.state_items(type=SPACE_CHILD):
         event = room.event(number)
         if (via := event.content.get("via")) and isinstance(via, list):
             children.append(stripped_event(event) | {"origin_server_ts": event.origin_server_ts})
-        if len(children) == MAX_CHILDREN:
+            size += len(event.json)
+        if len(children) == MAX_CHILDREN or size > MAX_CHILDREN_BYTES:
             break
         room.shard.pause()
     return children

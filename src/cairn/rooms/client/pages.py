@@ -1,6 +1,7 @@
 """Reading a room's past for one user: pages of the timeline, single events and their context."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
 from operator import itemgetter
 
 import msgspec
@@ -13,7 +14,7 @@ from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.handed import Handed, handed_to, note_handed
 from cairn.rooms.client.leaves import LEAF_SLOTS, Print, print_of, shared_page
 from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.rendering import render_member, render_state, with_room_id
+from cairn.rooms.client.rendering import StateEvent, render_member, render_state, with_room_id
 from cairn.rooms.client.sight import Sight, look_into, visibility_at
 from cairn.rooms.client.trails import Trail
 from cairn.rooms.model import (
@@ -32,7 +33,7 @@ from cairn.rooms.registry import open_room
 
 MAX_SCANNED = 10_000
 MAX_PAGE_BYTES = 8 << 20
-MAX_CONTEXT_MEMBERS = 10_000
+MAX_CONTEXT_STATE = 10_000
 
 Absent = Compacted | Unknown
 
@@ -247,7 +248,18 @@ def _members_of(sight: Sight, entries: list[Print]) -> list[bytes]:
     states = {each.sender: each.state_after for each in reversed(entries)}
     numbers = {user: room.state_number((names.MEMBER, user), at) for user, at in states.items()}
     members = (render_member(room, user, number) for user, number in numbers.items() if number)
-    return [with_room_id(member.json, room.room_id) for member in members]
+    return _within_page(sight, members)
+
+
+def _within_page(sight: Sight, state: Iterable[StateEvent]) -> list[bytes]:
+    """State beside a page only helps to show it, so what does not fit is left out."""
+    events, size = [], 0
+    for event in state:
+        if (size := size + len(event.json)) > MAX_PAGE_BYTES:
+            break
+        events.append(with_room_id(event.json, sight.room.room_id))
+        sight.room.shard.pause()
+    return events
 
 
 def _state(
@@ -255,19 +267,23 @@ def _state(
 ) -> list[bytes]:
     """In a huge room, members are loaded lazily whether or not that was asked for."""
     room = sight.room
-    is_lazy = wanted.lazy_load_members or room.member_count("join") > MAX_CONTEXT_MEMBERS
-    items = dict(room.state_items(state, without_members=True))
-    if is_lazy:
-        keys = [(names.MEMBER, sender) for sender in senders]
-        items |= {key: number for key in keys if (number := room.state_number(key, state))}
-    else:
-        for key, number in room.state_items(state, type=names.MEMBER):
-            items[key] = number
-            room.shard.pause()
-    events = []
-    for (kind, _), number in sorted(items.items(), key=itemgetter(1)):  # As they are stored.
-        event = render_state(room, kind, number)
-        if wanted.allows(kind, event.sender):
-            events.append(with_room_id(event.json, room.room_id))
+    is_lazy = wanted.lazy_load_members or sum(room.head.member_counts.values()) > MAX_CONTEXT_STATE
+    items = dict(islice(room.state_items(state, without_members=True), MAX_CONTEXT_STATE))
+    keys = [(names.MEMBER, sender) for sender in senders]
+    needed = {key: number for key in keys if (number := room.state_number(key, state))}
+    for key, number in () if is_lazy else room.state_items(state, type=names.MEMBER):
+        items[key] = number
         room.shard.pause()
-    return events
+    # The senders come first, and the rest as they are stored.
+    rest = sorted((item for item in items.items() if item[0] not in needed), key=itemgetter(1))
+    return _within_page(sight, _wanted_state(sight, [*needed.items(), *rest], wanted))
+
+
+def _wanted_state(
+    sight: Sight, items: list[tuple[names.StateKey, int]], wanted: EventFilter
+) -> Iterator[StateEvent]:
+    for (kind, _), number in items:
+        event = render_state(sight.room, kind, number)
+        if wanted.allows(kind, event.sender):
+            yield event
+        sight.room.shard.pause()

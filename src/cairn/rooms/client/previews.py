@@ -53,15 +53,14 @@ def note_redaction(room: Room, target: Entry, redaction: Entry) -> None:
     if any(any(room.members(kind, shard.server_name)) for kind in PENDING):
         subject = event.state_key if event.type == names.MEMBER else EVERYONE
         STALE.put(shard, room.room_id, subject, value=redaction.number)
-        shard.add_effect(revised := shard.run(lambda: revise_stale_previews(shard)))
-        shard.call.effects.append(revised)
+        shard.call.effects.append(shard.run(lambda: revise_stale_previews(shard)))
 
 
 @job(600.0)
 def revise_stale_previews(shard: Shard) -> None:
     """As a job, it takes up what an earlier owner left unfinished."""
     with shard.lock(STALE):
-        shard.await_effects()
+        shard.await_effects()  # An earlier run may have taken this redaction's row.
         for key, redaction in STALE.under(shard):
             room_id, subject = parts_of(key, str, str)
             room = require_room(shard, room_id)

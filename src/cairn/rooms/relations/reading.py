@@ -11,7 +11,7 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.cursors import cursor_from, cursor_token
 from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.pages import Absent, find_visible
+from cairn.rooms.client.pages import MAX_PAGE_BYTES, Absent, find_visible
 from cairn.rooms.client.rendering import annotate
 from cairn.rooms.client.sight import Sight, look_into
 from cairn.rooms.model import END, START, Checkpoint, Cursor, Entry, Found
@@ -69,17 +69,18 @@ def read_relations(
         found = (c for c in _descendants(room, event_id, query.backwards) if low <= c[0] < high)
     else:
         found = (c for c in _children(room, event_id, low, high, query.backwards))
-    listed = Listed([], None, cut)
+    listed, size = Listed([], None, cut), 0
     for cursor, number, child in found:
         shard.pause()
         if query.rel_type not in (None, child.rel_type) or query.type not in (None, child.type):
             continue
         entry = None if child.sender in viewer.ignored else room.entry(number)
         if entry is not None and sight.sees(entry):
-            if len(listed.events) == query.limit:
+            if len(listed.events) == query.limit or size > MAX_PAGE_BYTES:
                 listed.next = cursor_token(entry.after if query.backwards else cursor)
                 break
-            listed.events.append(sight.render(entry))
+            listed.events.append(shown := sight.render(entry))
+            size += len(shown)
     return listed, None
 
 
@@ -88,15 +89,16 @@ def read_threads(
     shard: Shard, room_id: str, viewer: Viewer, only_own: bool, start: str | None, limit: int
 ) -> Listed:
     sight, _ = look_into(shard, room_id, viewer)
-    room, events = sight.room, list[bytes | LostRoot]()
+    room, events, size = sight.room, list[bytes | LostRoot](), 0
     for cursor, root_id in index.threads_of(room, cursor_from(room, start) if start else END):
         shard.pause()
         if cursor < room.cut:
             break
         if (root := _show_root(sight, root_id, only_own)) is not None:
-            if len(events) == limit:
+            if len(events) == limit or size > MAX_PAGE_BYTES:
                 return Listed(events, cursor_token(cursor + b"\0"), None)
             events.append(root)
+            size += len(root.thread if isinstance(root, LostRoot) else root)
     return Listed(events, None, room.checkpoint)
 
 

@@ -14,9 +14,12 @@ from cairn.accounts.device_keys import DeviceSettings
 from cairn.accounts.key_queries import PublishedKeys, published_keys
 from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject, decode_object
+from cairn.protocol.errors import too_large
 from cairn.protocol.signing import signatures_by, signed_bytes, with_signature
 from cairn.services.accounts.scatter import scatter
 from cairn.services.keys.peers import ask_peers, by_server
+
+MAX_ANSWER_BYTES = 64 << 20
 
 Wanted = dict[str, list[str]]
 """Device IDs by user. None listed means all."""
@@ -53,12 +56,22 @@ async def query_keys(front: Front, requester: str, wanted: Wanted, timeout_ms: i
 
 async def local_keys(front: Front, wanted: Wanted, requester: str | None = None) -> Found:
     """With no `requester` it is for another server."""
-    found = Found()
-    for batch in await scatter(front, published_keys, filter(front.is_local, wanted)):
-        for user_id, keys in batch.items():
-            if requester is None:
-                _hide_names(front, keys)
-            _add_published(found, user_id, keys, set(wanted[user_id]), requester)
+    found, size = Found(), 0
+
+    async def read(shard: int, user_ids: list[str]) -> None:
+        nonlocal size
+        while user_ids:
+            page = await front.cluster.call(published_keys, shard, user_ids)
+            if (size := size + sum(keys.size for keys in page.values())) > MAX_ANSWER_BYTES:
+                raise too_large("Those users have too many keys for one answer. Ask for fewer")
+            for user_id, keys in page.items():
+                if requester is None:
+                    _hide_names(front, keys)
+                _add_published(found, user_id, keys, set(wanted[user_id]), requester)
+            user_ids = user_ids[len(page) :]
+
+    by_shard = front.cluster.by_shard(filter(front.is_local, wanted))
+    await asyncio.gather(*[read(*each) for each in by_shard.items()])
     return found
 
 
