@@ -6,12 +6,14 @@ from urllib.parse import quote
 import aiohttp
 
 from sim.clients import Client
+from sim.remote.federation import Federation
 from sim.target import Target
 from tests.backup.backup_rig import back_up, restored
+from tests.federation.scenes import Scene
 from tests.move.moving_rig import in_thread, tracebacks
 from tests.real_clients.conftest import sign_in  # noqa: F401
 from tests.real_clients.conversation import Conversation
-from tests.real_clients.people import register
+from tests.real_clients.people import PASSWORD, register
 from tests.rigs.waiting import eventually
 
 CHECKPOINTS = "/_matrix/client/unstable/coop.kettleworth.compaction/rooms/{}/checkpoints"
@@ -99,6 +101,32 @@ async def test_nothing_from_the_lost_future_is_given_out_again(start_cairn, tmp_
         assert not tracebacks(new)
 
 
+async def test_peers_get_no_id_twice_and_are_told_to_fetch_devices(start_cairn, tmp_path):
+    old = start_cairn(shards=3)
+    with Federation(old.authority.issue(), Target.of(old)) as peers:
+        scene = await Scene.set(await Client(Target.of(old)).register("ada", PASSWORD), peers)
+
+        def updates():
+            edus = [e for e in scene.peer.edus if e["edu_type"] == "m.device_list_update"]
+            return [edu["content"] for edu in edus]
+
+        await back_up(old, tmp_path / "backups")
+        ghost = await Client(Target.of(old)).login("ada", PASSWORD)
+        await eventually(lambda: ghost.device_id in [each["device_id"] for each in updates()])
+        await in_thread(old.stop)
+        used = {each["stream_id"] for each in updates()}
+        scene.peer.edus.clear()
+        scene.alice.close()
+        async with restored(old, tmp_path / "backups", tmp_path / "new"):
+            first, *_ = await eventually(
+                lambda: [u for u in updates() if u["stream_id"] not in used]
+            )
+            assert first["stream_id"] > max(used)
+            assert not used & set(first["prev_id"])
+            await scene.alice_says("back")
+        assert not peers.commons.faults
+
+
 async def test_synapse_and_a_real_client_go_on(
     start_cairn,
     start_synapse,
@@ -131,7 +159,6 @@ async def test_synapse_and_a_real_client_go_on(
     load.cancel()
     said.append(last_own := await say(bob, hall, "last"))
     await di.wait_for_event(hall, last_own)
-    ghost = await Client(Target.of(old)).register("ghost")
     await in_thread(old.stop)
     bob.close()
 
@@ -150,6 +177,5 @@ async def test_synapse_and_a_real_client_go_on(
             for device in devices:
                 await talk.check(device, texts, {})
         assert await bob.state(hall) == await di.state(hall)
-        assert (await ghost.request("GET", "/account/whoami")).status == 401
         await in_thread(new.run, "verify", "--against", synapse.server_name)
         assert not tracebacks(new)

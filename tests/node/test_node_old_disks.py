@@ -153,6 +153,22 @@ async def test_a_corrupt_engine_is_rebuilt(start_cairn, engine):
     await healthy(server)
 
 
+@pytest.mark.parametrize("gone", [["vault"], ["vault", "engines"]])
+async def test_a_log_and_a_vault_that_do_not_fit_are_named(start_cairn, gone):
+    server = start_cairn(shards=2)
+    notes = await Notes(server).register()
+    (node,) = server.nodes()
+    for _ in range(10):
+        await notes.write(padding=40_000)
+    await asyncio.to_thread(server.run, "compact")
+    server.kill(node)
+    for part in gone:
+        shutil.rmtree(node.directory / part)
+    server.restart(node)
+    status = await status_when(server, says("need blobs that the vault lacks"), timeout_s=60)
+    assert not status["ready"]
+
+
 async def test_a_single_node_refuses_to_start_over_on_top_of_its_fragments(start_cairn):
     server = start_cairn()
     notes = await Notes(server).register()

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, least_log_reserve
-from cairn.cluster.deployment.repair import Inspector, whole_shards
+from cairn.cluster.deployment.repair import Inspector, lost_blobs, whole_shards
 from cairn.cluster.ownership.links import ROUND_S, is_link_slow
 from cairn.cluster.settings import Settings
 from cairn.cluster.worker import Identity, Worker
@@ -54,7 +54,7 @@ async def serve(assignment: Assignment) -> None:
     server, tasks = Server(), Tasks()
     follower = Follower(worker, server, access)
     worker.start(server)
-    server.provide(Inspector(access, worker.keepers), whole_shards)
+    server.provide(Inspector(access, worker.keepers), whole_shards, lost_blobs)
     await server.listen(identity.local_address, None)
     tls = access.credentials.context(is_server=True)
     await server.listen(bind_address(charter, identity.address), tls)

@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.repair import count_unrepaired
+from cairn.cluster.deployment.repair import count_unrepaired, find_lost_blobs
 from cairn.cluster.deployment.reports import NodeReport, gather_reports
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.cluster.ownership.directory import VIEW_SPAN, View, parse_view
@@ -25,6 +25,8 @@ class Health:
     unrepaired: int = 0
     """Shards whose blobs lack spare fragments. Counted only when every storage node is up."""
     is_standby: bool = False
+    lost: dict[int, str] = field(default_factory=dict)
+    """By shard, a blob that it needs and that too few nodes have."""
 
     def is_ready(self) -> bool:
         """Whether every shard is served, and the nodes that are up have finished joining."""
@@ -91,6 +93,8 @@ class Health:
         for name, report in up.items():
             if not (report.is_serving and listed >= {*report.shard_workers, *report.fronts}):
                 found.append(f"The workers of {name} are starting or stopping.")
+        if self.lost:
+            return [*found, _describe_loss(self.lost)]
         is_stale = any(worker.node not in up for worker in self.view.workers.values())
         if is_stale or not self.view.is_settled():
             found.append("Shards are being handed over.")
@@ -111,8 +115,24 @@ async def examine(access: Access) -> Health:
     if view and view.is_settled() and not view.seal and health.is_ready() and not health.absent():
         runs = [report.run_id for report in reports.values() if report]
         unrepaired = await count_unrepaired(access, view, f"{roster.version} {runs}")
-        return replace(health, unrepaired=unrepaired)
+        health = replace(health, unrepaired=unrepaired)
+    if (
+        view
+        and not view.seal
+        and not health.absent()
+        and (health.unrepaired or not view.is_served())
+    ):
+        health = replace(health, lost=await find_lost_blobs(access, view))
     return health
+
+
+def _describe_loss(lost: dict[int, str]) -> str:
+    return (
+        f"Shards {', '.join(map(str, sorted(lost)))} need blobs that the vault lacks, such as "
+        f"{lost[min(lost)]}. Either the nodes' directories were copied while they ran or at "
+        "different times, or more than a minority of the disks is lost. Put back directories "
+        "that belong together, or use cairn restore."
+    )
 
 
 async def _read_view(access: Access) -> View | None:
