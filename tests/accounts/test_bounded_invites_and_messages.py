@@ -17,6 +17,7 @@ from cairn.cluster.budget.payers import Payer
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client import previews
 from cairn.runtime import clock
+from cairn.services.accounts.to_device import deliver_each
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import new_room
@@ -148,6 +149,12 @@ async def test_a_sender_with_no_space_is_refused_until_its_messages_are_old(loca
     advance(93)
     await local.on_shard(0, to_device.expire_messages)
     assert (await inbox(local), await held(local, TO_DEVICE)) == ([], 0)
+
+
+async def test_a_stranger_is_refused_even_what_could_never_fit(local):
+    deliveries = [(ADA, b"t", {"A": bytes(60_000)}, Payer(STRANGERS.name, "far.test"))]
+    with pytest.raises(MatrixError, match="no more space"):
+        await local.call(deliver_each, 0, deliveries, False)
 
 
 async def test_a_full_class_takes_space_from_the_heaviest_sender(local):

@@ -2,7 +2,7 @@
 
 from cairn.cluster.shard.tables import TABLES
 from cairn.node.modules import import_everything
-from cairn.rooms.actions.listings import PUBLISHED
+from cairn.rooms.actions.listings import Search, rank_published, set_published
 from cairn.rooms.registry import require_room
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, new_room, say
@@ -20,7 +20,7 @@ async def test_no_table_keeps_redacted_text(tmp_path):
 
     def write(shard):
         room = new_room(shard)
-        PUBLISHED.put(shard, room.room_id, value=True)
+        set_published(shard, room.room_id, True)
         reaction = {"rel_type": "m.annotation", "event_id": say(room).event.event_id, "key": SECRET}
         mention = {"msgtype": "m.text", "body": SECRET, "m.mentions": {"user_ids": [BOB]}}
         events = [
@@ -44,5 +44,7 @@ async def test_no_table_keeps_redacted_text(tmp_path):
     async with LocalCluster(tmp_path, shards=1) as local:
         room_id, event_ids = await local.on_shard(0, write)
         assert {"memberships", "messages"} <= await local.on_shard(0, tables_with_the_secret)
+        assert (await local.call(rank_published, 0, Search(SECRET), 9, False))[0] == 1
         await local.on_shard(0, redact)
+        assert (await local.call(rank_published, 0, Search(SECRET), 9, False))[0] == 0
         assert await local.on_shard(0, tables_with_the_secret) == set()

@@ -90,11 +90,6 @@ def is_in_any(shard: Shard, user_id: str, room_ids: list[str], kinds: tuple[str,
     return any(each and each.membership in kinds for each in held)
 
 
-@operation
-def all_memberships(shard: Shard, user_id: str) -> dict[str, Membership]:
-    return dict(memberships_of(shard, user_id))
-
-
 def _entries(shard: Shard, user_id: str, after: str) -> Iterator[tuple[str, Membership, int]]:
     for key, held in MEMBERSHIPS.under(shard, user_id, start=(after + "\0",)):
         yield parts_of(key, str)[0], held, held.size

@@ -137,7 +137,8 @@ def _deliver(
 def _find_room(shard: Shard, payer: Payer, size: int) -> None:
     """Or refuse. Messages for devices that nobody uses any more must not shut out new ones."""
     budget_class, owner = payer.budget_class, payer.owner
-    if size > reservations.most_for_one(shard, budget_class):
+    # A stranger is told to retry even then, as it has more space once it shares a room.
+    if budget_class is TO_DEVICE and size > reservations.most_for_one(shard, budget_class):
         raise too_large("The message is larger than one sender's share of this server's disk")
     if reservations.make_room(shard, budget_class, owner, size):
         return

@@ -52,6 +52,7 @@ _indexers.redacted.indexers[:0] = [
     leaves.forget_redacted,
     unread.forget_redacted,
     previews.note_redaction,
+    listings.doubt_redacted_listing,
     gists.forget_redacted,
     rendering.forget_redacted,
     listing.forget_redacted,

@@ -14,7 +14,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import not_found
 from cairn.rooms.actions.summaries import Summary, federates, summarise
-from cairn.rooms.model import StateChange
+from cairn.rooms.model import Entry, StateChange
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 
@@ -97,6 +97,12 @@ def doubt_listing(room: Room, changes: list[StateChange]) -> None:
     index = room.shard.local(_Index)
     if room.room_id in index.listings:
         index.doubt(room.room_id)
+
+
+def doubt_redacted_listing(room: Room, target: Entry, redaction: Entry) -> None:
+    """Or a search would still find the room by a redacted name or topic."""
+    if target.event.state_key == "":
+        doubt_listing(room, [])
 
 
 @operation

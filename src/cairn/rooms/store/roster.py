@@ -8,7 +8,7 @@ from cairn.cluster.shard.tables import key_of, key_of_texts, parts_of
 from cairn.protocol.names import MEMBER
 from cairn.rooms.model import StateChange
 from cairn.rooms.store.head import Head
-from cairn.rooms.store.schema import MEMBERS, NUMBER_BYTES, SERVERS
+from cairn.rooms.store.schema import KNOWN_SERVERS, MEMBERS, NUMBER_BYTES, SERVERS
 
 FIRST_PAGE_ROWS = 8
 """Most readers want only a few members, such as those that a room is named after."""
@@ -46,12 +46,19 @@ class Roster:
             return
         if old in _INDEXED:
             MEMBERS.delete(self._shard, self._key(old, user_id))
+        # Only an import or a ban starts a user's story with a departure. A stranger's is a knock.
+        if new == "join" or (old is None and new in ("leave", "ban")):
+            self._note_known(user_id.partition(":")[2])
         counts = self._head.member_counts
         for membership, step in ((old, -1), (new, 1)):
             if membership is not None:
                 counts[membership] = counts.get(membership, 0) + step
             if membership == "join":
                 self._count_server(user_id.partition(":")[2], step)
+
+    def _note_known(self, server: str) -> None:
+        if server not in self.servers and not KNOWN_SERVERS.get(self._shard, server.encode()):
+            KNOWN_SERVERS.put(self._shard, server.encode(), b"\1")
 
     def _count_server(self, server: str, step: int) -> None:
         was, key = self.servers.get(server, 0), self._prefix + server.encode()

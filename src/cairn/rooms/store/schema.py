@@ -62,6 +62,8 @@ STAGED = Table(43, "state being imported", Retention(Keep.QUEUE, "Until the join
 
 MEMBERS = Table(44, "members", _MEMBER)
 SERVERS = Table(45, "joined servers", _MEMBER)
+KNOWN_SERVERS = Table(235, "known servers", Retention(Keep.FLOOR, "A row a server and shard."))
+"""By name alone: those that have had a member in one of the shard's rooms, from format 4 on."""
 REDACTED_BY = Table(46, "redactions", _HORIZON)
 WAITING_REDACTIONS = Table(47, "redactions of unseen events", _HORIZON)
 CHECKPOINTS = Table(48, "checkpoints", Retention(Keep.FLOOR, "A row for each cut."))

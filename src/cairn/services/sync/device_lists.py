@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from cairn.accounts.changes import account_changes
-from cairn.accounts.memberships import Membership, all_memberships
+from cairn.accounts.memberships import Membership, read_memberships
 from cairn.cluster.front import Front
 from cairn.cluster.shard.eras import is_in_history
 from cairn.rooms.client.companions import shared_rooms_of
@@ -78,7 +78,7 @@ async def memberships_by_shard(front: Front, user_id: str) -> dict[int, dict[str
     if reader := front.service(Hub).followed_reader(user_id):
         return reader.memberships
     found: dict[int, dict[str, Membership]] = {}
-    for room_id, held in (await front.cluster.call(all_memberships, user_id)).items():
+    for room_id, held in (await read_memberships(front.cluster, user_id)).items():
         found.setdefault(front.cluster.shard_of(room_id), {})[room_id] = held
     return found
 
