@@ -47,6 +47,7 @@ shows how the parts fit.
 | Entry | Subject |
 |---|---|
 | [what-compaction-keeps](what-compaction-keeps.md) | Anchors, where to cut, and why the answer is a 404 |
+| [what-members-keep](what-members-keep.md) | Pins, thread roots and redacting a message whose body has gone |
 | [event-representation](event-representation.md) | An event in memory, and the choice of Ed25519 library |
 | [state-as-a-trunk](state-as-a-trunk.md) | Every state that a room has had, at a few bytes a change |
 | [resolution-by-conflict](resolution-by-conflict.md) | State resolution that reads only the conflict, and how it is compared with Synapse |
@@ -70,6 +71,7 @@ shows how the parts fit.
 | [gaps-side-by-side](gaps-side-by-side.md) | Fetching every missing parent at once, so that a busy room recovers |
 | [moved-events](moved-events.md) | An event that moves after it was shown, and a parent that nobody has |
 | [remote-receipts](remote-receipts.md) | Three ways to lose an acknowledged receipt, and saving them in the events' own commit |
+| [what-a-200-promises](what-a-200-promises.md) | Keeping every acknowledged invite, receipt and to-device message, without letting a stranger fill the disk |
 | [keys-beside-events](keys-beside-events.md) | One commit for a transaction whose room keys must come first |
 | [large-transactions-in-pieces](large-transactions-in-pieces.md) | Checking the signature of a huge body in bounded memory |
 
