@@ -56,6 +56,8 @@ class RemoteServer:
         """Before every answer. A very long delay is a server that hangs."""
         self.refused: set[str] = set()
         """Endpoints that get a 404, by the path segment after the version: `state_ids`, `send`."""
+        self.known_keys: list[Signer] = []
+        """Other servers' keys, which it gives to whoever asks it as a notary."""
         self.pdus: deque[Json] = deque(maxlen=_REMEMBERED_ITEMS)
         self.edus: deque[Json] = deque(maxlen=_REMEMBERED_ITEMS)
         self.on_pdu: Callable[[Json], None] = self.pdus.append
@@ -85,9 +87,11 @@ class RemoteServer:
         if endpoint in self.refused:
             return _NOT_FOUND
         if endpoint == "server":
-            return _json(self._published_keys())
+            return _json(_published_keys(self.signer))
         if endpoint == "version":
             return _json({"server": {"name": "sim", "version": "1"}})
+        if path == "/_matrix/key/v2/query":
+            return _json(self._vouch(orjson.loads(request.body)["server_keys"]))
         thorough = next(self._commons.turn) % self._commons.verify_every == 0
         if thorough and not await self._is_signed(request):
             return _UNAUTHORIZED
@@ -188,15 +192,27 @@ class RemoteServer:
     def _envelope(self) -> Json:
         return {"origin": self.name, "origin_server_ts": time.time_ns() // 1_000_000}
 
-    def _published_keys(self) -> Json:
-        return self.signer.sign(
-            {
-                "server_name": self.name,
-                "verify_keys": {self.signer.key_id: {"key": encode_base64(self.signer.public_key)}},
-                "old_verify_keys": {},
-                "valid_until_ts": time.time_ns() // 1_000_000 + _KEY_LIFETIME_MS,
-            }
-        )
+    def _vouch(self, wanted: Json) -> Json:
+        known = [key for key in self.known_keys if key.key_id in wanted.get(key.server_name, ())]
+        documents = [_published_keys(key) for key in known]
+        for document in documents:
+            document["signatures"] |= self.signer.sign(_unsigned(document))["signatures"]
+        return {"server_keys": documents}
+
+
+def _published_keys(signer: Signer) -> Json:
+    return signer.sign(
+        {
+            "server_name": signer.server_name,
+            "verify_keys": {signer.key_id: {"key": encode_base64(signer.public_key)}},
+            "old_verify_keys": {},
+            "valid_until_ts": time.time_ns() // 1_000_000 + _KEY_LIFETIME_MS,
+        }
+    )
+
+
+def _unsigned(document: Json) -> Json:
+    return {name: value for name, value in document.items() if name != "signatures"}
 
 
 def _json(value: Json) -> Response:

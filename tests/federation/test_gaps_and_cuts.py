@@ -6,10 +6,8 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.federation.outbound.sender import ACKNOWLEDGE_INTERVAL_S
-from sim.remote.federation import Federation
-from sim.target import Target
 from sim.wire.client import Response
-from tests.federation.scenes import COMPACTED, Scene, bodies, crash, same_state, text
+from tests.federation.scenes import COMPACTED, Scene, bodies, text
 from tests.federation.test_serving_history import compact, ids
 from tests.rigs.waiting import eventually
 
@@ -240,72 +238,3 @@ async def test_a_slow_peer_can_fetch_the_parents_of_its_queue_after_a_cut(cairn,
     assert (await link.read("event", theirs[-2].id)).ok()
     assert (await link.read("state_ids", scene.room.id, event_id=theirs[-2].id)).ok()
     assert COMPACTED in (await link.read("event", theirs[0].id)).json()
-
-
-@pytest.mark.parametrize("speaks", ["never", "from the newest event", "from where it left"])
-async def test_a_member_left_out_of_a_join_returns_with_its_server(
-    cairn, start_cairn, authority, new_user, speaks
-):
-    joiner = start_cairn()
-    guest = await new_user(joiner)
-    with Federation(authority.issue(), Target.of(cairn), Target.of(joiner)) as peers:
-        scene = await Scene.set(await new_user(cairn), peers)
-        renamed = scene.join("bob")
-        assert await scene.link.send([renamed]) == {}
-        peers.kill(scene.peer)
-        via = scene.alice.user_id.partition(":")[2]
-        (await guest.request("POST", f"/join/{scene.room.id}?via={via}", {})).ok()
-        assert renamed.state_key not in await guest.state(scene.room.id)
-        crash(joiner)
-        await peers.revive(scene.peer)
-        if speaks != "never":
-            await scene.alice_says("hello")
-            await guest.wait_for_event(scene.room.id, next(iter(scene.room.tips)))
-            said = scene.say("back", [renamed] if speaks == "from where it left" else None)
-            assert await peers.link(scene.peer, Target.of(joiner)).send([said]) == {}
-            await guest.wait_for_event(scene.room.id, said.id)
-        await same_state(scene.room.id, scene.alice, guest)
-        await guest.send(scene.room.id, text("welcome back"))
-        await scene.peer.wait_for_pdu(
-            lambda pdu: pdu["sender"] == guest.user_id and "body" in pdu["content"]
-        )
-        await same_state(scene.room.id, scene.alice, guest)
-        await asyncio.to_thread(joiner.run, "compact", "--keep-newest", "0")
-        await asyncio.to_thread(joiner.run, "verify")
-
-
-async def test_a_restored_member_may_build_on_any_point_after_its_own_join_and_no_other(
-    cairn, start_cairn, authority, new_user
-):
-    joiner = start_cairn()
-    guest = await new_user(joiner)
-    with Federation(authority.issue(), Target.of(cairn), Target.of(joiner)) as peers:
-        scene = await Scene.set(await new_user(cairn), peers)
-        room_id, via = scene.room.id, scene.alice.user_id.partition(":")[2]
-        early = await scene.alice_says("before carol")
-        joined = scene.join("carol")
-        assert await scene.link.send([joined]) == {}
-        peers.kill(scene.peer)
-        (await guest.request("POST", f"/join/{room_id}?via={via}", {})).ok()
-        older, newer = [await scene.alice.send(room_id, text(n)) for n in ("older", "newer")]
-        await guest.wait_for_event(room_id, newer)
-        assert joined.state_key not in await guest.state(room_id)
-        await peers.revive(scene.peer)
-        await scene.link.send([])
-        await eventually(lambda: newer in scene.room.events)
-        await same_state(room_id, scene.alice, guest)
-        await guest.history(room_id)
-
-        def carol_says(body, parent):
-            sender, signer = joined.pdu["sender"], scene.peer.signer
-            return scene.room.build(signer, sender, "m.room.message", text(body), parents=[parent])
-
-        said = [carol_says("too early", early), carol_says("back", scene.room.events[older])]
-        for link in (scene.link, peers.link(scene.peer, Target.of(joiner))):
-            assert await link.send(said) == {}
-        for client in (scene.alice, guest):
-            await client.wait_for_event(room_id, said[1].id)
-            assert await bodies(client, room_id) == ["before carol", "older", "newer", "back"]
-        await same_state(room_id, scene.alice, guest)
-        await asyncio.to_thread(joiner.run, "compact", "--keep-newest", "0")
-        await asyncio.to_thread(joiner.run, "verify")

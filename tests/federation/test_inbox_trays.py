@@ -5,8 +5,10 @@ import asyncio
 import msgspec
 import pytest
 
+from cairn.cluster.budget.classes import INBOX, STRANGERS
+from cairn.cluster.budget.reservations import held, release
+from cairn.federation.inbound import fetch_plans, inbox, releasing
 from cairn.federation.inbound import fetch_requests as errands
-from cairn.federation.inbound import inbox, releasing
 from cairn.federation.inbound.fetch_requests import Errand, Errands
 from cairn.federation.inbound.gaps import Step, stash
 from cairn.federation.inbound.inbox import EVENTS, Inbox
@@ -14,6 +16,8 @@ from cairn.federation.inbound.receiving import receive_events
 from cairn.net.rpc.connection import pack
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.registry import require_room
+from cairn.runtime import clock
+from cairn.runtime.backoff import Backoff
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import Branch, new_room
@@ -116,7 +120,7 @@ async def test_a_silent_origin_holds_up_others_only_for_a_while(scene, monkeypat
 
 
 async def test_an_unobtainable_parent_is_not_asked_for_with_each_new_event(scene, monkeypatch):
-    monkeypatch.setattr(errands, "FIRST_REST_S", 3600)
+    monkeypatch.setattr(errands, "BETWEEN_FETCHES", Backoff(3600, 3600))
     scene.answer = False
     events = await scene.set(200)
     for number, event in enumerate(events[1:]):
@@ -126,6 +130,8 @@ async def test_an_unobtainable_parent_is_not_asked_for_with_each_new_event(scene
 
 async def test_each_rest_is_twice_the_last(scene, monkeypatch):
     monkeypatch.setattr(errands, "FIRST_REST_S", 0.01)
+    monkeypatch.setattr(errands, "BETWEEN_FETCHES", Backoff(0.01, 3600))
+    monkeypatch.setattr(fetch_plans, "BYPASS_AFTER_S", 3600)
     scene.answer = False
     _, child = await scene.set(2)
     await scene.push("a.test", child)
@@ -134,28 +140,29 @@ async def test_each_rest_is_twice_the_last(scene, monkeypatch):
 
 
 async def test_the_last_event_to_come_is_tried_as_a_way_past_a_resting_hole(scene, monkeypatch):
-    for name, value in (("FIRST_REST_S", 0.0), ("BYPASS_AFTER_S", 0.0), ("HEARD_EVERY_S", 0.5)):
-        monkeypatch.setattr(errands, name, value)
-    monkeypatch.setattr(errands, "_longer", lambda _: 3600)
+    monkeypatch.setattr(errands, "FIRST_REST_S", 0.0)
+    monkeypatch.setattr(errands, "BETWEEN_FETCHES", Backoff(3600, 3600))
+    monkeypatch.setattr(fetch_plans, "BYPASS_AFTER_S", 0.0)
     scene.answer = False
     _, first, *others = await scene.set(12)
     await scene.push("a.test", first)
     await eventually(lambda: scene.sent)
     await scene.push("b.test", *others)
-    offered = await eventually(lambda: scene.sent[-1].bypasses)
-    assert (offered[-1].origin, offered[-1].blocked.event_id) == ("b.test", others[-1].event_id)
+    last = ("b.test", others[-1].event_id)
+    await eventually(
+        lambda: last in [(b.origin, b.blocked.event_id) for e in scene.sent for b in e.bypasses]
+    )
 
 
 async def test_a_full_tray_asks_for_a_retry_and_still_takes_what_it_waits_for(scene, monkeypatch):
-    missing, held, refused = await scene.set(3)
-    await scene.push("a.test", held)
-    monkeypatch.setattr(inbox, "SMALL_TRAY_BYTES", 0)
-    monkeypatch.setattr(inbox, "LARGEST_QUOTA", 0)
+    missing, waiting, refused = await scene.set(3)
+    await scene.push("a.test", waiting)
+    monkeypatch.setattr(inbox, "has_space", lambda *_: False)
     with pytest.raises(MatrixError) as refusal:
         await scene.push("a.test", refused)
     assert refusal.value.status == 429
     await scene.push("a.test", missing)
-    await scene.reaches(held)
+    await scene.reaches(waiting)
 
 
 async def test_a_new_owner_finds_the_holes_again(scene):
@@ -169,3 +176,34 @@ async def test_a_new_owner_finds_the_holes_again(scene):
     assert await scene.pull("0.test", events[0], events[0])
     await scene.reaches(events[-1])
     assert scene.asked() == [("0.test", events[0].event_id)]
+
+
+async def test_what_has_waited_too_long_is_dropped_and_asked_for_again(scene):
+    missing, old, new = await scene.set(3)
+    await scene.push("a.test", old)
+    await asyncio.sleep(0.01)
+    between_ms = clock.now_ms()
+    await scene.push("a.test", new)
+    await scene.run(lambda shard: shard.local(Inbox).expire(between_ms))
+    await eventually(lambda: ("a.test", old.event_id) in scene.asked())
+    assert await scene.pull("a.test", old, missing, old)
+    await scene.reaches(new)
+    assert await scene.run(lambda shard: held(shard, INBOX) + held(shard, STRANGERS)) == 0
+
+
+async def test_rows_from_format_3_are_read_and_given_a_whole_lifetime(scene):
+    missing, old = await scene.set(2)
+    await scene.push("a.test", old)
+
+    def as_in_format_3(shard):
+        ((key, row),) = EVENTS.under(shard)
+        EVENTS.put(shard, key, msgspec.msgpack.encode(old))
+        release(shard, STRANGERS, "a.test", len(key) + len(row))
+
+    await scene.run(as_in_format_3)
+    await scene.local.reopen(0)
+    await scene.attend()
+    await scene.run(inbox.expire_inbox)
+    assert await scene.run(lambda shard: held(shard, STRANGERS)) > len(old.json)
+    await scene.push("a.test", missing)
+    await scene.reaches(old)

@@ -5,9 +5,14 @@ import time
 from cairn.cli.commands.status import _describe_history, _history
 
 
-def described(age_s):
+def described(age_s, unverified_rooms=0):
     budget = {"history_since_ms": None, "floor_bytes": 0, "days_until_full": None}
-    return _describe_history(_history({"time_ms": (time.time() - age_s) * 1000, "budget": budget}))
+    survey = {"time_ms": (time.time() - age_s) * 1000, "budget": budget}
+    return _describe_history(_history(survey | {"unverified": {"room_count": unverified_rooms}}))
+
+
+def test_history_is_not_called_complete_over_unverified_state():
+    assert described(0, 2) == "nothing has been compacted, but state is unverified in 2 rooms"
 
 
 def test_an_old_survey_is_not_passed_off_as_the_present():

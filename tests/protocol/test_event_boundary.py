@@ -112,7 +112,6 @@ def test_a_damaged_event_is_refused_or_keeps_what_was_signed(version, data):
         ({"state_key": None}, "M_BAD_JSON"),
         ({"content": {"a": 0.5}}, "M_BAD_JSON"),
         ({"content": {"a": 2**53}}, "M_BAD_JSON"),
-        ({"prev_events": ["$a"] * 21}, "M_BAD_JSON"),
         ({"auth_events": ["$a"] * 11}, "M_BAD_JSON"),
         ({"auth_events": [ROOMS["12"].create.event_id]}, "M_BAD_JSON"),
         ({"event_id": "$a"}, "M_BAD_JSON"),

@@ -1,7 +1,5 @@
 """Other servers' public keys: reading what they publish, and keeping it for all fronts."""
 
-from typing import Any
-
 import msgspec
 
 from cairn.cluster.shard.operations import operation
@@ -52,20 +50,31 @@ def read_keys(document: JsonObject, server: str, now_ms: int) -> Keys:
     except msgspec.ValidationError:
         return {}
     until = min(parsed.valid_until_ts, now_ms + MAX_VALIDITY_MS)
-    current = _decode({name: (entry.key, until) for name, entry in parsed.verify_keys.items()})
+    current = decode_keys({name: (entry.key, until) for name, entry in parsed.verify_keys.items()})
     is_signed = any(verify_json(document, server, name, key.key) for name, key in current.items())
     if parsed.server_name != server or not is_signed:
         return {}
     old = parsed.old_verify_keys or {}
-    return _decode({name: (entry.key, entry.expired_ts) for name, entry in old.items()}) | current
+    retired = decode_keys({name: (entry.key, entry.expired_ts) for name, entry in old.items()})
+    return retired | current
 
 
-def _decode(entries: dict[str, tuple[Any, int]]) -> Keys:
+def decode_keys(entries: dict[str, tuple[str, int]]) -> Keys:
     return {
         name: PublicKey(key, min(max(until, 0), MAX_INTEGER))
         for name, (text, until) in list(entries.items())[:MAX_KEYS]
         if name.startswith(KEY_PREFIX) and len(name) <= 255 and (key := decode_base64(text))
     }
+
+
+def valid_key(keys: Keys | None, key_id: str, valid_at_ms: int) -> bytes | None:
+    found = keys.get(key_id) if keys else None
+    return found.key if found and found.valid_until_ms >= valid_at_ms else None
+
+
+def merge_keys(known: Keys, new: Keys) -> Keys:
+    newest_first = sorted((known | new).items(), key=lambda item: -item[1].valid_until_ms)
+    return dict(newest_first[:MAX_KEYS])
 
 
 @operation
@@ -77,8 +86,6 @@ def stored_keys(shard: Shard, server: str) -> Keys:
 def store_keys(shard: Shard, server: str, keys: Keys) -> Keys:
     """Add to what is known. A key that is no longer published still vouches for old events."""
     known = stored_keys(shard, server)
-    newest_first = sorted((known | keys).items(), key=lambda item: -item[1].valid_until_ms)
-    merged = dict(newest_first[:MAX_KEYS])
-    if merged != known:
+    if (merged := merge_keys(known, keys)) != known:
         KEYS.put(shard, server, value=merged)
     return merged

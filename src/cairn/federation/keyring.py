@@ -1,17 +1,25 @@
-"""Finding public keys: in this front's memory, then on a shard, then from their server."""
+"""Finding public keys: in this front's memory, on a shard, from their server, from a notary.
+
+These keys prove requests and events alike. For keys that count in one room only, see
+`inbound.witnesses`.
+"""
 
 import asyncio
 import logging
-import time
-from collections.abc import Iterable
+from collections.abc import Collection, Mapping
 
 import msgspec
-from lru import LRU
 
 from cairn.cluster.front import Front
-from cairn.cluster.shard.shard import now_ms
 from cairn.federation.errors import RemoteError
-from cairn.federation.key_store import Keys, PublicKey, read_keys, store_keys, stored_keys
+from cairn.federation.key_store import (
+    Keys,
+    PublicKey,
+    read_keys,
+    store_keys,
+    stored_keys,
+    valid_key,
+)
 from cairn.federation.outside import remote
 from cairn.federation.settings import FederationSettings
 from cairn.federation.signer import Signer
@@ -23,27 +31,44 @@ from cairn.protocol.signing import (
     signatures_by,
     verify_json,
 )
+from cairn.runtime.backoff import Backoff
+from cairn.runtime.cache import Cache
+from cairn.runtime.clock import now_ms
+from cairn.runtime.memory import MIB, MemoryClass
+from cairn.runtime.paced_work import PacedWork
 from cairn.runtime.shared_work import SharedWork
 
 logger = logging.getLogger(__name__)
 
-MAX_CACHED_SERVERS = 50_000
+SERVER_KEYS = MemoryClass("server keys", 24 * MIB)
+QUERY_URI = "/_matrix/key/v2/query"
 MAX_FETCHES = 256
 MAX_DOCUMENT_BYTES = 256 << 10
 FETCH_TIMEOUT_S = 10.0
-FIRST_REST_S, LONGEST_REST_S = 1.0, 600.0
-"""The time between fruitless fetches from one server, which doubles from one to the other."""
+BETWEEN_FETCHES = Backoff(1.0, 20.0)
+"""Of one server's keys, while they lack the one that is wanted."""
 OWN_VALIDITY_MS = 24 * 3600 * 1000
 
-
-class _Attempt(msgspec.Struct, gc=False):
-    next_at: float
-    rest_s: float
-    was_answered: bool
+Need = tuple[Collection[str], int]
+"""Key IDs of which any one will do, and the time at which it must be valid."""
 
 
-class _Vouched(msgspec.Struct):
-    server_keys: list[JsonObject]
+class KeyAnswer(msgspec.Struct):
+    server_keys: list[JsonObject] = []
+    room_keys: dict[str, dict[str, tuple[str, int]]] = msgspec.field(
+        default_factory=dict, name="coop.kettleworth.room_keys"
+    )
+    """Only from Cairn, when asked about a room: each key with the end of its validity."""
+
+
+def key_query(needs: Mapping[str, Need]) -> JsonObject:
+    """Without key IDs, Synapse would answer only from its cache, however stale."""
+    return {
+        "server_keys": {
+            server: {key_id: {"minimum_valid_until_ts": max(valid_at_ms, 0)} for key_id in key_ids}
+            for server, (key_ids, valid_at_ms) in needs.items()
+        }
+    }
 
 
 class Keyring:
@@ -51,18 +76,28 @@ class Keyring:
         self._front = front
         self._settings = front.settings.of(FederationSettings)
         self._signer = front.service(Signer)
-        self._keys: LRU[str, Keys] = LRU(MAX_CACHED_SERVERS)
-        self._attempts: LRU[str, _Attempt] = LRU(MAX_CACHED_SERVERS)
+        self._keys: Cache[str, Keys] = Cache(SERVER_KEYS)
+        self._silent: Cache[str, bool] = Cache(SERVER_KEYS)
         self._loads = SharedWork[None]()
-        self._fetches = SharedWork[None]()
+        self._fetches = PacedWork(BETWEEN_FETCHES)
+        self._notary_queries = PacedWork(BETWEEN_FETCHES)
         self._fetch_slots = asyncio.Semaphore(MAX_FETCHES)
 
     def cached(self, server: str, key_id: str, valid_at_ms: int) -> bytes | None:
         keys = self._own() if server == self._front.server_name else self._keys.get(server)
-        found = keys.get(key_id) if keys else None
-        return found.key if found and found.valid_until_ms >= valid_at_ms else None
+        return valid_key(keys, key_id, valid_at_ms)
 
-    async def find(self, server: str, key_ids: Iterable[str], valid_at_ms: int) -> bool:
+    def is_silent(self, server: str) -> bool:
+        """Whether the last request for its keys got no answer."""
+        return server in self._silent
+
+    async def find(
+        self,
+        server: str,
+        key_ids: Collection[str],
+        valid_at_ms: int,
+        patience_s: float | None = None,
+    ) -> bool:
         """Bring one of these keys into the cache if it can be had.
 
         False means that the server could not be asked, so that the key may yet turn up.
@@ -71,20 +106,26 @@ class Keyring:
         def is_known() -> bool:
             return any(self.cached(server, key_id, valid_at_ms) for key_id in key_ids)
 
+        async def from_owner() -> bool:
+            await self._ask_directly(server)
+            return is_known()
+
+        async def from_notaries() -> bool:
+            for notary in self._settings.notaries:
+                if not is_known():
+                    await self._ask_notary(notary, server, (key_ids, valid_at_ms))
+            return is_known()
+
         if is_known() or server == self._front.server_name:
             return True
         await self._loads.run(server, lambda: self._load(server))
         if is_known():
             return True
-        attempt = self._attempts.get(server)
-        if attempt and attempt.next_at > time.monotonic():
-            return False
-        await self._fetches.run(server, lambda: self._fetch(server))
-        if is_known():
-            self._attempts.pop(server, None)
-            return True
-        attempt = self._attempts.get(server)
-        return attempt is not None and attempt.was_answered
+        was_asked = await self._fetches.run(server, from_owner, patience_s) is not None
+        if self._settings.notaries and server not in self._settings.notaries and not is_known():
+            outcome = await self._notary_queries.run(server, from_notaries, patience_s)
+            was_asked &= outcome is not None
+        return is_known() or (was_asked and not self.is_silent(server))
 
     def published(self) -> JsonObject:
         """This server's signed statement of its own keys."""
@@ -120,43 +161,48 @@ class Keyring:
     async def _load(self, server: str) -> None:
         self._keys[server] = await self._front.cluster.call(stored_keys, server)
 
-    async def _fetch(self, server: str) -> None:
-        keys = await self._ask_directly(server)
-        for notary in self._settings.notaries:
-            if not keys and server not in self._settings.notaries:
-                keys = await self._ask_notary(notary, server)
-        if keys:
-            self._keys[server] = await self._front.cluster.call(store_keys, server, keys)
-        last = self._attempts.get(server)
-        rest_s = min(last.rest_s * 2, LONGEST_REST_S) if last else FIRST_REST_S
-        self._attempts[server] = _Attempt(time.monotonic() + rest_s, rest_s, bool(keys))
-
-    async def _ask_directly(self, server: str) -> Keys:
+    async def _ask_directly(self, server: str) -> None:
         try:
-            document = await self._get(server, "/_matrix/key/v2/server")
+            document = await self._ask(server, "GET", "/_matrix/key/v2/server", None)
         except RemoteError as error:
             logger.info("The keys of %s could not be fetched: %s", server, error.message)
-            return {}
-        return read_keys(document, server, now_ms())
+            document = {}
+        if keys := read_keys(document, server, now_ms()):
+            self._silent.pop(server)
+            self._keys[server] = await self._front.cluster.call(store_keys, server, keys)
+        else:
+            self._silent[server] = True
 
-    async def _ask_notary(self, notary: str, server: str) -> Keys:
+    async def _ask_notary(self, notary: str, server: str, need: Need) -> None:
         try:
-            answer = await self._get(notary, f"/_matrix/key/v2/query/{server}")
-            documents = msgspec.convert(answer, _Vouched).server_keys
-        except (RemoteError, msgspec.ValidationError):
-            return {}
-        keys: Keys = {}
+            answer = await self._ask(notary, "POST", QUERY_URI, key_query({server: need}))
+            documents = msgspec.convert(answer, KeyAnswer).server_keys
+        except (RemoteError, msgspec.ValidationError) as error:
+            logger.info("The notary %s gave no keys of %s: %s", notary, server, error)
+            return
+        found: Keys = {}
         for document in documents:
-            key_ids = signatures_by(document, notary)
-            await self.find(notary, key_ids, now_ms())
-            for key_id in key_ids:
-                key = self.cached(notary, key_id, now_ms())
-                if key and verify_json(document, notary, key_id, key):
-                    keys |= read_keys(document, server, now_ms())
-        return keys
+            if await self._is_signed_by(notary, document):
+                keys = read_keys(document, server, now_ms())
+                # The others may be staler than what their owner has told us.
+                found |= {name: keys[name] for name in need[0] if valid_key(keys, name, need[1])}
+        if found:
+            self._keys[server] = await self._front.cluster.call(store_keys, server, found)
 
-    async def _get(self, server: str, uri: str) -> JsonObject:
+    async def _is_signed_by(self, notary: str, document: JsonObject) -> bool:
+        key_ids = signatures_by(document, notary)
+        await self.find(notary, key_ids, now_ms())
+        keys = {key_id: self.cached(notary, key_id, now_ms()) for key_id in key_ids}
+        return any(key and verify_json(document, notary, name, key) for name, key in keys.items())
+
+    async def _ask(self, server: str, method: str, uri: str, body: JsonObject | None) -> JsonObject:
         async with self._fetch_slots:
             return await remote(self._front).call(
-                server, "GET", uri, JsonObject, timeout_s=FETCH_TIMEOUT_S, limit=MAX_DOCUMENT_BYTES
+                server,
+                method,
+                uri,
+                JsonObject,
+                body,
+                timeout_s=FETCH_TIMEOUT_S,
+                limit=MAX_DOCUMENT_BYTES,
             )

@@ -107,6 +107,8 @@ def _outlook(survey: Survey | None, activity: dict[str, NodeActivity]) -> Outloo
     backlogs = [backlog for node in activity.values() for backlog in node.backlogs]
     lagging = heapq.nlargest(LISTED, backlogs, key=lambda backlog: backlog.lag_ms)
     warnings = list(survey.budget.warnings) if survey else []
+    if survey:
+        warnings += survey.unverified.describe()
     if lagging and lagging[0].lag_ms > WORRYING_LAG_MS:
         warnings.append(
             f"Sending to {lagging[0].server} is {format_timespan(lagging[0].lag_ms // 1000)} "

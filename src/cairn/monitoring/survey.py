@@ -10,6 +10,11 @@ from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import parts_of
+from cairn.federation.inbound.unverified_report import (
+    Unverified,
+    merge_unverified,
+    unverified_state,
+)
 from cairn.federation.outbound.absences import ABSENCES
 from cairn.rooms.actions.summaries import state_text
 from cairn.rooms.registry import open_room, room_ids
@@ -56,6 +61,7 @@ class Survey(Struct):
     time_ms: int
     budget: BudgetReport
     contents: Share
+    unverified: Unverified
 
 
 @operation
@@ -129,14 +135,15 @@ class Surveyor:
 
     async def _survey(self) -> None:
         began = time.monotonic()
-        budget, shares = await asyncio.gather(
-            budget_report(self._front), self._front.cluster.call_all(survey_shard)
+        call_all = self._front.cluster.call_all
+        budget, shares, unverified = await asyncio.gather(
+            budget_report(self._front), call_all(survey_shard), call_all(unverified_state)
         )
         contents, call = _merge(shares), self._front.cluster.call
         listed = [*contents.largest, *contents.last_compacted]
         names = await asyncio.gather(*(call(name_of, size.room_id) for size in listed))
         for size, name in zip(listed, names, strict=True):
             size.name = name
-        self._latest = Survey(now_ms(), budget, contents)
+        self._latest = Survey(now_ms(), budget, contents, merge_unverified(unverified))
         rest_s = min(max(MIN_REST_S, REST_FACTOR * (time.monotonic() - began)), MAX_REST_S)
         self._next_at = time.monotonic() + rest_s

@@ -25,7 +25,6 @@ from cairn.protocol.signing import decode_base64, signatures_by, verify_signatur
 from cairn.protocol.versions import EventIds, RoomVersion
 
 MAX_EVENT_BYTES = 65_536
-MAX_PREV_EVENTS = 20
 MAX_AUTH_EVENTS = 10
 
 KeyLookup = Callable[[str, str], bytes | None]
@@ -55,6 +54,7 @@ class UnverifiedEvent(msgspec.Struct, gc=False):
 
     event_id: str
     room_id: str
+    version: RoomVersion
     key_valid_at_ms: int
     """Each key must be valid until at least this time. It is 0 where expiry is not enforced."""
     hash_matches: bool
@@ -67,6 +67,19 @@ class UnverifiedEvent(msgspec.Struct, gc=False):
     def needs(self) -> list[tuple[str, str]]:
         """The (server, key ID) pairs to fetch. One good key for each server is enough."""
         return [(server, key_id) for server, by in self._signatures.items() for key_id in by]
+
+    @property
+    def claim(self) -> Event:
+        """What the event says. It may be a reason to refuse something, but never to allow it."""
+        return self._event
+
+    def is_signed_with(self, server: str, key_id: str, key: bytes) -> bool:
+        signature = self._signatures.get(server, {}).get(key_id)
+        return signature is not None and verify_signature(key, self._reference, signature)
+
+    def is_copy_of(self, other: "UnverifiedEvent") -> bool:
+        """Equal IDs would not show this, as anyone can put other signatures on an event."""
+        return self._reference == other._reference and self._signatures == other._signatures
 
     def verify(self, public_key: KeyLookup) -> Event:
         """The event, if each server that must sign it did. Otherwise raises M_FORBIDDEN."""
@@ -104,7 +117,7 @@ def parse_pdu(source: Any, version: RoomVersion, *, countersigner: str = "") -> 
             raise forbidden(f"The event is not signed by {server!r}")
     valid_at = event.origin_server_ts if version.key_expiry else 0
     return UnverifiedEvent(
-        event.event_id, event.room_id, valid_at, hash_matches, signatures, reference, kept
+        event.event_id, event.room_id, version, valid_at, hash_matches, signatures, reference, kept
     )
 
 
@@ -163,8 +176,6 @@ def _check_room(fields: Fields, has_room_id: bool, version: RoomVersion) -> None
 
 
 def _check_limits(fields: Fields, version: RoomVersion) -> None:
-    if len(fields.prev_events) > MAX_PREV_EVENTS:
-        raise bad_json(f"An event may have at most {MAX_PREV_EVENTS} prev_events")
     if len(fields.auth_events) > MAX_AUTH_EVENTS:
         raise bad_json(f"An event may have at most {MAX_AUTH_EVENTS} auth_events")
     for text in (fields.type, fields.sender, fields.room_id, fields.state_key):

@@ -4,6 +4,7 @@ from msgspec import Raw, Struct
 
 from cairn.api.admin.auth import require_admin
 from cairn.api.http import Reply, Request, route
+from cairn.federation.inbound.unverified_report import give_up_unverified
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param
 from cairn.protocol.identifiers import is_room_id
@@ -52,6 +53,12 @@ async def list_rooms(request: Request) -> Reply:
     if start:
         page["prev_batch"] = max(0, start - limit)
     return page
+
+
+@route("DELETE", "/_cairn/admin/v1/rooms/{room_id}/unverified")
+async def give_up_keys(request: Request, room_id: str) -> Reply:
+    await require_admin(request)
+    return {"events": await request.front.cluster.call(give_up_unverified, room_id)}
 
 
 @route("GET", _ROOMS + "/{room_id}")

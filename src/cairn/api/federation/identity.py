@@ -4,15 +4,18 @@ from importlib.metadata import version
 
 import msgspec
 
+from cairn.api.federation.auth import Signed, check_signature, identify
 from cairn.api.http import Reply, Request, route
-from cairn.federation.keyring import Keyring
+from cairn.federation.inbound.witnesses import ROOM_FIELD, Witnesses
+from cairn.federation.keyring import KeyAnswer, Keyring
 from cairn.federation.settings import FederationSettings
-from cairn.protocol.canonical import encode_canonical
+from cairn.protocol.canonical import decode_object, encode_canonical
 from cairn.protocol.errors import not_found
 
 
 class _KeyQuery(msgspec.Struct):
-    server_keys: dict[str, msgspec.Raw]
+    server_keys: dict[str, object]
+    room_id: str | None = msgspec.field(default=None, name=ROOM_FIELD)
 
 
 @route("GET", "/_matrix/key/v2/server")
@@ -31,9 +34,15 @@ async def query_keys(request: Request, server_name: str) -> Reply:
 
 @route("POST", "/_matrix/key/v2/query")
 async def query_many_keys(request: Request) -> Reply:
-    own_name = request.front.server_name
-    is_asked = own_name in (await request.json(_KeyQuery)).server_keys
-    return await query_keys(request, own_name if is_asked else "")
+    """A server that shares a room with us, and names it, also gets the keys that we use there."""
+    front, body = request.front, await request.body()
+    query = Signed("", decode_object(body)).parse(_KeyQuery)
+    own = [front.service(Keyring).published()] if front.server_name in query.server_keys else []
+    if query.room_id is None:
+        return {"server_keys": own}
+    signed = await check_signature(request, *await identify(request), body)
+    known = await front.service(Witnesses).testify(query.room_id, signed.origin, query.server_keys)
+    return msgspec.json.encode(KeyAnswer(own, known))
 
 
 @route("GET", "/_matrix/federation/v1/version")

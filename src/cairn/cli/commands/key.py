@@ -2,13 +2,15 @@
 
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 import click
 from rich.console import Console
 from rich.table import Table
 
 from cairn.cli import options
-from cairn.cli.connect import with_access
+from cairn.cli.batches import ADMIN
+from cairn.cli.connect import AdminClient, with_access
 from cairn.cli.quantities import format_time
 from cairn.federation.own_keys import OwnKey, key_in_use
 from cairn.node.rotation import read_own_keys, rotate_key
@@ -18,7 +20,7 @@ from cairn.protocol.signing import encode_base64
 
 @click.group("key")
 def command() -> None:
-    """See or change the key with which the server signs."""
+    """See or change the key with which the server signs, or give up on others' keys."""
 
 
 @command.command("list")
@@ -42,6 +44,20 @@ def rotate(directory: Path, as_json: bool) -> None:
 def export(directory: Path) -> None:
     """Print the private key in use, in the form that other homeservers read."""
     click.echo(key_in_use(with_access(directory, read_own_keys)).to_text())
+
+
+@command.command("give-up")
+@click.argument("room")
+@options.directory_option
+def give_up(room: str, directory: Path) -> None:
+    """Stop waiting for other servers' keys in ROOM, and lift its precautions.
+
+    The events that could not be verified are forgotten, so the room's state stays without them.
+    """
+    reply = AdminClient(directory).call(
+        "DELETE", f"{ADMIN}/rooms/{quote(room, safe='')}/unverified"
+    )
+    click.echo(f"Unverified state events forgotten: {reply['events']}")
 
 
 def _report(keys: list[OwnKey], as_json: bool) -> None:

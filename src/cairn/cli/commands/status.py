@@ -9,6 +9,7 @@ from typing import Any
 
 import click
 from humanfriendly import format_size, format_timespan
+from humanfriendly.text import pluralize
 from rich.console import Console
 from rich.table import Table
 
@@ -58,9 +59,10 @@ async def _status(access: Access) -> dict[str, Any]:
     # A sealed cluster holds or forwards requests.
     is_open = health.view is not None and health.view.is_settled() and not health.view.seal
     outlook = await asyncio.to_thread(_outlook, access.home) if is_open else {}
+    history = _history(outlook.get("survey"))
     return {
         "ready": health.is_ready(),
-        "healthy": health.is_healthy(),
+        "healthy": health.is_healthy() and not (history and history["unverified_rooms"]),
         "server_name": charter.server_name,
         "engine": charter.engine,
         "can_lose": health.spare_nodes(),
@@ -68,7 +70,7 @@ async def _status(access: Access) -> dict[str, Any]:
         "budget_bytes": (health.view and health.view.budget_bytes) or charter.budget_bytes,
         "problems": health.problems(),
         "warnings": outlook.get("warnings", []) + _move_notes(health),
-        "history": _history(outlook.get("survey")),
+        "history": history,
         "federation": _federation(outlook) if outlook else None,
         "nodes": nodes,
         "placement": _placement(health.view or View()),
@@ -110,6 +112,7 @@ def _history(survey: dict[str, Any] | None) -> dict[str, Any] | None:
     return {
         "as_of_ms": survey["time_ms"],
         "complete_since_ms": budget["history_since_ms"],
+        "unverified_rooms": survey["unverified"]["room_count"],
         "floor_bytes": budget["floor_bytes"],
         "days_until_full": budget["days_until_full"],
     }
@@ -171,6 +174,9 @@ def _describe_history(history: dict[str, Any] | None) -> str:
     text = "complete, as nothing has been compacted"
     if since_ms := history["complete_since_ms"]:
         text = f"complete for the last {_time_since(since_ms)}, since {format_time(since_ms)}"
+    if count := history["unverified_rooms"]:
+        kept = f"kept since {format_time(since_ms)}" if since_ms else "nothing has been compacted"
+        text = f"{kept}, but state is unverified in {pluralize(count, 'room')}"
     is_old = time.time() - history["as_of_ms"] / 1000 > FRESH_S
     return f"{text} (as of {_time_since(history['as_of_ms'])} ago)" if is_old else text
 

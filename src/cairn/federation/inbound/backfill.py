@@ -4,10 +4,12 @@ import logging
 
 from cairn.cluster.front import Front
 from cairn.federation.errors import RemoteError
-from cairn.federation.inbound.gaps import add_history, missing_for, plan_backfill
+from cairn.federation.inbound.gaps import add_history, missing_for, plan_backfill, unknown_events
 from cairn.federation.inbound.source import Source
 from cairn.protocol.events import Event
-from cairn.runtime.shared_work import SharedWork
+from cairn.rooms.model import StateVersion
+from cairn.runtime.backoff import Backoff
+from cairn.runtime.paced_work import PacedWork
 
 logger = logging.getLogger(__name__)
 
@@ -15,47 +17,93 @@ MAX_EVENTS = 100
 MAX_STARTS = 10
 MAX_EDGES = 10
 """How many of the oldest events' parents are worth a request for the state there."""
+MAX_PAGES = 10
+"""Of nothing but events that cannot be verified, which are walked through in one go."""
+AFTER_FAILURE = Backoff(1.0, 600.0)
 
 
 async def backfill(
     front: Front, room_id: str, limit: int = MAX_EVENTS, before: list[str] | None = None
-) -> int:
+) -> bool:
     """Fill a gap from its missing parents, or else go back from the oldest event that we have.
 
-    Gives the number of events gained, which is 0 if no server in the room will help.
+    False if no server in the room will help, or if none would a short while ago.
     """
     limit, starts = max(min(limit, MAX_EVENTS), 1), (before or [])[:MAX_STARTS]
-    key = (room_id, *starts)
-    return await front.service(_under_way).run(
-        key, lambda: _backfill(front, room_id, limit, starts)
-    )
+    attempts, key = front.service(_attempts), (room_id, *starts)
+    return bool(await attempts.run(key, lambda: _backfill(front, room_id, limit, starts)))
 
 
-def _under_way(front: Front) -> SharedWork[int]:
-    return SharedWork()
+def _attempts(front: Front) -> PacedWork:
+    return PacedWork(AFTER_FAILURE)
 
 
-async def _backfill(front: Front, room_id: str, limit: int, starts: list[str]) -> int:
+async def _backfill(front: Front, room_id: str, limit: int, starts: list[str]) -> bool:
     survey, oldest_parents = await front.cluster.call(plan_backfill, room_id)
     starts = starts or oldest_parents[:MAX_STARTS]
     for server in survey.sources if starts else ():
-        source = Source(front, server, room_id, survey)
         try:
-            events = await source.history(starts, limit)
-            if events and (gained := await _store(front, room_id, source, events)):
-                return gained
+            fetch = _Fetch(front, room_id, Source(front, server, room_id, survey))
+            if await fetch.run(starts, limit):
+                return True
         except RemoteError as error:
             logger.info("No history of %s: %s", room_id, error.message)
-    return 0
+    return False
 
 
-async def _store(front: Front, room_id: str, source: Source, events: list[Event]) -> int:
-    missing = await front.cluster.call(missing_for, room_id, events)
-    states = {parent: await source.state_after(parent) for parent in missing.parents[:MAX_EDGES]}
-    lacking = set((await front.cluster.call(missing_for, room_id, events)).auth_events)
-    for event in events:
-        if cited := [event_id for event_id in event.auth_events if event_id in lacking]:
-            await source.store_auth_chain(event.event_id, cited)
-            lacking.difference_update(cited)
-    known = {parent: state for parent, state in states.items() if state is not None}
-    return await front.cluster.call(add_history, room_id, events, known)
+class _Fetch:
+    """From one server."""
+
+    def __init__(self, front: Front, room_id: str, source: Source) -> None:
+        self._call = front.cluster.call
+        self._room_id = room_id
+        self._source = source
+        self._unproven: dict[str, Event] = {}
+
+    async def run(self, starts: list[str], limit: int) -> bool:
+        for _ in range(MAX_PAGES):
+            events, unproven = await self._source.history_with_unproven(starts, limit)
+            known = len(self._unproven)
+            self._unproven |= {event.event_id: event for event in unproven}
+            missing = await self._call(missing_for, self._room_id, self._with_unproven(events))
+            if events and await self._store(events, missing.parents):
+                return True
+            # Events that rest on unproven ones are in the way just as those are.
+            unknown = await self._call(unknown_events, self._room_id, [e.event_id for e in events])
+            self._unproven |= {e.event_id: e for e in events if e.event_id in unknown}
+            starts = missing.parents[:MAX_STARTS]
+            if not starts or not self._source.is_missing_keys or len(self._unproven) == known:
+                break
+        return False
+
+    def _with_unproven(self, events: list[Event]) -> list[Event]:
+        return [*self._unproven.values(), *events]
+
+    async def _store(self, events: list[Event], edges: list[str]) -> bool:
+        source, states, gained = self._source, dict[str, StateVersion](), 0
+        for parent in edges[:MAX_EDGES]:
+            if (state := await source.state_after(parent)) is not None:
+                states[parent] = state
+        await self._store_auth_events(events)
+        unproven, asked = [*self._unproven.values()], set[str]()
+        while True:
+            count, orphans = await self._call(add_history, self._room_id, events, states, unproven)
+            gained += count
+            # A server knows no state from before its own join, so history begins where it does.
+            for event_id in [each for each in orphans if each not in asked]:
+                if len(asked) >= MAX_EDGES:
+                    return gained > 0
+                asked.add(event_id)
+                if (state := await source.state_before(event_id)) is not None:
+                    states |= dict.fromkeys(orphans[event_id], state)
+                    break
+            else:
+                return gained > 0
+
+    async def _store_auth_events(self, events: list[Event]) -> None:
+        lacking = set((await self._call(missing_for, self._room_id, events)).auth_events)
+        lacking -= self._unproven.keys()
+        for event in events:
+            if cited := [event_id for event_id in event.auth_events if event_id in lacking]:
+                await self._source.store_auth_chain(event.event_id, cited)
+                lacking.difference_update(cited)

@@ -4,10 +4,11 @@ Each link is made once and undone once, so the work follows what arrives and wha
 never how much is waiting. All of it is a hint: only judging an event says what it really lacks.
 """
 
-import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+
+from cairn.runtime import clock
 
 FIRST_STRIDE = 20
 
@@ -20,6 +21,8 @@ class Waiter:
     copies: list[tuple[str, int]]
     """The origin and depth under which each copy is stored."""
     lacks: list[str]
+    was_tried: bool = False
+    """As a way past a dead end."""
 
 
 @dataclass(slots=True, eq=False)
@@ -34,26 +37,37 @@ class Hole:
     """How many events to ask for. It grows along a walk."""
     is_stock: bool = False
     """The origin gives more events for `/backfill` than for `/get_missing_events`."""
-    since: float = field(default_factory=time.monotonic)
+    since: float = field(default_factory=clock.monotonic_s)
     is_pursued: bool = False
     due_at: float | None = None
     """When the origin is asked next. None while it is being asked, or is about to be."""
-    rest_s: float = 0.0
+    failures: int = 0
+    """Of the origin, in a row."""
+    refused_by: tuple[str, ...] = ()
+    """Servers that answered, and were no help."""
     others_asked: tuple[str, ...] = ()
     is_behind: bool = False
     """At the last try its children had other parents waiting, so none could be taken across."""
 
 
 class Backlog:
-    def __init__(self, room_id: str, on_due: Callable[[Hole], None]) -> None:
-        """`on_due` is called for a new hole, and for one that is no longer behind."""
+    def __init__(
+        self, room_id: str, on_due: Callable[[Hole], None], on_stuck: Callable[[], None]
+    ) -> None:
+        """`on_due` is called for a new hole, and for one that is no longer behind.
+
+        `on_stuck` is called when an event begins to wait while there are dead ends.
+        """
         self.room_id = room_id
         self.waiters: dict[str, Waiter] = {}
         self.children: dict[str, list[Waiter]] = {}
         self.holes: dict[str, Hole] = {}
         """Oldest first."""
         self.links = 0
+        self.dead_ends: set[Hole] = set()
+        """Holes that some server has refused to fill. They may have been closed since."""
         self._on_due = on_due
+        self._on_stuck = on_stuck
 
     def add(self, event_id: str, origin: str, depth: int) -> Waiter:
         if (waiter := self.waiters.get(event_id)) is None:
@@ -67,6 +81,8 @@ class Backlog:
         """Say all that a waiter lacks. Gives the holes that this opens."""
         stale, waiter.lacks = waiter.lacks, list(dict.fromkeys(lacks))
         self.links += len(waiter.lacks) - len(stale)
+        if self.dead_ends and waiter.lacks:
+            self._on_stuck()
         opened = []
         for event_id in waiter.lacks:
             if event_id not in stale:
@@ -84,6 +100,16 @@ class Backlog:
             self.note(waiter, (), "")
         waiter.copies = []
         del self.waiters[waiter.event_id]
+
+    def drop(self, event_id: str, origin: str, depth: int) -> None:
+        """One copy leaves with no verdict. If it was the last, its children have a hole."""
+        if (waiter := self.waiters.get(event_id)) is None or (origin, depth) not in waiter.copies:
+            return
+        waiter.copies.remove((origin, depth))
+        if not waiter.copies:
+            self.remove(waiter)
+            for child in self.children.get(event_id, [])[:1]:
+                self.note(child, child.lacks, child.copies[0][0])
 
     def fill(self, event_id: str) -> list[Waiter]:
         """Nobody need wait for this event any more. Gives those that now lack nothing."""

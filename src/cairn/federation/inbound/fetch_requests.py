@@ -9,10 +9,9 @@ them. Were they taken in turn, a room that opened them faster would fall behind 
 import asyncio
 import heapq
 import logging
-import time
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count, islice
@@ -21,69 +20,38 @@ import msgspec
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Call, Shard
-from cairn.federation.inbound.backlog import FIRST_STRIDE, Hole
+from cairn.federation.inbound import fetch_plans
+from cairn.federation.inbound.backlog import Hole
 from cairn.federation.inbound.edu_barriers import Escort, Escorted
-from cairn.federation.inbound.gaps import Step, Survey, survey_of
-from cairn.federation.inbound.inbox import HEARD_EVERY_S, UNVERIFIED, Inbox
-from cairn.federation.inbound.left_out_store import NO_ORIGIN, has_left_out, rooms_with_left_out
-from cairn.federation.inbound.releasing import arrival_in, copy_of, release_later, sort_trays
+from cairn.federation.inbound.fetch_plans import ERRAND, Errand, plan_bypass, plan_fetch
+from cairn.federation.inbound.inbox import NO_ORIGIN, Inbox
+from cairn.federation.inbound.left_out_store import TALLIES, rooms_with_left_out
+from cairn.federation.inbound.recheck_store import RECHECKS, rooms_to_recheck
+from cairn.federation.inbound.releasing import sort_trays
 from cairn.net.rpc.connection import Connection, pack
 from cairn.protocol.errors import MatrixError
-from cairn.protocol.identifiers import server_of
-from cairn.rooms.model import Missing
 from cairn.rooms.registry import require_room
-from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
+from cairn.runtime import clock
+from cairn.runtime.backoff import Backoff
 from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 
-ERRAND = "errand"
 ATTENDANCE_S = 5.0
 HOLES_PER_ERRAND = 20
 ERRANDS_PER_TRAY = 3
 """Stock servers queue a fourth request."""
-FIRST_REST_S, LONGEST_REST_S = 1.0, 6 * 3600.0
+FIRST_REST_S = 1.0
+BETWEEN_FETCHES = Backoff(FIRST_REST_S, 6 * 3600.0)
+BETWEEN_KEY_SEARCHES = Backoff(FIRST_REST_S, 6 * 3600.0, factor=1.25)
+"""A key is found within a fifth of the time for which it was away."""
 PATIENCE_S = 1.0
 """After this, and again after each, a hole is put to another server that has events waiting."""
 SORTING_POLL_S = 0.1
 MAX_OTHERS_ASKED = 8
-OTHER_SOURCES = 2
-BYPASS_AFTER_S = 5.0
-"""A hole that has been open for so long may be left behind, if the state is known further on."""
-
-
-class Blocked(msgspec.Struct):
-    """An event that waits for something which is not in the inbox."""
-
-    event_id: str
-    missing: Missing
-    may_cross: bool
-    """Whether a peer's word for the state may be taken, if the parents cannot be had."""
-    stuck_s: float
-    left_out_server: str = ""
-    """Its sender's server, if our join had to leave out events from there."""
-
-
-class Bypass(msgspec.Struct):
-    """A descendant of a blocked event. Its sender may know the state there, if not at the hole."""
-
-    origin: str
-    blocked: Blocked
-
-
-class Errand(msgspec.Struct):
-    """With no survey, it is to verify the events whose keys could not be fetched before."""
-
-    room_id: str
-    origin: str
-    survey: Survey | None = None
-    blocked: list[Blocked] = []
-    others: list[str] = []
-    """Whom to ask if the origin is no help."""
-    step: Step = Step(FIRST_STRIDE, False)
-    bypasses: list[Bypass] = []
-    """Nearest first, since those that one passes go on waiting."""
+LONGEST_BYPASS_REST_S = 5.0
+_decode_answer = msgspec.msgpack.Decoder(bool | None).decode
 
 
 @dataclass(slots=True)
@@ -120,8 +88,11 @@ class Errands:
         self._sorting: dict[str, bool] = {}
         """For each room being sorted, whether that must be done once more."""
         self._verifying: dict[tuple[str, str], asyncio.Event] = {}
-        self._to_revisit: set[str] = set()
-        for room_id in rooms_with_left_out(shard):
+        self._bypassing: dict[str, bool | None] = {}
+        """For each room being got past its dead ends, what is due next: None for nothing, True for
+        a try at every event, and False for one at the new events."""
+        self._rechecking = asyncio.Lock()
+        for room_id in [*rooms_with_left_out(shard), *rooms_to_recheck(shard)]:
             self._inbox.ask_to_verify(room_id, NO_ORIGIN)
         shard.tasks.repeat(self._look, 0)
 
@@ -133,7 +104,7 @@ class Errands:
 
     async def _look(self) -> None:
         with suppress(TimeoutError):
-            wait_s = self._timers[0][0] - time.monotonic() if self._timers else None
+            wait_s = self._timers[0][0] - clock.monotonic_s() if self._timers else None
             async with asyncio.timeout(wait_s):
                 await self._inbox.has_news.wait()
         news = self._inbox.take_news()
@@ -145,11 +116,13 @@ class Errands:
             if tray not in self._verifying:
                 self._shard.tasks.spawn(self._verify(*tray))
             self._verifying.setdefault(tray, asyncio.Event()).set()
-        for hole in filter(self._is_open, news.due):
+        for hole in filter(self._inbox.is_open, news.due):
             self._on_due(hole)
         for tray in news.heard:
             self._on_heard(*tray)
-        while self._timers and self._timers[0][0] <= time.monotonic():
+        for room_id in news.stuck:
+            self._ask_to_bypass(room_id, False)
+        while self._timers and self._timers[0][0] <= clock.monotonic_s():
             heapq.heappop(self._timers)[2]()
 
     def _at(self, when: float, action: Callable[[], None]) -> None:
@@ -162,7 +135,7 @@ class Errands:
         elif not hole.is_pursued:
             hole.is_pursued = True
             self._put_to(hole.origin, hole, is_urgent=True)
-            self._at(time.monotonic() + PATIENCE_S, partial(self._ask_around, hole))
+            self._at(clock.monotonic_s() + PATIENCE_S, partial(self._ask_around, hole))
 
     def _on_heard(self, room_id: str, origin: str) -> None:
         """A server that was away may be back, or may have what others lacked."""
@@ -170,29 +143,18 @@ class Errands:
         for hole in islice(backlog.holes.values(), HOLES_PER_ERRAND) if backlog else ():
             if hole.origin == origin and hole.due_at is not None:
                 self._wake(hole, hole.due_at)
-            elif time.monotonic() > hole.since + PATIENCE_S:
+            elif clock.monotonic_s() > hole.since + PATIENCE_S:
                 self._ask_other(hole, origin)
-        if backlog and room_id not in self._to_revisit:
-            self._to_revisit.add(room_id)
-            self._at(time.monotonic() + HEARD_EVERY_S, partial(self._revisit, room_id))
-
-    def _revisit(self, room_id: str) -> None:
-        """Any event that has come since may be a way past, though no more is heard."""
-        self._to_revisit.remove(room_id)
-        backlog = self._inbox.backlogs.get(room_id)
-        for hole in islice(backlog.holes.values(), HOLES_PER_ERRAND) if backlog else ():
-            if hole.due_at is not None:
-                self._wake(hole, hole.due_at)
 
     def _wake(self, hole: Hole, due_at: float) -> None:
-        if hole.due_at == due_at and self._is_open(hole):
+        if hole.due_at == due_at and self._inbox.is_open(hole):
             hole.due_at = None
             self._put_to(hole.origin, hole)
 
     def _ask_around(self, hole: Hole) -> None:
-        origins = self._inbox.origins(hole.room_id) if self._is_open(hole) else ()
+        origins = self._inbox.origins(hole.room_id) if self._inbox.is_open(hole) else ()
         if any(self._ask_other(hole, origin) for origin in origins):
-            self._at(time.monotonic() + PATIENCE_S, partial(self._ask_around, hole))
+            self._at(clock.monotonic_s() + PATIENCE_S, partial(self._ask_around, hole))
 
     def _ask_other(self, hole: Hole, server: str) -> bool:
         asked = hole.others_asked
@@ -203,13 +165,16 @@ class Errands:
         return True
 
     def _rest(self, hole: Hole) -> None:
-        hole.rest_s = _longer(hole.rest_s)
-        hole.due_at = time.monotonic() + hole.rest_s
+        hole.failures += 1
+        hole.due_at = clock.monotonic_s() + BETWEEN_FETCHES.delay_s(hole.failures)
         self._at(hole.due_at, partial(self._wake, hole, hole.due_at))
 
-    def _is_open(self, hole: Hole) -> bool:
-        backlog = self._inbox.backlogs.get(hole.room_id)
-        return backlog is not None and backlog.holes.get(hole.event_id) is hole
+    def _note_refusal(self, hole: Hole, server: str) -> None:
+        if server not in hole.refused_by:
+            hole.refused_by += (server,)
+        self._inbox.backlogs[hole.room_id].dead_ends.add(hole)
+        ripe_at = hole.since + fetch_plans.BYPASS_AFTER_S
+        self._at(ripe_at, partial(self._ask_to_bypass, hole.room_id, True))
 
     # Asking.
 
@@ -226,7 +191,7 @@ class Errands:
                 while room_id in self._sorting:  # A hole's event may be in the next tray.
                     await asyncio.sleep(SORTING_POLL_S)
                 taken = [queue.holes.popleft() for _ in range(HOLES_PER_ERRAND) if queue.holes]
-                if holes := list(filter(self._is_open, taken)):
+                if holes := list(filter(self._inbox.is_open, taken)):
                     await self._pursue(room_id, server, holes)
         finally:
             queue.runners -= 1
@@ -234,13 +199,15 @@ class Errands:
                 del self._queues[room_id, server]
 
     async def _pursue(self, room_id: str, server: str, holes: list[Hole]) -> None:
-        errand, has_helped = None, False
+        errand, has_helped = None, None
         try:
-            errand = await self._plan(room_id, server, holes)
-            has_helped = errand is not None and await self._send(errand)
+            errand = await self._plan(room_id, lambda room: plan_fetch(room, server, holes))
+            has_helped = await self._send(errand) if errand else None
         finally:
-            left = list(filter(self._is_open, holes)) if self._shard.is_open else []
+            left = list(filter(self._inbox.is_open, holes)) if self._shard.is_open else []
             for hole in left:
+                if has_helped is False:
+                    self._note_refusal(hole, server)
                 if hole.origin == server and has_helped:
                     self._put_to(server, hole)
                 elif hole.origin == server:
@@ -248,7 +215,9 @@ class Errands:
         if errand and left and not has_helped:
             await asyncio.sleep(FIRST_REST_S)
 
-    def _plan(self, room_id: str, server: str, holes: list[Hole]) -> asyncio.Future[Errand | None]:
+    def _plan(
+        self, room_id: str, choose: Callable[[Room], Errand | None]
+    ) -> asyncio.Future[Errand | None]:
         """Unlike the result of `shard.run`, this does not wait for a commit."""
         planned: asyncio.Future[Errand | None] = asyncio.get_running_loop().create_future()
 
@@ -257,7 +226,7 @@ class Errands:
                 planned.set_result(errand)
 
         def work() -> None:
-            give(self._errand_for(require_room(self._shard, room_id), server, holes))
+            give(choose(require_room(self._shard, room_id)))
 
         try:
             self._shard.start(Call(work, lambda *_: give(None)))
@@ -265,74 +234,36 @@ class Errands:
             give(None)
         return planned
 
-    def _errand_for(self, room: Room, server: str, holes: list[Hole]) -> Errand | None:
-        blocked = {b.event_id: b for hole in holes if (b := self._blocked_by(room, server, hole))}
-        if not blocked or not is_allowed(room, server):
-            return None
-        survey, own = survey_of(room), [hole for hole in holes if hole.origin == server]
-        others = [other for other in survey.sources if other != server] if own else []
-        if others:  # Each try starts further down the list.
-            start = int(own[0].rest_s).bit_length() * OTHER_SOURCES % len(others)
-            others = (others[start:] + others[:start])[:OTHER_SOURCES]
-        step = Step(max(hole.stride for hole in holes), any(hole.is_stock for hole in own))
-        stuck = [b for b in blocked.values() if b.may_cross and b.stuck_s >= BYPASS_AFTER_S]
-        bypasses = self._bypasses(room, stuck) if stuck else []
-        return Errand(room.room_id, server, survey, list(blocked.values()), others, step, bypasses)
-
-    def _bypasses(self, room: Room, stuck: list[Blocked]) -> list[Bypass]:
-        """The nearest descendant, and those 1, 4, 16... from the end.
-
-        Each success leaves fewer waiting, so the tries close in on the first whose state is known.
-        """
-        backlog, heirs = self._inbox.backlogs.get(room.room_id), []
-        for heir in backlog.heirs(b.event_id for b in stuck) if backlog else ():
-            heirs.append(heir)
-            self._shard.pause()
-        spread = [heirs[-(1 << power)] for power in range(0, len(heirs).bit_length(), 2)]
-        stuck_s, bypasses = min(b.stuck_s for b in stuck), []
-        for heir in dict.fromkeys(heirs[:1] + spread[::-1]):
-            if (copy := copy_of(room, heir)) is not None:
-                missing = room.missing_for([copy[1]])
-                if self._shard.local(Escorted).event_ids.keys().isdisjoint(missing.parents):
-                    bypasses.append(Bypass(copy[0], Blocked(heir.event_id, missing, True, stuck_s)))
-        return bypasses
-
-    def _blocked_by(self, room: Room, server: str, hole: Hole) -> Blocked | None:
-        """One child of a hole. If that proves not to need it, the hole is closed."""
-        aside = self._shard.local(Escorted).event_ids
-        if not self._is_open(hole) or hole.event_id in aside:
-            return None
-        backlog = self._inbox.backlogs[room.room_id]
-        children = backlog.children[hole.event_id]
-        child = next(filter(backlog.is_first, children), children[0])
-        hole.is_behind = not backlog.is_first(child)
-        missing, given = Missing([], []), arrival_in(room).parent_states
-        if (copy := copy_of(room, child)) is not None:
-            missing = room.missing_for([copy[1]])
-        parents = [p for p in missing.parents if p not in given and p not in backlog.waiters]
-        if hole.event_id not in parents and hole.event_id not in missing.auth_events:
-            if self._is_open(hole):
-                release_later(self._shard, room.room_id, backlog.fill(hole.event_id))
-            return None
-        may_cross = (
-            hole.origin == server and not hole.is_behind and aside.keys().isdisjoint(parents)
-        )
-        parents = [parent for parent in parents if parent not in aside]
-        stuck_s = time.monotonic() - hole.since
-        blocked = Blocked(child.event_id, Missing(parents, missing.auth_events), may_cross, stuck_s)
-        if copy and has_left_out(self._shard, room.room_id, server_of(copy[1].sender)):
-            blocked.left_out_server = server_of(copy[1].sender)
-        return blocked
-
-    async def _send(self, errand: Errand) -> bool:
-        """Whether it was of any help."""
+    async def _send(self, errand: Errand) -> bool | None:
         while self._front is None or not self._front.is_open:
             self._attended.clear()
             await self._attended.wait()
         try:
-            return msgspec.msgpack.decode(await self._front.call(ERRAND, pack(errand)), type=bool)
+            return _decode_answer(await self._front.call(ERRAND, pack(errand)))
         except (Unavailable, MatrixError):
-            return False
+            return None
+
+    # Going past dead ends.
+
+    def _ask_to_bypass(self, room_id: str, is_for_all: bool) -> None:
+        if room_id not in self._bypassing:
+            self._shard.tasks.spawn(self._bypass(room_id))
+        self._bypassing[room_id] = is_for_all or bool(self._bypassing.get(room_id))
+
+    async def _bypass(self, room_id: str) -> None:
+        try:
+            while (is_for_all := self._bypassing[room_id]) is not None:
+                self._bypassing[room_id], began_s = None, clock.monotonic_s()
+                errand = await self._plan(
+                    room_id, partial(plan_bypass, only_untried=not is_for_all)
+                )
+                planning_s = clock.monotonic_s() - began_s
+                if errand and await self._send(errand):
+                    self._bypassing[room_id] = True
+                else:  # Planning reads all that is stuck, and gets a bounded share of the time.
+                    await asyncio.sleep(min(FIRST_REST_S + 4 * planning_s, LONGEST_BYPASS_REST_S))
+        finally:
+            del self._bypassing[room_id]
 
     # Trays whose events are not in the backlog.
 
@@ -349,21 +280,22 @@ class Errands:
         del self._sorting[room_id]
 
     async def _verify(self, room_id: str, origin: str) -> None:
-        has_news, rest_s = self._verifying[room_id, origin], 0.0
+        has_news, failures = self._verifying[room_id, origin], 0
         while self._awaits_keys(room_id, origin):
             has_news.clear()
-            if not await self._send(Errand(room_id, origin)):
-                rest_s = _longer(rest_s)
+            # A recheck may fetch a whole state, and after an upgrade every room has one due.
+            is_heavy = origin == NO_ORIGIN and RECHECKS.get(self._shard, room_id) is not None
+            async with self._rechecking if is_heavy else nullcontext():
+                has_helped = await self._send(Errand(room_id, origin))
+            if not has_helped:
+                failures += 1
                 await asyncio.sleep(FIRST_REST_S)
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(has_news.wait(), rest_s - FIRST_REST_S)
+                    rest_s = BETWEEN_KEY_SEARCHES.delay_s(failures) - FIRST_REST_S
+                    await asyncio.wait_for(has_news.wait(), rest_s)
         del self._verifying[room_id, origin]
 
     def _awaits_keys(self, room_id: str, origin: str) -> bool:
         if origin == NO_ORIGIN:
-            return has_left_out(self._shard, room_id)
-        return any(UNVERIFIED.under(self._shard, room_id, origin))
-
-
-def _longer(rest_s: float) -> float:
-    return min(max(rest_s * 2, FIRST_REST_S), LONGEST_REST_S)
+            return any(rows.get(self._shard, room_id) is not None for rows in (TALLIES, RECHECKS))
+        return any(self._inbox.unverified(room_id, origin))

@@ -7,7 +7,6 @@ errand is one step of a walk. The shard sees what is still missing, and sends th
 
 import asyncio
 import logging
-import time
 from collections.abc import Awaitable, Sequence
 
 import msgspec
@@ -15,19 +14,26 @@ from msgspec import Raw
 
 from cairn.cluster.front import Front, standing
 from cairn.federation.errors import RemoteError
-from cairn.federation.inbound.fetch_requests import ERRAND, Blocked, Errand, attend
+from cairn.federation.inbound.fetch_plans import ERRAND, Blocked, Bypass, Errand
+from cairn.federation.inbound.fetch_requests import attend
 from cairn.federation.inbound.gaps import Step, Survey, cross, stash
-from cairn.federation.inbound.left_out import retry_left_out
-from cairn.federation.inbound.left_out_store import NO_ORIGIN
+from cairn.federation.inbound.inbox import NO_ORIGIN
+from cairn.federation.inbound.left_out import keep_unstored, retry_left_out
+from cairn.federation.inbound.left_out_store import settle_left_out
 from cairn.federation.inbound.receiver import Receiver
 from cairn.federation.inbound.receiving import settle_unverified, unverified_events, version_of
-from cairn.federation.inbound.source import Source
-from cairn.federation.inbound.verifier import KeysUnavailable, Verifier
+from cairn.federation.inbound.rechecking import recheck
+from cairn.federation.inbound.source import KEY_PATIENCE_S, Source
+from cairn.federation.inbound.verifier import Verifier
+from cairn.federation.inbound.witnesses import Provenance
 from cairn.net.rpc.connection import Connection, pack
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
-from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.protocol.parsing import UnverifiedEvent
+from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.model import StateVersion
+from cairn.rooms.write.precautions import restricts
+from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
@@ -40,8 +46,10 @@ MAX_STARTS = 20
 QUICK_FAILURE_S = 5.0
 AWAY_PATIENCE_S = 60.0
 """How long an origin may fail to answer before others' word for the state is taken."""
-KEY_PATIENCE_S = 120.0
+KEY_GRACE_S = 2.5
 """How long to wait for a server's keys before taking a state that lacks its events."""
+HEAD_START_S = 2.0
+"""That one server has over the next, where one that hangs must not hold up the room."""
 
 _decode_errand = msgspec.msgpack.Decoder(Errand).decode
 
@@ -70,10 +78,10 @@ class GapFiller:
             raise Unavailable("This front has too many errands")
         errand = _decode_errand(body)
 
-        def answer(run: asyncio.Task[bool]) -> None:
+        def answer(run: asyncio.Task[bool | None]) -> None:
             self._running -= 1
-            has_helped = not run.cancelled() and run.exception() is None and run.result()
-            connection.reply(number, pack(has_helped))
+            has_ended = not run.cancelled() and run.exception() is None
+            connection.reply(number, pack(run.result() if has_ended else None))
 
         self._running += 1
         self._front.tasks.spawn(_Run(self._front, errand).run()).add_done_callback(answer)
@@ -85,74 +93,114 @@ class _Run:
         self._call = front.cluster.call
         self._errand = errand
         self._room_id = errand.room_id
+        self._began_s = clock.monotonic_s()
 
-    async def run(self) -> bool:
-        """Whether it was of any help."""
+    async def run(self) -> bool | None:
         errand = self._errand
         try:
+            if errand.survey and errand.bypasses:
+                return await self._bypass(errand.survey)
             if errand.survey:
                 return await self._unblock(errand.survey)
             if errand.origin == NO_ORIGIN:
-                return await retry_left_out(self._front, errand.room_id)
+                return await self._verify_left_out()
             return await self._verify_held()
         except MatrixError as error:
             logger.info(
                 "Events from %s in %s must wait: %s", errand.origin, errand.room_id, error.message
             )
-            return False
+            return None
+
+    async def _verify_left_out(self) -> bool:
+        version = await self._call(version_of, self._room_id)
+        if version is None:  # A join has failed, and all that it left out is forgotten.
+            return await self._call(settle_left_out, self._room_id, [], [])
+        has_gained = await retry_left_out(self._front, self._room_id, ROOM_VERSIONS[version[0]])
+        await recheck(self._front, self._room_id, has_gained)
+        return has_gained
 
     async def _verify_held(self) -> bool:
-        verifier, after, has_all_keys = Verifier(self._front), "", True
-        while held := await self._call(
-            unverified_events, self._room_id, self._errand.origin, after
-        ):
-            version = await self._call(version_of, self._room_id)
+        origin, after, has_all_keys = self._errand.origin, "", True
+        verifier = Verifier(self._front, Provenance(origin), KEY_PATIENCE_S)
+        while held := await self._call(unverified_events, self._room_id, origin, after):
             outcomes: dict[str, Event | None] = dict.fromkeys(held)
-            for event_id, json in held.items():
-                if version is None:  # It was kept for a join that failed.
-                    break
-                try:
-                    outcomes[event_id] = await verifier.one(json, ROOM_VERSIONS[version[0]])
-                except KeysUnavailable:
-                    del outcomes[event_id]
-                    has_all_keys = False
-                except MatrixError as refusal:
-                    logger.info(
-                        "%s from %s is unsound: %s", event_id, self._errand.origin, refusal.message
-                    )
-            await self._call(settle_unverified, self._room_id, self._errand.origin, outcomes)
+            # With no version, they were kept for a join that failed.
+            if version := await self._call(version_of, self._room_id):
+                outcomes = await self._verify_page(held, ROOM_VERSIONS[version[0]], verifier)
+            await self._call(settle_unverified, self._room_id, origin, outcomes)
+            has_all_keys &= len(outcomes) == len(held)
             after = max(held)
         return has_all_keys
 
-    async def _unblock(self, survey: Survey) -> bool:
+    async def _verify_page(
+        self, held: dict[str, bytes], version: RoomVersion, verifier: Verifier
+    ) -> dict[str, Event | None]:
+        """Leaves out those that must wait. One that restricts the room counts meanwhile."""
+        outcomes: dict[str, Event | None] = {}
+        restricting = []
+        examined = await verifier.examine(held.values(), self._room_id, version)
+        for (event_id, json), event in zip(held.items(), examined, strict=True):
+            if not isinstance(event, UnverifiedEvent):
+                outcomes[event_id] = event
+            elif restricts(event.claim):
+                restricting.append((Raw(json), False))
+            elif verifier.is_hopeless(event):
+                outcomes[event_id] = None
+        await keep_unstored(self._front, self._room_id, version, restricting, verifier, True)
+        return outcomes
+
+    async def _bypass(self, survey: Survey) -> bool:
+        """An origin that hangs delays the others only by its head start."""
+        by_origin: dict[str, list[Bypass]] = {}
+        for bypass in self._errand.bypasses:
+            by_origin.setdefault(bypass.origin, []).append(bypass)
+
+        async def ask(origin: str) -> bool:
+            source = Source(self._front, origin, self._room_id, survey)
+            for bypass in by_origin[origin]:
+                if await self._get_across(bypass.blocked, [source], is_bypass=True):
+                    return True
+            return False
+
+        for origin in by_origin:
+            asking = self._front.tasks.spawn(ask(origin))
+            await asyncio.wait([asking], timeout=HEAD_START_S)
+            if (
+                asking.done()
+                and not asking.cancelled()
+                and not asking.exception()
+                and asking.result()
+            ):
+                return True
+        return False
+
+    async def _unblock(self, survey: Survey) -> bool | None:
         errand = self._errand
         origin, *others = [
             Source(self._front, server, self._room_id, survey)
             for server in (errand.origin, *errand.others)
         ]
-        # Before any of these is judged, or its sender would seem not to be in the room.
-        for server in {b.left_out_server for b in errand.blocked if b.left_out_server}:
-            await retry_left_out(self._front, self._room_id, server)
         wanted = {parent: b.event_id for b in errand.blocked for parent in b.missing.parents}
         failure = None
         for source in (origin, *others) if wanted else ():
             try:
-                if await self._step_back(source, wanted, survey.min_depth):
-                    return True
+                # Once the origin has said no, one that hangs must not put off the crossing.
+                async with asyncio.timeout(None if source is origin or failure else HEAD_START_S):
+                    if await self._step_back(source, wanted, survey.min_depth):
+                        return True
             except RemoteError as error:
                 failure = error if source is origin else failure
+            except TimeoutError:
+                continue
+            if source.is_missing_keys:  # The others would give the same events.
+                break
         # An origin that is merely away may yet close the gap, which is better than crossing it.
         patience_s = AWAY_PATIENCE_S if failure else 0.0
         due = [b for b in errand.blocked if b.may_cross and b.stuck_s >= patience_s]
         sources = others if failure else [origin, *others]
         outcomes = [await self._get_across(blocked, sources) for blocked in due]
         if any(outcomes) or None in outcomes:
-            return any(outcomes)
-        for bypass in errand.bypasses:
-            source = Source(self._front, bypass.origin, self._room_id, survey)
-            is_due = bypass.blocked.stuck_s >= patience_s
-            if is_due and await self._get_across(bypass.blocked, [source], is_bypass=True):
-                return True
+            return any(outcomes) or None
         if failure:
             raise failure
         return False
@@ -180,12 +228,12 @@ class _Run:
         One that is down fails at `/event` too, and so is waited for. One that hangs is at first
         not given the chance to hang again, since other servers are asked only afterwards.
         """
-        started = time.monotonic()
+        started = clock.monotonic_s()
         try:
             return await listing
         except RemoteError:
             is_overdue = any(b.stuck_s >= AWAY_PATIENCE_S for b in self._errand.blocked)
-            if time.monotonic() - started > QUICK_FAILURE_S and not is_overdue:
+            if clock.monotonic_s() - started > QUICK_FAILURE_S and not is_overdue:
                 raise
             return []
 
@@ -195,16 +243,26 @@ class _Run:
         """None if it waits only for keys."""
         for source in sources:
             try:
+                if self._awaits_keys(blocked, source):
+                    return None
                 if (states := await _parent_states(source, blocked)) is None:
                     continue
                 await source.store_auth_chain(blocked.event_id, blocked.missing.auth_events)
-                if states and source.is_missing_keys and blocked.stuck_s < KEY_PATIENCE_S:
+                if self._awaits_keys(blocked, source):
                     return None
-                if await self._call(cross, self._room_id, blocked.event_id, states, is_bypass):
+                await source.keep_left_out()
+                crossing = blocked.event_id, states, source.lacking, is_bypass
+                if await self._call(cross, self._room_id, *crossing):
                     return True
-            except RemoteError as error:
+                if source.is_missing_keys:
+                    break
+            except MatrixError as error:
                 logger.info("The gap before %s stays open: %s", blocked.event_id, error.message)
         return False
+
+    def _awaits_keys(self, blocked: Blocked, source: Source) -> bool:
+        stuck_s = blocked.stuck_s + clock.monotonic_s() - self._began_s
+        return bool(blocked.missing.parents) and source.is_missing_keys and stuck_s < KEY_GRACE_S
 
 
 async def _parent_states(source: Source, blocked: Blocked) -> dict[str, StateVersion] | None:

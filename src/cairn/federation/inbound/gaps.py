@@ -6,23 +6,29 @@ import msgspec
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.federation.inbound.arrivals import arrival_in
 from cairn.federation.inbound.edu_barriers import Escorted
-from cairn.federation.inbound.inbox import Inbox
+from cairn.federation.inbound.inbox import ROW_BYTES, Inbox
+from cairn.federation.inbound.left_out_store import completed, note_omissions, remove_banned
+from cairn.federation.inbound.quotas import spend
 from cairn.federation.inbound.releasing import (
     absent_parents,
-    arrival_in,
     judge,
     release,
     release_later,
 )
+from cairn.federation.inbound.restoring import Point
+from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
-from cairn.rooms.model import START, Missing, StateVersion, Verdict
+from cairn.rooms.model import START, Missing, StateVersion
 from cairn.rooms.registry import require_room
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
 
 MAX_SOURCES = 5
 MAX_EARLIEST = 20
+CHANGE_BYTES = 12
+"""What a stored state takes for each key in which it differs from another."""
 PULLED_SHARE = 0.75
 """How much of a tray may be filled by walking back. The rest is for what its origin pushes."""
 
@@ -51,9 +57,13 @@ def stash(
     room, inbox = require_room(shard, room_id), shard.local(Inbox)
     aside = shard.local(Escorted).event_ids
     offered = {event.event_id: event for event in events if event.event_id not in inbox.refused}
-    if offered.keys().isdisjoint(wanted) or not inbox.has_space(room_id, origin, PULLED_SHARE):
+    if offered.keys().isdisjoint(wanted):
         return False
     needed = _needed(room, {k: event for k, event in offered.items() if k not in aside}, wanted)
+    size = sum(len(event.json) + ROW_BYTES for event, _ in needed)
+    if needed and not inbox.has_space(room_id, origin, size, PULLED_SHARE):
+        return False
+    room.note_fetched(event for event, _ in needed)
     ready = []
     try:
         # Oldest first, so that the next step of the walk sets out while these are being stored.
@@ -75,11 +85,13 @@ def cross(
     room_id: str,
     event_id: str,
     parent_states: dict[str, StateVersion],
+    lacking: dict[StateVersion, list[str]],
     is_bypass: bool = False,
 ) -> bool:
     """Judge an event on the word of a peer about the state after its missing parents.
 
-    With `is_bypass` those may be waiting themselves, and are left in the gap.
+    `lacking` has the events that were left out of each of those states.
+    With `is_bypass` the parents may be waiting themselves, and are left in the gap.
     Whether it has stopped waiting for that, in this way or another.
     """
     room, inbox = require_room(shard, room_id), shard.local(Inbox)
@@ -88,7 +100,16 @@ def cross(
         waiter = backlog.waiters.get(event_id) if backlog else None
         if backlog is None or waiter is None or not (is_bypass or backlog.is_first(waiter)):
             return True
-        release(room, judge(room, waiter, parent_states))
+        whole, bans = {}, []
+        for state in set(parent_states.values()):
+            whole[state] = completed(room, state, lacking.get(state, []))
+            point = Point(whole[state], room.current, room.last_number)
+            bans += note_omissions(room, lacking.get(state, []), point)
+        ready = judge(room, waiter, {p: whole[state] for p, state in parent_states.items()})
+        try:
+            remove_banned(room, bans)
+        finally:
+            release(room, ready)
     return not waiter.copies
 
 
@@ -98,17 +119,22 @@ def unknown_events(shard: Shard, room_id: str, event_ids: list[str]) -> list[str
 
 
 @operation
-def add_outliers(shard: Shard, room_id: str, events: list[Event]) -> list[str]:
+def add_outliers(shard: Shard, room_id: str, source: str, events: list[Event]) -> list[str]:
     """Gives the events that could not be stored, for want of their auth events."""
     room = require_room(shard, room_id)
     with room.writing():
+        new = set(room.unknown_among(event.event_id for event in events))
+        _charge_outsider(room, source, sum(len(e.json) for e in events if e.event_id in new))
         return unplaced(room.add_outliers(events))
 
 
 @operation
-def name_state(shard: Shard, room_id: str, event_ids: list[str]) -> StateVersion:
+def name_state(shard: Shard, room_id: str, source: str, event_ids: list[str]) -> StateVersion:
     room = require_room(shard, room_id)
     with room.writing():
+        # An outsider's state is taken to differ in all that it leaves out.
+        size = sum(room.head.member_counts.values())
+        _charge_outsider(room, source, CHANGE_BYTES * max(1, size - len(event_ids)))
         return room.state_from_ids(event_ids)
 
 
@@ -127,14 +153,24 @@ def missing_for(shard: Shard, room_id: str, events: list[Event]) -> Missing:
 
 @operation
 def add_history(
-    shard: Shard, room_id: str, events: list[Event], parent_states: dict[str, StateVersion]
-) -> int:
-    """Gives the number of events that the timeline has gained."""
+    shard: Shard,
+    room_id: str,
+    events: list[Event],
+    parent_states: dict[str, StateVersion],
+    unproven: list[Event],
+) -> tuple[int, dict[str, list[str]]]:
+    """How many events the timeline has gained, and those that lack parents, oldest first."""
     room = require_room(shard, room_id)
     with room.writing():
-        outcomes = room.backfill(events, parent_states).values()
-    stored = [outcome for outcome in outcomes if not isinstance(outcome, Missing)]
-    return sum(new.verdict is Verdict.ACCEPTED and not new.is_duplicate for new in stored)
+        outcomes = room.backfill(events, parent_states, unproven)
+    stored = [outcome for outcome in outcomes.values() if not isinstance(outcome, Missing)]
+    orphans = {k: o.parents for k, o in outcomes.items() if isinstance(o, Missing) and o.parents}
+    return sum(bool(new.number) and not new.is_duplicate for new in stored), orphans
+
+
+def _charge_outsider(room: Room, source: str, size: int) -> None:
+    if size and source not in room.joined_servers and not spend(room.shard, source, size):
+        raise retry_later(f"{source} is not in the room, and has had its share of the disk", 5000)
 
 
 def unplaced(outcomes: Mapping[str, object]) -> list[str]:

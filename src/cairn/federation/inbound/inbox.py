@@ -1,27 +1,43 @@
-"""Events that were acknowledged but cannot be judged yet. They stay until they can be.
+"""Events that were acknowledged but cannot be judged yet. They stay until they can be, or expire.
 
-Each room has a tray for each origin, with a quota of its own. What the events lack is kept in the
-room's `Backlog`, which a new owner rebuilds from the trays. `releasing` judges them, and `errands`
-has the rest fetched.
+Each room has a tray for each origin, and `quotas` bounds what an origin may hold. What the events
+lack is kept in the room's `Backlog`, which a new owner rebuilds from the trays. `releasing` judges
+them, and `fetch_requests` has the rest fetched.
 """
 
 import asyncio
-import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import msgspec
 
+from cairn.cluster.budget.classes import DAY_MS, INBOX, STRANGERS, BudgetClass
+from cairn.cluster.budget.reservations import charge, deletes, held, release
+from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, key_of_texts, parts_of
+from cairn.cluster.shard.tables import (
+    Keep,
+    Records,
+    Retention,
+    Table,
+    key_of,
+    key_of_texts,
+    parts_of,
+)
 from cairn.federation.inbound.backlog import Backlog, Hole, Waiter
+from cairn.federation.inbound.quotas import class_for, has_space
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
+from cairn.rooms.model import StateVersion
+from cairn.runtime import clock
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
-SMALL_TRAY_BYTES, SMALLEST_QUOTA, LARGEST_QUOTA = 128 << 10, 4 << 20, 256 << 20
-QUOTAS_PER_SHARD = 4
+LIFETIME_MS = 30 * DAY_MS
+SMALL_TRAY_BYTES = 128 << 10
+"""A tray this small may add links to a backlog that others have filled."""
+ROW_BYTES = 700
+"""About what a row takes besides the JSON of its event."""
 MAX_LINKS = 500_000
 """From a room's waiters to what they lack. Each takes about 600 bytes of memory."""
 REFUSED = MemoryClass("refused events", 8 * MIB)
@@ -29,10 +45,22 @@ AT_HAND = MemoryClass("events in inboxes", 16 * MIB)
 """In a busy room most events wait here for a moment, behind some parent that is being fetched."""
 HEARD_EVERY_S = 30.0
 
-_UNTIL_JUDGED = Retention(Keep.QUEUE, "Until judged. Senders wait while their tray is full.")
-EVENTS = Records(150, "inbox", Event, _UNTIL_JUDGED)
-UNVERIFIED = Records(151, "inbox, awaiting keys", bytes, _UNTIL_JUDGED)
+NO_ORIGIN = ""
+"""Stands for a room's left-out events, where a tray's origin is expected."""
+
+_UNTIL_JUDGED = Retention(
+    Keep.QUEUE, "Until judged, or for 30 days. An origin waits when it is full.", (INBOX, STRANGERS)
+)
+EVENTS = Table(150, "inbox", _UNTIL_JUDGED)
+UNVERIFIED = Table(151, "inbox, awaiting keys", _UNTIL_JUDGED)
 TRAY_BYTES = Records(152, "inbox trays", int, _UNTIL_JUDGED)
+
+# A row is a stamp and then MessagePack. The stamp is a byte for its class, and the time of storing.
+# Rows from format 3 have none, and begin with a byte that is no class's.
+_CLASSES = {1: INBOX, 2: STRANGERS}
+_STAMP_BYTES = 7
+_decode_event = msgspec.msgpack.Decoder(Event).decode
+_decode_json = msgspec.msgpack.Decoder(bytes).decode
 
 
 @dataclass(slots=True)
@@ -44,7 +72,7 @@ class _Tray:
 
 @dataclass(slots=True)
 class News:
-    """What has happened since `errands` last looked. Pairs are a room and an origin."""
+    """What has happened since `fetch_requests` last looked. Pairs are a room and an origin."""
 
     due: dict[Hole, None] = field(default_factory=dict)
     heard: set[tuple[str, str]] = field(default_factory=set)
@@ -52,6 +80,8 @@ class News:
     unverified: set[tuple[str, str]] = field(default_factory=set)
     unsorted: set[str] = field(default_factory=set)
     """Rooms whose trays may have events that their backlogs lack."""
+    stuck: set[str] = field(default_factory=set)
+    """Rooms in which new events may be waiting behind a dead end."""
 
 
 def _key(room_id: str, origin: str, depth: int, event_id: str) -> bytes:
@@ -64,37 +94,40 @@ class Inbox:
         """There is one for just as long as the room has a tray."""
         self.refused: Cache[str, bool] = Cache(REFUSED)
         """Events that left the inbox without being stored. Fetching them again is no use."""
+        self.passed_over: Cache[tuple[str, str], StateVersion] = Cache(REFUSED)
+        """By room and ID, the state after refused events for which there was no space."""
         self.has_news = asyncio.Event()
         self._news = News()
-        self._at_hand: Cache[tuple[str, str, int, str], tuple[Event, bytes]] = Cache(AT_HAND)
-        """Each with its key."""
+        self._at_hand: Cache[tuple[str, str, int, str], tuple[Event, bytes, bytes]] = Cache(AT_HAND)
+        """Each with its key and its row."""
         self._shard = shard
         self._trays: dict[str, dict[str, _Tray]] = {}
-        self._size = 0
         for key, size in TRAY_BYTES.under(shard):
             room_id, origin = parts_of(key, str, str)
             self._tray(room_id, origin).size = size
-            self._size += size
             self.ask_to_sort(room_id)
             self.ask_to_verify(room_id, origin)
 
     def origins(self, room_id: str) -> list[str]:
         return list(self._trays.get(room_id, ()))
 
-    def has_space(self, room_id: str, origin: str, share: float = 1.0) -> bool:
-        tray = self._trays.get(room_id, {}).get(origin)
-        if tray is None or tray.size < SMALL_TRAY_BYTES:
-            return True
-        quota = min(max(self._shard.host.budget_bytes // 100, SMALLEST_QUOTA), LARGEST_QUOTA)
-        return (
-            tray.size < quota * share
-            and self._size < quota * QUOTAS_PER_SHARD
-            and self.backlogs[room_id].links < MAX_LINKS * share
-        )
+    def is_open(self, hole: Hole) -> bool:
+        backlog = self.backlogs.get(hole.room_id)
+        return backlog is not None and backlog.holes.get(hole.event_id) is hole
 
-    def require_space(self, room_id: str, origin: str) -> None:
-        if not self.has_space(room_id, origin):
-            raise retry_later("Too many of this server's events await their parents", 5000)
+    def has_space(self, room_id: str, origin: str, size: int = 0, share: float = 1.0) -> bool:
+        """Within that share of the origin's quota. It may suspend."""
+        tray = self._trays.get(room_id, {}).get(origin)
+        is_large = tray is not None and tray.size >= SMALL_TRAY_BYTES
+        if is_large and self.backlogs[room_id].links >= MAX_LINKS * share:
+            return False
+        budget_class = class_for(self._shard, room_id, origin)
+        spare = int(held(self._shard, budget_class, origin) * (1 / share - 1))
+        return has_space(self._shard, budget_class, origin, size + spare + ROW_BYTES)
+
+    def require_space(self, room_id: str, origin: str, size: int) -> None:
+        if not self.has_space(room_id, origin, size):
+            raise retry_later("Too many of this server's events await their parents or keys", 5000)
 
     def add(self, origin: str, event: Event) -> Waiter:
         """The caller must go on to note what it lacks, or else to judge it."""
@@ -104,10 +137,10 @@ class Inbox:
     def store(self, origin: str, event: Event) -> None:
         """Leaves it out of the backlog, so the caller must go on to have it sorted."""
         key = _key(*(place := (event.room_id, origin, event.depth, event.event_id)))
-        if EVENTS.table.get(self._shard, key) is None:
-            EVENTS.table.put(self._shard, key, msgspec.msgpack.encode(event))
+        if EVENTS.get(self._shard, key) is None:
+            row = self._put(EVENTS, key, event.room_id, origin, msgspec.msgpack.encode(event))
             self._resize(event.room_id, origin, len(event.json))
-            self._at_hand.put(place, (event, key), 1200 + 2 * len(event.json))
+            self._at_hand.put(place, (event, key, row), 1200 + 3 * len(event.json))
 
     def ask_to_sort(self, room_id: str) -> None:
         if room_id in self._trays:
@@ -115,18 +148,25 @@ class Inbox:
 
     def get(self, room_id: str, origin: str, depth: int, event_id: str) -> Event | None:
         place = room_id, origin, depth, event_id
-        return held[0] if (held := self._at_hand.get(place)) else EVENTS.get(self._shard, *place)
+        if at_hand := self._at_hand.get(place):
+            return at_hand[0]
+        row = EVENTS.get(self._shard, _key(*place))
+        return None if row is None else _decode_event(_contents(row))
 
     def events(self, room_id: str, origin: str) -> Iterator[Event]:
         """By depth. One may have been removed since its page was read."""
-        return (event for _, event in EVENTS.under(self._shard, room_id, origin))
+        rows = EVENTS.under(self._shard, key_of(room_id, origin))
+        return (_decode_event(_contents(row)) for _, row in rows)
 
     def delete(self, room_id: str, origin: str, depth: int, event_id: str) -> None:
-        place = room_id, origin, depth, event_id
-        held = self._at_hand.pop(place)
-        if (event := held[0] if held else self.get(*place)) is not None:
-            EVENTS.table.delete(self._shard, held[1] if held else _key(*place))
-            self._resize(room_id, origin, -len(event.json))
+        if at_hand := self._at_hand.pop((room_id, origin, depth, event_id)):
+            event, key, row = at_hand
+        elif stored := EVENTS.get(self._shard, key := _key(room_id, origin, depth, event_id)):
+            event, row = _decode_event(_contents(stored)), stored
+        else:
+            return
+        self._remove(EVENTS, key, row, origin)
+        self._resize(room_id, origin, -len(event.json))
 
     def settle(self, room_id: str, event_id: str) -> list[Waiter]:
         """An event has its verdict, and leaves if it was here. Gives the waiters now ready."""
@@ -139,21 +179,38 @@ class Inbox:
         return backlog.fill(event_id)
 
     def add_unverified(self, room_id: str, origin: str, event_id: str, json: bytes) -> None:
-        if UNVERIFIED.get(self._shard, room_id, origin, event_id) is None:
-            UNVERIFIED.put(self._shard, room_id, origin, event_id, value=json)
+        if UNVERIFIED.get(self._shard, key := key_of(room_id, origin, event_id)) is None:
+            self._put(UNVERIFIED, key, room_id, origin, msgspec.msgpack.encode(json))
             self._resize(room_id, origin, len(json))
         self.ask_to_verify(room_id, origin)
+
+    def unverified(self, room_id: str, origin: str, after: str = "") -> Iterator[tuple[str, bytes]]:
+        stem = key_of(room_id, origin)
+        for key, row in UNVERIFIED.under(self._shard, stem, stem + key_of(after + "\0")):
+            yield parts_of(key[len(stem) :], str)[0], _decode_json(_contents(row))
 
     def ask_to_verify(self, room_id: str, origin: str) -> None:
         self._tell().unverified.add((room_id, origin))
 
     def remove_unverified(self, room_id: str, origin: str, event_id: str) -> None:
-        if (json := UNVERIFIED.get(self._shard, room_id, origin, event_id)) is not None:
-            UNVERIFIED.delete(self._shard, room_id, origin, event_id)
-            self._resize(room_id, origin, -len(json))
+        if row := UNVERIFIED.get(self._shard, key := key_of(room_id, origin, event_id)):
+            self._remove(UNVERIFIED, key, row, origin)
+            self._resize(room_id, origin, -len(_decode_json(_contents(row))))
+
+    def expire(self, before_ms: int, only: tuple[BudgetClass, str] | None = None) -> None:
+        """Drop what was stored before then, by anyone or by one origin in one class. Pauses."""
+        trays = [(r, o) for r, of_room in self._trays.items() for o in of_room]
+        for room_id, origin in (tray for tray in trays if only is None or tray[1] == only[1]):
+            for table in (EVENTS, UNVERIFIED):
+                for key, _ in table.under(self._shard, key_of(room_id, origin)):
+                    row = self._stamped(table, key, room_id, origin)
+                    is_old = row is not None and int.from_bytes(row[1:_STAMP_BYTES]) < before_ms
+                    if row and is_old and (only is None or _CLASSES[row[0]] is only[0]):
+                        self._drop(table, key)
+                    self._shard.pause()
 
     def note_heard(self, room_id: str, origin: str) -> None:
-        tray, now = self._tray(room_id, origin), time.monotonic()
+        tray, now = self._tray(room_id, origin), clock.monotonic_s()
         if tray.heard_at is None or now > tray.heard_at + HEARD_EVERY_S:
             tray.heard_at = now
             self._tell().heard.add((room_id, origin))
@@ -170,13 +227,42 @@ class Inbox:
     def _tray(self, room_id: str, origin: str) -> _Tray:
         if (trays := self._trays.get(room_id)) is None:
             trays = self._trays[room_id] = {}
-            self.backlogs[room_id] = Backlog(room_id, lambda h: self._tell().due.setdefault(h))
+            self.backlogs[room_id] = Backlog(
+                room_id,
+                lambda hole: self._tell().due.setdefault(hole),
+                lambda: self._tell().stuck.add(room_id),
+            )
         return trays.get(origin) or trays.setdefault(origin, _Tray(key_of(room_id, origin)))
+
+    def _put(self, table: Table, key: bytes, room_id: str, origin: str, contents: bytes) -> bytes:
+        mark = 1 if class_for(self._shard, room_id, origin) is INBOX else 2
+        row = bytes([mark]) + clock.now_ms().to_bytes(_STAMP_BYTES - 1) + contents
+        charge(self._shard, _CLASSES[mark], origin, len(key) + len(row))
+        table.put(self._shard, key, row)
+        return row
+
+    def _remove(self, table: Table, key: bytes, row: bytes, origin: str) -> None:
+        table.delete(self._shard, key)
+        if (budget_class := _CLASSES.get(row[0])) is not None:
+            release(self._shard, budget_class, origin, len(key) + len(row))
+
+    def _stamped(self, table: Table, key: bytes, room_id: str, origin: str) -> bytes | None:
+        row = table.get(self._shard, key)
+        if row is None or row[0] in _CLASSES:
+            return row
+        return self._put(table, key, room_id, origin, row)
+
+    def _drop(self, table: Table, key: bytes) -> None:
+        if table is UNVERIFIED:
+            self.remove_unverified(*parts_of(key, str, str, str))
+        else:
+            room_id, origin, depth, event_id = parts_of(key, str, str, int, str)
+            self.backlogs[room_id].drop(event_id, origin, depth)
+            self.delete(room_id, origin, depth, event_id)
 
     def _resize(self, room_id: str, origin: str, change: int) -> None:
         tray = self._tray(room_id, origin)
         tray.size += change
-        self._size += change
         if tray.size:
             TRAY_BYTES.table.put(self._shard, tray.key, msgspec.msgpack.encode(tray.size))
             return
@@ -184,3 +270,23 @@ class Inbox:
         del self._trays[room_id][origin]
         if not self._trays[room_id]:
             del self._trays[room_id], self.backlogs[room_id]
+
+
+def _contents(row: bytes) -> bytes:
+    return row[_STAMP_BYTES:] if row[0] in _CLASSES else row
+
+
+@job(3600.0)
+def expire_inbox(shard: Shard) -> None:
+    if any(TRAY_BYTES.under(shard)):
+        shard.local(Inbox).expire(clock.now_ms() - LIFETIME_MS)
+
+
+@deletes(INBOX)
+def _free_inbox(shard: Shard, owner: str, before_ms: int) -> None:
+    shard.local(Inbox).expire(before_ms, (INBOX, owner))
+
+
+@deletes(STRANGERS)
+def _free_strangers(shard: Shard, owner: str, before_ms: int) -> None:
+    shard.local(Inbox).expire(before_ms, (STRANGERS, owner))

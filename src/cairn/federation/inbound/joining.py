@@ -2,11 +2,13 @@
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.federation.inbound.arrivals import ARRIVALS, Arrival
 from cairn.federation.inbound.gaps import unplaced
-from cairn.federation.inbound.inbox import Inbox
+from cairn.federation.inbound.inbox import NO_ORIGIN, Inbox
 from cairn.federation.inbound.left_out_store import forget_left_out
 from cairn.federation.inbound.receiving import hold
-from cairn.federation.inbound.releasing import ARRIVALS, Arrival, release_children
+from cairn.federation.inbound.releasing import release_children
+from cairn.federation.inbound.unverified_report import REFUSED_JOINS
 from cairn.protocol.errors import forbidden
 from cairn.protocol.events import Event
 from cairn.protocol.versions import room_version
@@ -27,7 +29,8 @@ def join_status(shard: Shard, room_id: str, user_id: str) -> tuple[bool, bool, b
 def begin_import(shard: Shard, room_id: str, version: str, join_id: str) -> None:
     room = room_for_import(shard, room_id, room_version(version))
     with room.writing():
-        forget_left_out(shard, room_id)
+        if not room.is_joined:
+            forget_left_out(room)
         room.begin_import(join_id)
 
 
@@ -52,8 +55,10 @@ def finish_import(shard: Shard, room_id: str, version: str, join: Event) -> None
         is_known = len(join.prev_events) == 1 and state is not None
         parent_states = {join.prev_events[0]: state or 0} if is_known else {}
         ARRIVALS.put(shard, room_id, value=Arrival(join.depth, parent_states, join.sender))
+        REFUSED_JOINS.delete(shard, room_id)
         end_join(shard, room_id, join.event_id)
     shard.local(Inbox).ask_to_sort(room_id)
+    shard.local(Inbox).ask_to_verify(room_id, NO_ORIGIN)
 
 
 @operation

@@ -5,10 +5,12 @@ parsed at once; the index costs a few hundred bytes an event.
 """
 
 import asyncio
-import logging
 import mmap
 import weakref
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import suppress
+from itertools import islice
 
 import msgspec
 from msgspec import Raw
@@ -22,19 +24,21 @@ from cairn.federation.outside import remote
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.protocol.names import CREATE, CREATE_KEY
+from cairn.protocol.parsing import UnverifiedEvent
 from cairn.protocol.versions import RoomVersion
-
-logger = logging.getLogger(__name__)
 
 MAX_ANSWER_BYTES = 2 << 30
 IN_MEMORY_BYTES = 8 << 20
 SILENCE_S = 300.0
 PAGE_EVENTS, PAGE_BYTES = 500, 2 << 20
 MAX_SIGNERS = 20_000
+COMMONEST_SIGNERS = 20
 SLICE_EVENTS = 1000
 
 Store = Callable[[list[Event], list[str]], Awaitable[list[str]]]
 """Takes events, and the IDs of those in the state. Gives those that lack their auth events."""
+Unstored = tuple[Raw, bool]
+"""An event, and whether it is in the state rather than only in the auth chain."""
 
 
 class StateAnswer(msgspec.Struct):
@@ -79,31 +83,45 @@ async def proves_version(
     return False
 
 
+def commonest_signers(answer: StateAnswer) -> list[str]:
+    """Of a sample of the state. They are the likeliest to be alive, and to have met the others."""
+    counts: Counter[str] = Counter()
+    for source in answer.state[:: 1 + len(answer.state) // SLICE_EVENTS]:
+        with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            counts.update(filter(is_server_name, islice(_decode_outline(source).signatures, 2)))
+    return [server for server, _ in counts.most_common(COMMONEST_SIGNERS)]
+
+
 async def store_state(
     answer: StateAnswer, room_id: str, version: RoomVersion, verifier: Verifier, store: Store
-) -> None:
-    """Verify the events and store them, each after those it cites. Unsound ones are left out."""
+) -> list[Unstored]:
+    """Verify the events and store them, each after those it cites. Forgeries are left out.
+
+    Gives those that lack a key, or rest on one that does.
+    """
     state = answer.state or answer.pdus
     sources = state + answer.auth_chain
-    order = await _by_depth(sources, verifier)
+    order, samples = await _by_depth(sources)
+    # All the signers' keys are fetched at once, so that dead servers time out together.
+    await verifier.examine(samples, room_id, version)
+    unstored = []
     while order:
         deferred = []
         for page in _pages(order, sources):
             # An event that is in both lists is checked once.
             places = {bytes(sources[index]): index for index in reversed(page)}
-            events = await verifier.sound_events(places, room_id, version)
-            sound = [(e, i) for e, i in zip(events, places.values(), strict=True) if e is not None]
+            events = await verifier.examine(places, room_id, version)
+            examined = list(zip(events, places.values(), strict=True))
+            sound = [(event, index) for event, index in examined if isinstance(event, Event)]
+            unstored += [index for event, index in examined if isinstance(event, UnverifiedEvent)]
             in_state = [event.event_id for event, index in sound if index < len(state)]
             waiting = set(await store([event for event, _ in sound], in_state))
             deferred += [index for event, index in reversed(sound) if event.event_id in waiting]
         # Depth is only a hint, so what came too early gets another turn while that helps.
-        order = deferred if len(deferred) < len(order) else []
-    if verifier.is_missing_keys:
-        logger.warning(
-            "The state of %s lacks the events of servers whose keys could not be fetched. "
-            "A server in federation.notaries could vouch for those.",
-            room_id,
-        )
+        if len(deferred) >= len(order):
+            break
+        order = deferred
+    return [(sources[index], index < len(state)) for index in sorted([*unstored, *order])]
 
 
 async def _contents(front: Front, server: str, chunks: AsyncIterator[bytes]) -> bytes | mmap.mmap:
@@ -130,10 +148,10 @@ async def _contents(front: Front, server: str, chunks: AsyncIterator[bytes]) -> 
     return mapped
 
 
-async def _by_depth(sources: list[Raw], verifier: Verifier) -> list[int]:
-    """Also fetches all the signers' keys at once, so that dead servers time out together."""
+async def _by_depth(sources: list[Raw]) -> tuple[list[int], list[Raw]]:
+    """The events' places in order, and an event for each key that signed any."""
     depths: dict[int, list[int]] = {}
-    signers: dict[tuple[str, tuple[str, ...]], int] = {}
+    signers: dict[tuple[str, tuple[str, ...]], Raw] = {}
     for index, source in enumerate(sources):
         if index % SLICE_EVENTS == 0:
             await asyncio.sleep(0)
@@ -144,9 +162,8 @@ async def _by_depth(sources: list[Raw], verifier: Verifier) -> list[int]:
         depths.setdefault(outline.depth, []).append(index)
         if len(outline.signatures) <= 2 and len(signers) < MAX_SIGNERS:
             for server, by in outline.signatures.items():
-                signers[server, tuple(by)] = 0
-    await verifier.find({need: 0 for need in signers if is_server_name(need[0])})
-    return [index for depth in sorted(depths) for index in depths[depth]]
+                signers[server, tuple(by)] = source
+    return [index for depth in sorted(depths) for index in depths[depth]], [*signers.values()]
 
 
 def _pages(order: list[int], sources: list[Raw]) -> Iterator[list[int]]:

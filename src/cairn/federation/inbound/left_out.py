@@ -1,90 +1,133 @@
-"""Keeping the events that a join could not verify, and trying them again."""
+"""The front's side of `left_out_store`: keeping unverified events, and trying them again."""
 
 import asyncio
-from contextlib import suppress
-
-from msgspec import Raw
+from collections.abc import Sequence
 
 from cairn.cluster.front import Front
-from cairn.cluster.shard.shard import now_ms
-from cairn.federation.inbound.gaps import unknown_events
-from cairn.federation.inbound.large_answers import StateAnswer
+from cairn.federation.inbound.large_answers import Unstored
 from cairn.federation.inbound.left_out_store import (
+    PAGE_BYTES,
     PAGE_EVENTS,
     LeftOut,
     has_expired,
     keep_left_out,
+    not_yet_kept,
     read_left_out,
-    restore_left_out,
+    settle_left_out,
 )
-from cairn.federation.inbound.receiving import version_of
-from cairn.federation.inbound.verifier import KeysUnavailable, Verifier
-from cairn.protocol.canonical import decode_object
-from cairn.protocol.errors import MatrixError
+from cairn.federation.inbound.restoring import Point
+from cairn.federation.inbound.verifier import Verifier
+from cairn.federation.inbound.witnesses import Provenance, Witnesses
 from cairn.protocol.events import Event
-from cairn.protocol.identifiers import server_of
-from cairn.protocol.parsing import parse_pdu
-from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
+from cairn.protocol.names import MEMBER
+from cairn.protocol.parsing import UnverifiedEvent, parse_pdu
+from cairn.protocol.versions import RoomVersion
+from cairn.rooms.write.precautions import restricts
 
-MAX_KEPT_BYTES = 16 << 20
-SLICE_EVENTS = 50
+MAX_WEIGHED = 50
+"""Of one answer's restrictions. The rest are upheld if all of these were."""
 
 
-async def keep_unimported(
-    front: Front, answer: StateAnswer, room_id: str, version: RoomVersion
+async def keep_unstored(
+    front: Front,
+    room_id: str,
+    version: RoomVersion,
+    unstored: Sequence[Unstored],
+    verifier: Verifier,
+    is_latest: bool = False,
 ) -> None:
-    """Keep what the room lacks of a join's answer, the state first."""
-    space, kept = MAX_KEPT_BYTES, set[str]()
-    for sources, is_state in ((answer.state, True), (answer.auth_chain, False)):
-        for start in range(0, len(sources), PAGE_EVENTS):
-            page = await _describe(sources[start : start + PAGE_EVENTS], version, is_state)
-            unknown = await front.cluster.call(unknown_events, room_id, list(page.keys() - kept))
-            lacking = [page[event_id] for event_id in unknown]
-            if (space := space - sum(len(each.json) for each in lacking)) < 0:
-                return
-            if lacking:
-                kept.update(unknown)
-                await front.cluster.call(keep_left_out, room_id, lacking)
+    """Those that may restrict the room go first, in case there is no space for all."""
+    call, provenance = front.cluster.call, verifier.provenance or Provenance("")
+    verdicts: list[bool] = []
+
+    async def is_upheld(event: UnverifiedEvent) -> bool:
+        if provenance.is_trusted or not restricts(event.claim):
+            return provenance.is_trusted
+        if len(verdicts) >= MAX_WEIGHED:
+            return all(verdicts)
+        verdicts.append(await front.service(Witnesses).is_upheld(event, provenance))
+        return verdicts[-1]
+
+    for page in _pages(sorted(unstored, key=lambda each: _is_plain_member(bytes(each[0])))):
+        bodies = [bytes(body) for body, _ in page]
+        outcomes = await verifier.examine(bodies, room_id, version)
+        genuine = {
+            outcome.event_id: (body, is_state)
+            for outcome, body, (_, is_state) in reversed(
+                [*zip(outcomes, bodies, page, strict=True)]
+            )
+            if outcome is not None
+        }
+        new = await call(not_yet_kept, room_id, [*genuine])
+        rows = []
+        for event_id in new:
+            body, is_state = genuine[event_id]
+            event = parse_pdu(body, version)
+            rows.append(
+                LeftOut(
+                    event_id=event_id,
+                    json=body,
+                    server=next(iter(verifier.lacks(event)), ""),
+                    source=provenance.source,
+                    is_from_join=provenance.is_trusted,
+                    is_upheld=await is_upheld(event),
+                    point=Point() if is_state else None,
+                )
+            )
+        if rows:
+            await call(keep_left_out, room_id, rows, is_latest)
 
 
-async def retry_left_out(front: Front, room_id: str, server: str = "") -> bool:
-    """Try the events of one server, or of all. Whether any was stored."""
-    call, verifier, after, has_gained = front.cluster.call, Verifier(front), (server, ""), False
-    found = await call(version_of, room_id)
-    while found and (page := await call(read_left_out, room_id, after)):
-        if not (page := [each for each in page if server in ("", each.server)]):
-            break
-        sound, hopeless = await _verify(page, room_id, ROOM_VERSIONS[found[0]], verifier)
-        has_gained |= await call(restore_left_out, room_id, sound, hopeless)
-        after = (page[-1].server, page[-1].event_id)
+async def keyless_beneath(
+    event: Event, unstored: Sequence[Unstored], version: RoomVersion, verifier: Verifier
+) -> set[str]:
+    """The servers whose missing keys keep an event's auth chain from being stored."""
+    cited: dict[str, tuple[Sequence[str], list[str]]] = {}
+    for page in _pages(unstored):
+        for each in (parse_pdu(body, version) for body, _ in page):
+            cited[each.event_id] = each.claim.auth_events, [*verifier.lacks(each)]
+        await asyncio.sleep(0)
+    servers, pending = set[str](), list(event.auth_events)
+    while pending:
+        auth_events, keyless = cited.pop(pending.pop(), ((), []))
+        servers.update(keyless)
+        pending += auth_events
+    return servers
+
+
+async def retry_left_out(front: Front, room_id: str, version: RoomVersion) -> bool:
+    """Whether any has found its place."""
+    call, after, has_gained = front.cluster.call, "", False
+    verifiers: dict[Provenance, Verifier] = {}
+    while page := await call(read_left_out, room_id, after):
+        sound, hopeless = [], [each.event_id for each in page if has_expired(each)]
+        for provenance in {_provenance_of(each) for each in page}:
+            verifier = verifiers.setdefault(provenance, Verifier(front, provenance))
+            rows = [each for each in page if _provenance_of(each) == provenance]
+            outcomes = await verifier.examine([each.json for each in rows], room_id, version)
+            sound += [event for event in outcomes if isinstance(event, Event)]
+            hopeless += [row.event_id for row, o in zip(rows, outcomes, strict=True) if o is None]
+        has_gained |= await call(settle_left_out, room_id, sound, hopeless)
+        after = page[-1].event_id
     return has_gained
 
 
-async def _describe(sources: list[Raw], version: RoomVersion, is_state: bool) -> dict[str, LeftOut]:
-    page = {}
-    for count, json in enumerate(map(bytes, sources), 1):
-        with suppress(MatrixError):
-            event_id = parse_pdu(json, version).event_id
-            server = server_of(decode_object(json)["sender"])
-            page[event_id] = LeftOut(server, event_id, json, is_state, now_ms())
-        if count % SLICE_EVENTS == 0:
-            await asyncio.sleep(0)
-    return page
+def _provenance_of(each: LeftOut) -> Provenance:
+    """Any other source may have left the room since, and then its word no longer counts."""
+    return Provenance(each.source, is_trusted=True) if each.is_from_join else Provenance("")
 
 
-async def _verify(
-    page: list[LeftOut], room_id: str, version: RoomVersion, verifier: Verifier
-) -> tuple[list[Event], list[tuple[str, str]]]:
-    parsed = [parse_pdu(each.json, version) for each in page]
-    await verifier.fetch_keys(parsed)
-    sound, hopeless = [], []
-    for each, unverified in zip(page, parsed, strict=True):
-        is_hopeless = has_expired(each) or unverified.room_id != room_id
-        try:
-            sound += [] if is_hopeless else [verifier.verify(unverified, version)]
-        except MatrixError as refusal:
-            is_hopeless = not isinstance(refusal, KeysUnavailable)
-        if is_hopeless:
-            hopeless.append((each.server, each.event_id))
-        await asyncio.sleep(0)
-    return sound, hopeless
+def _is_plain_member(json: bytes) -> bool:
+    return MEMBER.encode() in json and b'"ban"' not in json
+
+
+def _pages(unstored: Sequence[Unstored]) -> list[list[Unstored]]:
+    pages: list[list[Unstored]] = []
+    size = 0
+    for each in unstored:
+        if not pages or len(pages[-1]) >= PAGE_EVENTS or size > PAGE_BYTES:
+            pages.append([])
+            size = 0
+        pages[-1].append(each)
+        size += len(each[0])
+    return pages

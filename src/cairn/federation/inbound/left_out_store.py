@@ -1,151 +1,287 @@
-"""Events that a join could not import, because a server that signed them was away.
+"""Events that were left out of a peer's state, because a key that signed them was not found.
 
-They are kept as they came, and count for nothing until a front has verified them. One that was in
-the state at the join then enters the extremities' states, wherever its key is still empty. A key
-is never emptied by an event, so nothing has replaced it there. It also enters the state before the
-join, which is where a server that was away at the time is likely to go on from. For the states in
-between, see `cairn.rooms.write.restored`.
+They are kept as they came. One that restricts the room is a precaution meanwhile (see
+`cairn.rooms.write.precautions`). Once one is verified and stored, `restoring` gives it its place.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable
+from contextlib import suppress
 from itertools import islice
 
 import msgspec
 
+from cairn.cluster.budget.classes import DAY_MS, INBOX, STRANGERS, BudgetClass
+from cairn.cluster.budget.reservations import charge, deletes, make_room, release
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.shard import Shard, now_ms
-from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
-from cairn.federation.inbound.inbox import Inbox
-from cairn.federation.inbound.releasing import ARRIVALS, arrival_in
-from cairn.protocol.building import MAX_CITED_PARENTS
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.federation.inbound.inbox import NO_ORIGIN, Inbox
+from cairn.federation.inbound.quotas import class_for
+from cairn.federation.inbound.restoring import Point, put_back
+from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
-from cairn.protocol.names import StateKey
-from cairn.rooms.model import Missing, StateVersion
-from cairn.rooms.registry import open_room
+from cairn.protocol.names import MEMBER, StateKey
+from cairn.protocol.parsing import parse_pdu
+from cairn.rooms.model import StateVersion
+from cairn.rooms.registry import OpenRooms, open_room
+from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.room import Room
-from cairn.rooms.store.head import save_head
 from cairn.rooms.store.record import KEPT
-from cairn.rooms.write.restored import RESTORED, Restored
-from cairn.rooms.write.settling import settle
-from cairn.storage.engine import prefix_end
+from cairn.rooms.write import precautions
+from cairn.runtime import clock
 
-KEPT_MS = 30 * 24 * 3600 * 1000
-PAGE_EVENTS = 200
-NO_ORIGIN = ""
-"""Stands for a room's left-out events, where a tray's origin is expected."""
+UNUSED_LIFETIME_MS = 30 * DAY_MS
+"""Of an event that is in no state that we took. The others are kept until they are verified."""
+PAGE_EVENTS, PAGE_BYTES = 200, 1 << 20
+MAX_JOIN_BYTES = 64 << 20
 
 
 class LeftOut(msgspec.Struct, array_like=True):
-    server: str
-    """Its sender's."""
     event_id: str
     json: bytes
-    is_in_state: bool
-    since_ms: int
+    server: str
+    """Whose key is missing. Empty if it only rests on other events that were left out."""
+    source: str
+    """The server that gave it to us. Empty if that is not known."""
+    is_from_join: bool
+    is_upheld: bool
+    """The room's servers stand behind it, so it counts as a precaution if it restricts the room."""
+    point: Point | None = None
+    """None unless it is part of a state that we took."""
+    since_ms: int = 0
+    is_strangers: bool = False
 
 
-LEFT_OUT = Records(
-    154,
-    "events left out of joins",
-    LeftOut,
-    Retention(Keep.EXPIRES, "Until their keys are fetched, or for 30 days. Up to 16 MiB a room."),
+class Tally(msgspec.Struct, array_like=True):
+    """Of one room's rows."""
+
+    size: int = 0
+    in_state: int = 0
+    servers: dict[str, int] = {}
+    is_partial: bool = False
+    """There was no space for some, so the state must be fetched again once keys are found."""
+
+
+_UNTIL_VERIFIED = Retention(
+    Keep.QUEUE, "Until verified, or the room is left. Up to 64 MiB a join.", (INBOX, STRANGERS)
 )
+LEFT_OUT = Records(62, "events left out of states", LeftOut, _UNTIL_VERIFIED)
+TALLIES = Records(63, "rooms with events left out", Tally, _UNTIL_VERIFIED)
 
 
 @operation
-def keep_left_out(shard: Shard, room_id: str, events: list[LeftOut]) -> None:
-    for each in events:
-        LEFT_OUT.put(shard, room_id, each.server, each.event_id, value=each)
-        shard.pause()
+def keep_left_out(
+    shard: Shard, room_id: str, events: list[LeftOut], is_latest: bool = False
+) -> None:
+    """Those with no point wait for `note_omissions`, unless they follow our current state."""
+    if (room := shard.local(OpenRooms).by_id(room_id)) is None:
+        return
+    with room.writing():
+        for each in events:
+            if LEFT_OUT.get(shard, room_id, each.event_id) is None:
+                keep(room, each)
+            shard.pause()
+        if is_latest:
+            point = Point(room.current, room.current, room.last_number)
+            remove_banned(room, note_omissions(room, [each.event_id for each in events], point))
     shard.local(Inbox).ask_to_verify(room_id, NO_ORIGIN)
 
 
 @operation
-def read_left_out(shard: Shard, room_id: str, after: tuple[str, str]) -> list[LeftOut]:
-    rows = LEFT_OUT.under(shard, room_id, start=(after[0], after[1] + "\0"))
-    return [each for _, each in islice(rows, PAGE_EVENTS)]
+def not_yet_kept(shard: Shard, room_id: str, event_ids: list[str]) -> list[str]:
+    """Those that are neither stored nor left out."""
+    new, room = [], shard.local(OpenRooms).by_id(room_id)
+    for event_id in room.unknown_among(event_ids) if room else ():
+        new += [event_id] if LEFT_OUT.get(shard, room_id, event_id) is None else []
+        shard.pause()
+    return new
 
 
 @operation
-def restore_left_out(
-    shard: Shard, room_id: str, sound: list[Event], hopeless: list[tuple[str, str]]
-) -> bool:
-    """Whether any of the sound events could be stored. The rest still lack their auth events."""
-    room = open_room(shard, room_id)
-    if room is None or not room.is_joined:
-        forget_left_out(shard, room_id)
+def read_left_out(shard: Shard, room_id: str, after: str) -> list[LeftOut]:
+    page, size = [], 0
+    for _, each in islice(LEFT_OUT.under(shard, room_id, start=(after + "\0",)), PAGE_EVENTS):
+        page.append(each)
+        if (size := size + len(each.json)) > PAGE_BYTES:
+            break
+    return page
+
+
+@operation
+def settle_left_out(shard: Shard, room_id: str, sound: list[Event], hopeless: list[str]) -> bool:
+    """Whether any sound event has found its place. The rest still lack their auth events."""
+    if (room := shard.local(OpenRooms).by_id(room_id)) is None:
         return False
     with room.writing():
-        outcomes = room.add_outliers(sound)
-        stored = [e for e in sound if not isinstance(outcomes[e.event_id], Missing)]
-        entries = dict(_state_entries(room, stored))
-        _add_to_join(room, entries)
-        _add_to_state(room, entries)
-        for key in [*hopeless, *((server_of(e.sender), e.event_id) for e in stored)]:
-            LEFT_OUT.delete(shard, room_id, *key)
-    return bool(stored)
+        if not room.is_joined:
+            if not join_under_way(shard, room_id):
+                forget_left_out(room)
+            return False
+        room.add_outliers(sound)
+        has_gained = restore(room, [event.event_id for event in sound])
+        for event_id in hopeless:
+            if (each := LEFT_OUT.get(shard, room_id, event_id)) is not None:
+                _delete(room, each, is_genuine=False)
+    if has_gained:
+        shard.local(Inbox).ask_to_sort(room_id)
+    return has_gained
 
 
-def has_expired(left_out: LeftOut) -> bool:
-    return left_out.since_ms + KEPT_MS < now_ms()
+def keep(room: Room, each: LeftOut) -> None:
+    """One that must be a precaution is kept even if there is no space. Needs `writing()`."""
+    shard, size, claim = room.shard, len(each.json), _claim(room, each)
+    each.since_ms = clock.now_ms()
+    each.is_strangers = (
+        not each.is_from_join and class_for(shard, room.room_id, each.source) is STRANGERS
+    )
+    has_space = each.is_from_join or make_room(shard, _class_of(each), each.source, size)
+    tally = TALLIES.get(shard, room.room_id) or Tally()
+    is_vital = each.is_upheld and not each.is_strangers and precautions.restricts(claim)
+    if (has_space or is_vital) and tally.size + size <= MAX_JOIN_BYTES * (1 + is_vital):
+        _count(room, each, 1)
+        LEFT_OUT.put(shard, room.room_id, each.event_id, value=each)
+        _take_precaution(room, each, claim)
+    elif not each.is_strangers:
+        tally.is_partial = True
+        TALLIES.put(shard, room.room_id, value=tally)
 
 
-def forget_left_out(shard: Shard, room_id: str) -> None:
-    for _, each in LEFT_OUT.under(shard, room_id):
-        LEFT_OUT.delete(shard, room_id, each.server, each.event_id)
-        shard.pause()
+def completed(room: Room, state: StateVersion, lacking: list[str]) -> StateVersion:
+    """The state with those of its left-out events that have been stored since it was named."""
+    return room.history.derive(state, dict(filter(None, (_entry(room, each) for each in lacking))))
 
 
-def has_left_out(shard: Shard, *room_and_server: str) -> bool:
-    prefix = key_of(*room_and_server)
-    return bool(LEFT_OUT.table.scan(shard, prefix, prefix_end(prefix), 1))
+def note_omissions(room: Room, lacking: list[str], point: Point) -> list[Event]:
+    """A state is being taken without these. Gives the bans among them. Needs `writing()`."""
+    bans = []
+    for event_id in lacking:
+        each = LEFT_OUT.get(room.shard, room.room_id, event_id)
+        if each is not None and each.point is None:
+            claim = _claim(room, each)
+            _count(room, each, -1)
+            each.point = point
+            _count(room, each, 1)
+            LEFT_OUT.put(room.shard, room.room_id, event_id, value=each)
+            if _take_precaution(room, each, claim) and claim.membership == "ban":
+                bans.append(claim)
+        room.shard.pause()
+    return bans
 
 
-def rooms_with_left_out(shard: Shard) -> Iterator[str]:
-    start = b""
-    while rows := LEFT_OUT.table.scan(shard, start, None, 1):
-        (room_id,) = parts_of(rows[0][0], str)
-        yield room_id
-        start = prefix_end(key_of(room_id))
+def remove_banned(room: Room, bans: list[Event]) -> None:
+    """Our own members leave, since nothing else would stop them from reading."""
+    for ban in bans:
+        user_id = ban.key[1]
+        if server_of(user_id) == room.shard.server_name and room.membership(user_id) == "join":
+            reason = f"Banned by {ban.sender}, whose signature cannot be verified just now"
+            with suppress(MatrixError):
+                room.send(user_id, MEMBER, {"membership": "leave", "reason": reason}, user_id)
 
 
-def _state_entries(room: Room, events: list[Event]) -> Iterator[tuple[StateKey, int]]:
-    for event in events:
-        kept = LEFT_OUT.get(room.shard, room.room_id, server_of(event.sender), event.event_id)
-        record = room.events.find(event.event_id)
-        if kept and kept.is_in_state and record and record.flags & KEPT:
-            yield event.key, record.number
+def restore(room: Room, event_ids: Iterable[str]) -> bool:
+    """Give their places to those that were left out and are stored now. Needs `writing()`."""
+    by_point: dict[Point | None, list[LeftOut]] = {}
+    for event_id in dict.fromkeys(event_ids):
+        each = LEFT_OUT.get(room.shard, room.room_id, event_id)
+        if each is not None and room.events.find(event_id) is not None:
+            by_point.setdefault(each.point, []).append(each)
+    has_gained = False
+    for point, rows in sorted(by_point.items(), key=lambda item: (item[0] or Point()).last_number):
+        entries = dict(filter(None, (_entry(room, each.event_id) for each in rows)))
+        if point is None or put_back(room, entries, point):
+            has_gained = True
+            for each in rows:
+                _delete(room, each, is_genuine=_entry(room, each.event_id) is not None)
+    return has_gained
 
 
-def _filled(room: Room, state: StateVersion, entries: dict[StateKey, int]) -> StateVersion:
-    lacking = {key: n for key, n in entries.items() if not room.state_number(key, state)}
-    return room.history.derive(state, lacking)
+def forget_left_out(room: Room) -> None:
+    """For a room that we have left, or whose operator has given up. Needs `writing()`."""
+    for _, each in LEFT_OUT.under(room.shard, room.room_id):
+        _delete(room, each, is_genuine=not room.is_joined)
+        room.shard.pause()
+    TALLIES.delete(room.shard, room.room_id)
 
 
-def _add_to_join(room: Room, entries: dict[StateKey, int]) -> None:
-    arrival = arrival_in(room)
-    for number in entries.values():
-        RESTORED.put(
-            room.shard, room.room_id, number, value=Restored(arrival.user_id, arrival.depth)
-        )
-    states = {parent: _filled(room, old, entries) for parent, old in arrival.parent_states.items()}
-    if states != arrival.parent_states:
-        filled = msgspec.structs.replace(arrival, parent_states=states)
-        ARRIVALS.put(room.shard, room.room_id, value=filled)
+def rooms_with_left_out(shard: Shard) -> list[str]:
+    return [parts_of(key, str)[0] for key, _ in TALLIES.under(shard)]
 
 
-def _add_to_state(room: Room, entries: dict[StateKey, int]) -> None:
-    head, derive = room.head, room.history.derive
-    states = {state: _filled(room, state, entries) for state in {tip.state for tip in head.tips}}
-    if all(old == new for old, new in states.items()):
-        return
-    changes, equal = room.resolvers.changes_to_current(set(states.values()))
-    head.target = equal[0] if equal else derive(room.current, changes)
-    for tip in head.tips:
-        tip.state = states[tip.state]
-    room.lagging = None
-    save_head(room.shard, room.prefix, head)
-    settle(room)
-    if 1 < len(head.tips) <= MAX_CITED_PARENTS:
-        room.resolvers.remember_tips(tip.number for tip in head.tips)
+@deletes(STRANGERS)
+@deletes(INBOX)
+def _free(shard: Shard, owner: str, before_ms: int) -> None:
+    for room_id in rooms_with_left_out(shard):
+        if (room := open_room(shard, room_id)) is not None:
+            with room.writing():
+                for _, each in LEFT_OUT.under(shard, room_id):
+                    if each.source == owner and not each.is_from_join and each.since_ms < before_ms:
+                        _delete(room, each, is_genuine=False)
+                    shard.pause()
+
+
+def _take_precaution(room: Room, each: LeftOut, claim: Event) -> bool:
+    if not (each.point and each.is_upheld and precautions.restricts(claim)):
+        return False
+    if not each.is_from_join and not _had_power(room, claim, each.point):
+        return False
+    tally = TALLIES.get(room.shard, room.room_id) or Tally()
+    server = each.server or next(iter(tally.servers), server_of(claim.sender))
+    precautions.take(room, precautions.Precaution(claim, server), each.point.given)
+    return True
+
+
+def _had_power(room: Room, claim: Event, point: Point) -> bool:
+    for state in (point.given, room.current):
+        with suppress(MatrixError, ValueError):
+            levels = room.power_levels(state)
+            own = levels.user(claim.sender)
+            if claim.type != MEMBER and own >= levels.needed_to_send(claim.type, is_state=True):
+                return True
+            if claim.type == MEMBER and levels.user(claim.key[1]) < own >= levels.needed("ban"):
+                return True
+    return False
+
+
+def _claim(room: Room, each: LeftOut) -> Event:
+    return parse_pdu(each.json, room.version).claim
+
+
+def _entry(room: Room, event_id: str) -> tuple[StateKey, int] | None:
+    record = room.events.find(event_id)
+    if record is None or not record.flags & KEPT:
+        return None
+    return room.graph.node(record.number).key, record.number
+
+
+def has_expired(each: LeftOut) -> bool:
+    return each.point is None and each.since_ms + UNUSED_LIFETIME_MS < clock.now_ms()
+
+
+def _class_of(each: LeftOut) -> BudgetClass:
+    return STRANGERS if each.is_strangers else INBOX
+
+
+def _delete(room: Room, each: LeftOut, is_genuine: bool) -> None:
+    if each.point and precautions.restricts(claim := _claim(room, each)):
+        precautions.lift(room, claim, is_genuine)
+    LEFT_OUT.delete(room.shard, room.room_id, each.event_id)
+    _count(room, each, -1)
+
+
+def _count(room: Room, each: LeftOut, sign: int) -> None:
+    shard, size = room.shard, len(each.json)
+    tally = TALLIES.get(shard, room.room_id) or Tally()
+    tally.size += sign * size
+    tally.in_state += sign * (each.point is not None)
+    if each.server and (count := tally.servers.pop(each.server, 0) + sign):
+        tally.servers[each.server] = count
+    if not each.is_from_join:
+        (charge if sign > 0 else release)(shard, _class_of(each), each.source, size)
+    if tally.size or tally.is_partial:
+        TALLIES.put(shard, room.room_id, value=tally)
+    else:
+        TALLIES.delete(shard, room.room_id)
+    if room.head.has_left_out != bool(tally.size):
+        room.head.has_left_out = bool(tally.size)
+        room.save_head()

@@ -32,6 +32,7 @@ from cairn.federation.inbound.receiving import (
 )
 from cairn.federation.inbound.releasing import is_passing
 from cairn.federation.inbound.verifier import KeysUnavailable, Verifier
+from cairn.federation.inbound.witnesses import Provenance
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.protocol.errors import MatrixError, bad_json
@@ -198,7 +199,7 @@ class Receiver:
     ) -> JsonObject:
         results: JsonObject = {}
         parsed = await self._parse(pdus, results)
-        verifier = Verifier(self._front)
+        verifier = Verifier(self._front, Provenance(origin))
         if any(verifier.lacks(unverified) for unverified, _, _ in parsed):
             with suppress(TimeoutError):
                 async with asyncio.timeout(KEY_PATIENCE_S):

@@ -1,15 +1,13 @@
 """Taking the events of a transaction: each gets its verdict, or a place in the inbox."""
 
-import time
 from collections import deque
 from contextlib import nullcontext
 from itertools import islice
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import parts_of
 from cairn.federation.inbound.edu_barriers import SET_ASIDE, Escort, Escorted
-from cairn.federation.inbound.inbox import UNVERIFIED, Inbox
+from cairn.federation.inbound.inbox import Inbox
 from cairn.federation.inbound.releasing import (
     absent_parents,
     first_needs,
@@ -25,6 +23,7 @@ from cairn.rooms.registry import open_room
 from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
+from cairn.runtime import clock
 
 NOT_IN_ROOM = "This server is not in the room"
 SHUT_OUT = "The room's server ACL shuts this server out"
@@ -109,15 +108,14 @@ def hold_unverified(shard: Shard, room_id: str, origin: str, event_id: str, json
     if room and not is_allowed(room, origin):
         return SHUT_OUT
     inbox = shard.local(Inbox)
-    inbox.require_space(room_id, origin)
+    inbox.require_space(room_id, origin, len(json))
     inbox.add_unverified(room_id, origin, event_id, json)
     return ""
 
 
 @operation
 def unverified_events(shard: Shard, room_id: str, origin: str, after: str) -> dict[str, bytes]:
-    rows = islice(UNVERIFIED.under(shard, room_id, origin, start=(after + "\0",)), UNVERIFIED_PAGE)
-    return {parts_of(key, str)[0]: json for key, json in rows}
+    return dict(islice(shard.local(Inbox).unverified(room_id, origin, after), UNVERIFIED_PAGE))
 
 
 @operation
@@ -140,12 +138,12 @@ def _receive_some(
     shard: Shard, room: Room | None, origin: str, waiting: deque[Event], errors: dict[str, str]
 ) -> None:
     """The room is kept for a while. Otherwise transactions would take turns and all end late."""
-    deadline = time.monotonic() + LONGEST_TURN_S
+    deadline = clock.monotonic_s() + LONGEST_TURN_S
     while waiting:
         event = waiting.popleft()
         if (error := _receive(shard, room, origin, event)) is not None:
             errors[event.event_id] = error
-        if room is None or not room.is_settled or time.monotonic() > deadline:
+        if room is None or not room.is_settled or clock.monotonic_s() > deadline:
             return
         shard.pause()
 
@@ -155,7 +153,7 @@ def _receive(shard: Shard, room: Room | None, origin: str, event: Event) -> str 
     if room is None or not room.is_joined:
         if not join_under_way(shard, event.room_id):
             return NOT_IN_ROOM
-        inbox.require_space(event.room_id, origin)
+        inbox.require_space(event.room_id, origin, len(event.json))
         inbox.store(origin, event)
         inbox.ask_to_sort(event.room_id)
         return None
@@ -165,7 +163,7 @@ def _receive(shard: Shard, room: Room | None, origin: str, event: Event) -> str 
     if backlog and not backlog.waiters.keys().isdisjoint(event.prev_events):
         hold(room, origin, event, Missing(absent_parents(room, event), []))
         return None
-    outcome = verdict_on(room, event)
+    outcome = verdict_on(room, origin, event)
     if isinstance(outcome, Missing):
         hold(room, origin, event, outcome)
         return None
@@ -177,7 +175,7 @@ def _receive(shard: Shard, room: Room | None, origin: str, event: Event) -> str 
 def hold(room: Room, origin: str, event: Event, missing: Missing) -> None:
     """Keep an event that a server has sent us. Needs `writing()`."""
     inbox = room.shard.local(Inbox)
-    inbox.require_space(room.room_id, origin)
+    inbox.require_space(room.room_id, origin, len(event.json))
     waiter = inbox.add(origin, event)
     inbox.backlogs[room.room_id].note(waiter, first_needs(missing), origin)
     inbox.note_heard(room.room_id, origin)

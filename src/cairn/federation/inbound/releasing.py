@@ -1,18 +1,16 @@
 """Judging the inbox's events, each as soon as the last thing that it lacked is in the room."""
 
-import asyncio
 import logging
-import time
 from collections import deque
 from collections.abc import Iterable, Mapping
 from functools import partial
 
-import msgspec
-
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.federation.inbound.arrivals import arrival_in
 from cairn.federation.inbound.backlog import Waiter
 from cairn.federation.inbound.inbox import Inbox
+from cairn.federation.inbound.left_out_store import restore
+from cairn.federation.inbound.quotas import spend
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.rooms.model import Missing, Received, StateVersion, Verdict
@@ -21,6 +19,8 @@ from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import PLACED
+from cairn.runtime import clock
+from cairn.runtime.backoff import Backoff
 
 logger = logging.getLogger(__name__)
 
@@ -28,35 +28,36 @@ TURN_S = 0.01
 """How long released events keep the room from other writers."""
 LONGEST_TURN_S = 0.1
 """A turn is as long as the wait for it, or arrivals would add to a queue faster than it drains."""
-FIRST_RETRY_S, LAST_RETRY_S = 1.0, 60.0
+AFTER_FAULT = Backoff(1.0, 60.0)
 
 States = Mapping[str, StateVersion]
 
 
-class Arrival(msgspec.Struct, array_like=True):
-    """Where this server last entered a room. What lies deeper is history, not a gap to close."""
+def verdict_on(
+    room: Room, origin: str, event: Event, parent_states: States | None = None
+) -> Received | Missing:
+    """Like `room.receive`, but an event that is refused outright disturbs no other.
 
-    depth: int = 0
-    parent_states: dict[str, StateVersion] = {}
-    """The state after the join's parent, if it had only one."""
-    user_id: str = ""
-
-
-ARRIVALS = Records(153, "room arrivals", Arrival, Retention(Keep.FLOOR, "A row a remote room."))
-
-
-def arrival_in(room: Room) -> Arrival:
-    return ARRIVALS.get(room.shard, room.room_id) or Arrival()
-
-
-def verdict_on(room: Room, event: Event, parent_states: States | None = None) -> Received | Missing:
-    """Like `room.receive`, but an event that is refused outright disturbs no other."""
+    One that is rejected or soft-failed is stored only within its origin's quota.
+    """
+    shard, states = room.shard, parent_states or {}
+    passed_over = shard.local(Inbox).passed_over
+    if passed_over:
+        known = {p: passed_over.get((room.room_id, p)) for p in event.prev_events}
+        states = {**states, **{p: state for p, state in known.items() if state is not None}}
+    if room.head.has_left_out:
+        restore(room, event.auth_events)
     try:
-        return room.receive_in_turn(event, parent_states or {})
+        outcome = room.receive_in_turn(event, states, lambda: spend(shard, origin, len(event.json)))
     except MatrixError as refusal:
         if is_passing(refusal):
             raise
         return Received(Verdict.REJECTED, 0, refusal.message)
+    if isinstance(outcome, Received) and outcome.state_after is not None:
+        passed_over[room.room_id, event.event_id] = outcome.state_after
+    if room.head.has_left_out:
+        restore(room, [event.event_id])
+    return outcome
 
 
 def is_passing(refusal: MatrixError) -> bool:
@@ -94,7 +95,7 @@ def judge(room: Room, waiter: Waiter, states: States) -> list[Waiter]:
     """Give a waiter its verdict, or note what it still lacks. Gives those that this makes ready."""
     inbox = room.shard.local(Inbox)
     if (copy := copy_of(room, waiter)) is not None:
-        outcome = verdict_on(room, copy[1], states)
+        outcome = verdict_on(room, *copy, states)
         if isinstance(outcome, Missing):
             if waiter.copies:
                 inbox.backlogs[room.room_id].note(waiter, first_needs(outcome), copy[0])
@@ -152,32 +153,32 @@ def sort_event(room: Room, origin: str, event: Event) -> None:
 
 
 async def _keep_releasing(shard: Shard, room_id: str, ready: deque[Waiter]) -> None:
-    rest_s = FIRST_RETRY_S
+    failures = 0
     while ready:
         try:
             await shard.run(partial(_release_all, shard, room_id, ready))
         except Exception as error:
             logger.warning("Events in %s cannot be judged just now: %r", room_id, error)
             ready.rotate(-1)
-            await asyncio.sleep(rest_s)
-            rest_s = min(rest_s * 2, LAST_RETRY_S)
+            failures += 1
+            await AFTER_FAULT.wait(failures)
 
 
 def _release_all(shard: Shard, room_id: str, ready: deque[Waiter]) -> None:
-    ended = time.monotonic()
+    ended = clock.monotonic_s()
     while ready:
         room = require_room(shard, room_id)
         with room.writing():
-            _take_turn(room, ready, min(time.monotonic() - ended, LONGEST_TURN_S))
-        ended = time.monotonic()
+            _take_turn(room, ready, min(clock.monotonic_s() - ended, LONGEST_TURN_S))
+        ended = clock.monotonic_s()
         shard.pause()
 
 
 def _take_turn(room: Room, ready: deque[Waiter], waited_s: float = 0.0) -> None:
     """A waiter stays in `ready` until it is judged, so a fault loses none."""
-    started, states, call = time.monotonic(), arrival_in(room).parent_states, room.shard.call
+    started, states, call = clock.monotonic_s(), arrival_in(room).parent_states, room.shard.call
     while ready and room.is_settled:
-        if time.monotonic() - started > max(TURN_S, 0.0 if call.is_background else waited_s):
+        if clock.monotonic_s() - started > max(TURN_S, 0.0 if call.is_background else waited_s):
             return
         room.shard.pause()
         ready.extend(judge(room, ready[0], states))

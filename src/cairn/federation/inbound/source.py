@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Raw
 
 from cairn.cluster.front import Front
+from cairn.cluster.shard.operations import Operation
 from cairn.federation.client import Body, endpoint
 from cairn.federation.errors import Refused
 from cairn.federation.inbound.gaps import (
@@ -18,11 +19,14 @@ from cairn.federation.inbound.gaps import (
     unknown_events,
 )
 from cairn.federation.inbound.large_answers import PAGE_EVENTS, fetch_state, store_state
+from cairn.federation.inbound.left_out import keep_unstored
+from cairn.federation.inbound.left_out_store import not_yet_kept
 from cairn.federation.inbound.verifier import Verifier
+from cairn.federation.inbound.witnesses import Provenance
 from cairn.federation.outside import remote
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
-from cairn.protocol.parsing import parse_pdu
+from cairn.protocol.parsing import UnverifiedEvent, parse_pdu
 from cairn.protocol.versions import ROOM_VERSIONS, EventIds
 from cairn.rooms.model import StateVersion
 
@@ -35,6 +39,8 @@ MAX_AUTH_ROUNDS = 10
 SINGLE_FETCHES_AT_ONCE = 3
 """Stock servers queue a fourth request."""
 IDS_PER_CALL = 20_000
+KEY_PATIENCE_S = 2.0
+"""For a key's owner, and again for the room's other servers. The search goes on afterwards."""
 
 
 class _Events(msgspec.Struct):
@@ -53,18 +59,23 @@ class _StateIds(msgspec.Struct):
 class Source:
     """A refusal gives nothing. A passing fault raises `RemoteError`."""
 
-    def __init__(self, front: Front, server: str, room_id: str, survey: Survey) -> None:
+    def __init__(
+        self, front: Front, server: str, room_id: str, survey: Survey, is_trusted: bool = False
+    ) -> None:
+        self.lacking: dict[StateVersion, list[str]] = {}
+        """The events that each state which was named has had to do without."""
         self._front = front
         self._server = server
         self._room_id = room_id
         self._survey = survey
         self._version = ROOM_VERSIONS[survey.version]
-        self._verifier = Verifier(front)
+        self._verifier = Verifier(front, Provenance(server, is_trusted), KEY_PATIENCE_S)
+        self._unstored: list[Raw] = []
         self._single_fetches = asyncio.Semaphore(SINGLE_FETCHES_AT_ONCE)
 
     @property
     def is_missing_keys(self) -> bool:
-        return self._verifier.is_missing_keys
+        return bool(self._verifier.keyless_servers)
 
     async def missing_events(self, latest: Sequence[str], limit: int) -> list[Event]:
         body = {
@@ -77,8 +88,17 @@ class Source:
         return await self._sound(await self._list("POST", uri, body))
 
     async def history(self, start: Sequence[str], limit: int) -> list[Event]:
+        return (await self.history_with_unproven(start, limit))[0]
+
+    async def history_with_unproven(
+        self, start: Sequence[str], limit: int
+    ) -> tuple[list[Event], list[Event]]:
+        """The sound events, and what those say for which no key was found."""
         uri = endpoint("v1/backfill/{}", self._room_id, query={"v": start, "limit": limit})
-        return await self._sound(await self._list("GET", uri, None))
+        bodies = (await self._list("GET", uri, None))[:MAX_LISTED_EVENTS]
+        found = await self._verifier.examine(bodies, self._room_id, self._version)
+        sound = [event for event in found if isinstance(event, Event)]
+        return sound, [event.claim for event in found if isinstance(event, UnverifiedEvent)]
 
     async def events(self, event_ids: Sequence[str]) -> list[Event]:
         bodies = await asyncio.gather(*map(self._body, event_ids))
@@ -102,7 +122,9 @@ class Source:
             waiting: set[str] = set()
             for start in range(0, len(events), PAGE_EVENTS):
                 waiting.update(
-                    await call(add_outliers, room_id, events[start : start + PAGE_EVENTS])
+                    await call(
+                        add_outliers, room_id, self._server, events[start : start + PAGE_EVENTS]
+                    )
                 )
             events = [event for event in events if event.event_id in waiting][:MAX_LISTED_EVENTS]
             if not events or not rounds_left:
@@ -121,6 +143,11 @@ class Source:
     async def state_before(self, event_id: str) -> StateVersion | None:
         return await self._state_with(event_id, [])
 
+    async def keep_left_out(self) -> None:
+        """Call this before a state that this server gave is taken."""
+        unstored, self._unstored = [(body, False) for body in self._unstored], []
+        await keep_unstored(self._front, self._room_id, self._version, unstored, self._verifier)
+
     async def _state_with(self, event_id: str, own_part: list[Event]) -> StateVersion | None:
         uri = endpoint("v1/state_ids/{}", self._room_id, query={"event_id": event_id})
         ids = await self._ask("GET", uri, _StateIds, None, MAX_STATE_IDS_BYTES)
@@ -129,8 +156,12 @@ class Source:
         await self.store_outliers(own_part)
         state = [*ids.pdu_ids, *(event.event_id for event in own_part)]
         unsound = set(await self._unknown(state))
+        if any(event.event_id in unsound for event in own_part):
+            return None
         sound = [event_id for event_id in state if event_id not in unsound]
-        return await self._front.cluster.call(name_state, self._room_id, sound)
+        named = await self._front.cluster.call(name_state, self._room_id, self._server, sound)
+        self.lacking[named] = [*unsound]
+        return named
 
     async def _own_part(self, event_id: str) -> list[Event] | None:
         """The event itself, if it is a state event. None if that cannot be found out."""
@@ -149,21 +180,22 @@ class Source:
 
     async def _store_state(self, event_id: str, needed: list[str]) -> bool:
         """False if the server withholds some of it: a partial state is a wrong one."""
-        unknown = list(dict.fromkeys(await self._unknown(needed)))
+        unknown = list(dict.fromkeys(await self._in_parts(not_yet_kept, needed)))
         if len(unknown) > max(MAX_SINGLE_FETCHES, len(needed) // 10):
             return await self._store_whole_state(event_id)
         for start in range(0, len(unknown), MAX_LISTED_EVENTS):
-            bodies = await asyncio.gather(
-                *map(self._body, unknown[start : start + MAX_LISTED_EVENTS])
-            )
+            part = unknown[start : start + MAX_LISTED_EVENTS]
+            bodies = await asyncio.gather(*map(self._body, part))
             if None in bodies:
                 return await self._store_whole_state(event_id)
             await self.store_outliers(await self._sound([body for body in bodies if body]))
+            unstored = set(await self._unknown(part))
+            self._unstored += [b for i, b in zip(part, bodies, strict=True) if b and i in unstored]
         return True
 
     async def _store_whole_state(self, event_id: str) -> bool:
         async def store(events: list[Event], state: list[str]) -> list[str]:
-            return await self._front.cluster.call(add_outliers, self._room_id, events)
+            return await self._front.cluster.call(add_outliers, self._room_id, self._server, events)
 
         uri = endpoint("v1/state/{}", self._room_id, query={"event_id": event_id})
         try:
@@ -172,15 +204,21 @@ class Source:
             if refusal.is_passing:
                 raise
             return False
-        await store_state(answer, self._room_id, self._version, self._verifier, store)
+        unstored = await store_state(answer, self._room_id, self._version, self._verifier, store)
+        self._unstored += [body for body, _ in unstored]
         return True
 
     async def _unknown(self, event_ids: Sequence[str]) -> list[str]:
-        unknown = []
+        return await self._in_parts(unknown_events, event_ids)
+
+    async def _in_parts(
+        self, sift: Operation[..., list[str]], event_ids: Sequence[str]
+    ) -> list[str]:
+        left = []
         for start in range(0, len(event_ids), IDS_PER_CALL):
             part = list(event_ids[start : start + IDS_PER_CALL])
-            unknown += await self._front.cluster.call(unknown_events, self._room_id, part)
-        return unknown
+            left += await self._front.cluster.call(sift, self._room_id, part)
+        return left
 
     async def _body(self, event_id: str) -> Raw | None:
         async with self._single_fetches:

@@ -28,7 +28,9 @@ export function tiles(overview) {
   const up = nodes.filter((node) => node.up).length, used = sum(nodes.map(diskOf));
   const rates = overview.traffic.slice(-RECENT_POINTS).map((point) => point.events_per_s);
   const since = survey?.budget.history_since_ms;
-  const history = since ? [span(overview.time_ms - since), "in every room"] : ["Complete", "nothing compacted"];
+  const unverified = survey?.unverified.room_count;
+  const history = unverified ? ["Unverified", `state missing in ${unverified} of the rooms`, "warn"]
+    : since ? [span(overview.time_ms - since), "in every room"] : ["Complete", "nothing compacted"];
   return [
     tile("Nodes", `${up} of ${nodes.length} up`, `can lose ${can_lose} more`, up < nodes.length ? "warn" : ""),
     tile("Disk", `${Math.round((100 * used) / budget_bytes)}%`, `${bytes(used)} of ${bytes(budget_bytes)}`,

@@ -5,7 +5,7 @@ from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.protocol.identifiers import server_of
-from cairn.protocol.visibility import user_may_see, visibility_of, visible
+from cairn.protocol.visibility import user_may_see, visible
 from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.own_events import transaction_id_of
@@ -14,6 +14,7 @@ from cairn.rooms.client.standing import standing_of
 from cairn.rooms.model import Compacted, Entry, Found, StateVersion, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
+from cairn.rooms.write.precautions import visibility_in
 
 FILLER = "org.matrix.dummy_event"
 """What servers send to merge a room's extremities."""
@@ -25,7 +26,7 @@ def not_in_room() -> MatrixError:
 
 
 def visibility_at(room: Room, state: StateVersion | None = None) -> str:
-    return visibility_of(room.state_event(names.HISTORY_VISIBILITY_KEY, state))
+    return visibility_in(room, state)
 
 
 def is_withheld(room: Room, entry: Entry) -> bool:
@@ -63,6 +64,8 @@ class Sight:
         if entry.state_before is None:
             return self._sees_outlier(entry)
         setting, membership = self._at(entry.state_before)
+        if self.room.head.veils and membership != "join":
+            setting = visibility_in(self.room, entry.state_before, entry.number)
         later = self.is_joined or entry.position <= self.standing.left_position
         user_id = self.viewer.user_id
         return user_may_see(entry.event, user_id, setting, membership, joined_later=later)

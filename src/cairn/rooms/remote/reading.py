@@ -15,14 +15,15 @@ from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.events import Event, redact_event
 from cairn.protocol.identifiers import server_of
-from cairn.protocol.names import AUTH_TYPES, HISTORY_VISIBILITY, HISTORY_VISIBILITY_KEY, MEMBER
-from cairn.protocol.visibility import server_may_see, visibility_of
+from cairn.protocol.names import AUTH_TYPES, HISTORY_VISIBILITY, MEMBER
+from cairn.protocol.visibility import server_may_see
 from cairn.rooms.answers import compacted_answer
 from cairn.rooms.client.dates import nearest_event
 from cairn.rooms.model import REJECTED, Compacted, Entry, Found, Lookup, StateVersion, Unknown
 from cairn.rooms.registry import find_event, require_room
 from cairn.rooms.remote.servers import is_allowed, may_ask_about, shared_room
 from cairn.rooms.room import Room
+from cairn.rooms.write.precautions import visibility_in
 
 MAX_LIST_BYTES = 4 << 20
 MAX_MEMBERS_SEARCHED = 2000
@@ -101,11 +102,11 @@ class Viewer:
         )
 
     def _is_history_shared(self) -> bool:
-        return server_may_see(visibility_of(self._room.state_event(HISTORY_VISIBILITY_KEY)), ())
+        return server_may_see(visibility_in(self._room, None), ())
 
     def _sees(self, state: StateVersion) -> bool:
         if state not in self._verdicts:
-            visibility = visibility_of(self._room.state_event(HISTORY_VISIBILITY_KEY, state))
+            visibility = visibility_in(self._room, state)
             memberships = (self._room.membership(user, state) for user in self._users(state))
             self._verdicts[state] = server_may_see(visibility, memberships)
         return self._verdicts[state]

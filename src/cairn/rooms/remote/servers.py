@@ -10,6 +10,7 @@ from cairn.protocol.errors import forbidden
 from cairn.protocol.names import SERVER_ACL_KEY
 from cairn.rooms.registry import OpenRooms, open_room
 from cairn.rooms.room import Room
+from cairn.rooms.write.precautions import allows_server
 
 REMOVALS = Records(
     130, "servers put out", int, Retention(Keep.FLOOR, "A row for each room and such server.")
@@ -24,7 +25,8 @@ def joined_servers(shard: Shard, room_id: str) -> list[str]:
 
 
 def is_allowed(room: Room, server: str) -> bool:
-    return server_allowed(room.ground[SERVER_ACL_KEY].event, server)
+    is_in_acl = server_allowed(room.ground[SERVER_ACL_KEY].event, server)
+    return is_in_acl and (not room.head.precautions or allows_server(room, server))
 
 
 def check_acl(room: Room, server: str) -> None:

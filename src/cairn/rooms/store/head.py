@@ -52,6 +52,8 @@ class Veil(Struct, array_like=True):
     """The number of the event that those states have in its place, or 0."""
     since: StateVersion
     """The first version on the trunk from which such a state can come."""
+    last_number: int = 0
+    """Events up to this one are from before."""
 
 
 class Head(Struct, array_like=True):

@@ -8,17 +8,16 @@ from typing import Final
 
 from msgspec import Struct
 
-from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol import names
 from cairn.protocol.acl import server_allowed
 from cairn.protocol.auth import auth_keys, check_against_state
 from cairn.protocol.events import Event
 from cairn.protocol.names import StateKey
 from cairn.protocol.visibility import strictest, visibility_of
-from cairn.rooms.model import StateVersion
+from cairn.rooms.model import EMPTY_STATE, StateVersion
 from cairn.rooms.store.head import Veil
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import current
 from cairn.rooms.write.arrival import authorities
 
 ENCRYPTION_KEY: Final[StateKey] = ("m.room.encryption", "")
@@ -64,7 +63,8 @@ def take(room: StoredRoom, precaution: Precaution, lacking: StateVersion) -> Non
     event, held = precaution.event, _find(room, precaution.event.key)
     if held is not None and held.event.depth >= event.depth:
         return
-    if event.key == ENCRYPTION_KEY and room.state_number(ENCRYPTION_KEY):
+    # Before a join, the room's state is that from an earlier stay, and is about to be replaced.
+    if event.key == ENCRYPTION_KEY and lacking != EMPTY_STATE and room.state_number(ENCRYPTION_KEY):
         return
     if event.key == names.HISTORY_VISIBILITY_KEY:
         _veil(room, event, lacking)
@@ -128,15 +128,18 @@ def allows_server(room: StoredRoom, server: str) -> bool:
     return held is None or server_allowed(held.event, server)
 
 
-def visibility_in(room: StoredRoom, state: StateVersion | None) -> str:
-    """A state that was stored without a visibility event is bound by it for good."""
+def visibility_in(room: StoredRoom, state: StateVersion | None, event_number: int = 0) -> str:
+    """A state that was stored without a visibility event is bound by it for good.
+
+    That state may also be the one before some earlier events, which only their numbers tell.
+    """
     setting = visibility_of(room.state_event(names.HISTORY_VISIBILITY_KEY, state))
     if not room.head.veils:
         return setting
     number = room.state_number(names.HISTORY_VISIBILITY_KEY, state)
     base = room.current if state is None else room.history.ancestry(state)[0]
-    veils = (v.setting for v in room.head.veils if v.stand_in == number and v.since <= base)
-    return strictest(setting, *veils)
+    veils = [veil for veil in room.head.veils if veil.stand_in == number and veil.since <= base]
+    return strictest(setting, *(v.setting for v in veils if not 0 < event_number <= v.last_number))
 
 
 def subjects_of(room: StoredRoom) -> list[str]:
@@ -144,14 +147,6 @@ def subjects_of(room: StoredRoom) -> list[str]:
     subjects = [subject for key, subject in SUBJECTS.items() if _find(room, key)]
     has_bans = any(PRECAUTIONS.under(room.shard, room.room_id, names.MEMBER))
     return [*subjects, "bans"] if has_bans else subjects
-
-
-def forget_all(room: StoredRoom) -> None:
-    for key, _ in PRECAUTIONS.under(room.shard, room.room_id):
-        PRECAUTIONS.delete(room.shard, room.room_id, *parts_of(key, str, str))
-        room.shard.pause()
-    room.head.precautions = 0
-    room.save_head()
 
 
 def explain(precaution: Precaution) -> str:
@@ -186,12 +181,10 @@ def _is_public(room: StoredRoom) -> bool:
 
 
 def _veil(room: StoredRoom, event: Event, lacking: StateVersion) -> None:
-    setting, head = visibility_of(event), room.head
-    veils = [Veil(event.event_id, setting, 0, room.history.ancestry(lacking)[0])]
-    if stand_in := room.state_number(names.HISTORY_VISIBILITY_KEY):
-        # An empty step parts what was said under the old setting from what is said from now on.
-        before = room.current
-        current.apply(room, {}, room.event_id)
-        current.repoint_tips(room, [before])
-        veils.append(Veil(event.event_id, setting, stand_in, room.current))
-    head.veils = [*head.veils, *veils][-MAX_VEILS:]
+    stand_ins = {room.state_number(names.HISTORY_VISIBILITY_KEY): room.current}
+    stand_ins[0] = room.history.ancestry(lacking)[0]
+    veils = [
+        Veil(event.event_id, visibility_of(event), stand_in, since, room.last_number)
+        for stand_in, since in stand_ins.items()
+    ]
+    room.head.veils = [*room.head.veils, *veils][-MAX_VEILS:]

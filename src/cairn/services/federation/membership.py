@@ -5,7 +5,8 @@ Each event is committed as an intent before it is signed. Each call records the 
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
+from http import HTTPStatus
 from typing import Any
 
 import msgspec
@@ -18,12 +19,15 @@ from cairn.federation.errors import Refused, RemoteError, Unreachable
 from cairn.federation.inbound import joining
 from cairn.federation.inbound.large_answers import (
     StateAnswer,
+    commonest_signers,
     fetch_state,
     proves_version,
     store_state,
 )
-from cairn.federation.inbound.left_out import keep_unimported
+from cairn.federation.inbound.left_out import keep_unstored, keyless_beneath
+from cairn.federation.inbound.unverified_report import note_refused_join
 from cairn.federation.inbound.verifier import Verifier
+from cairn.federation.inbound.witnesses import Provenance
 from cairn.federation.outside import remote
 from cairn.federation.signer import Signer
 from cairn.protocol.building import finish_event
@@ -50,6 +54,10 @@ LEAVE_PATIENCE_MS = 5000
 GAP_PATIENCE_S = 30.0
 _TRY_ANOTHER = ("M_UNABLE_TO_AUTHORISE_JOIN", "M_UNABLE_TO_GRANT_JOIN", "M_UNRECOGNIZED")
 _GRAPH_FIELDS = ("auth_events", "prev_events", "depth")
+
+
+class _Unverifiable(RemoteError):
+    """The room rests on events whose keys nobody supplies."""
 
 
 class _Offer(msgspec.Struct):
@@ -120,19 +128,21 @@ class _Handshake:
         self._room_id = room_id
         self._content = {key: value for key, value in content.items() if key != JOIN_AUTHORISER}
         self._kind: str = content["membership"]
+        self._candidates_found: list[str] = []
 
     async def try_each(self, via: Iterable[str], attempt: Callable[[str], Awaitable[None]]) -> None:
         """A resident's clear refusal is final. Anything else is a reason to try the next."""
         failure = not_found("No server is known that could be asked about that room")
-        for server in await self._candidates(via):
+        self._candidates_found = await self._candidates(via)
+        for server in self._candidates_found:
             try:
                 return await attempt(server)
             except Refused as refusal:
                 if refusal.remote_status in (400, 403) and refusal.errcode not in _TRY_ANOTHER:
                     raise
-                failure = refusal
+                failure = failure if isinstance(failure, _Unverifiable) else refusal
             except RemoteError as error:
-                failure = error
+                failure = failure if isinstance(failure, _Unverifiable) else error
         raise failure
 
     async def knock_or_leave(self, server: str) -> None:
@@ -218,20 +228,29 @@ class _Handshake:
 
         if answer.members_omitted:
             raise Unreachable(server, "It left the members out, though all were asked for")
+        others = [*self._candidates_found[:2], *commonest_signers(answer)]
+        verifier = Verifier(self._front, Provenance(server, True, others))
         # A room's version is fixed by its first import, so a wrong one would bar every later join.
-        if not await proves_version(answer, room_id, version, Verifier(self._front)):
+        if not await proves_version(answer, room_id, version, verifier):
+            await self._blame_keys(verifier.keyless_servers)
             raise Unreachable(server, "Its state has no create event of the version that it named")
-        verifier = Verifier(self._front)
+        unstored = []
         try:
             await self._call(joining.begin_import, room_id, name, join.event_id)
-            await store_state(answer, room_id, version, verifier, store)
+            unstored = await store_state(answer, room_id, version, verifier, store)
+            await keep_unstored(self._front, room_id, version, unstored, verifier)
             await self._call(joining.finish_import, room_id, name, join)
         except MatrixError as error:
+            if error.status == HTTPStatus.FORBIDDEN:
+                await self._blame_keys(await keyless_beneath(join, unstored, version, verifier))
             raise Unreachable(
                 server, f"Its state of the room is unsound: {error.message}"
             ) from None
-        if verifier.is_missing_keys:
-            await keep_unimported(self._front, answer, room_id, version)
+
+    async def _blame_keys(self, servers: Collection[str]) -> None:
+        if servers:
+            reason = await self._call(note_refused_join, self._room_id, sorted(servers))
+            raise _Unverifiable(HTTPStatus.BAD_GATEWAY, "M_UNKNOWN", reason)
 
     async def _add_join(self, server: str, join: Event) -> None:
         if await self._call(joining.add_own_join, self._room_id, join, server):

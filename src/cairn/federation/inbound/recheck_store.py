@@ -1,0 +1,157 @@
+"""The shard's side of `rechecking`, and taking over what format 3 kept of unverified events."""
+
+import msgspec
+
+from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.federation.inbound.arrivals import arrival_in
+from cairn.federation.inbound.gaps import Survey, survey_of
+from cairn.federation.inbound.inbox import NO_ORIGIN, Inbox
+from cairn.federation.inbound.left_out_store import (
+    LEFT_OUT,
+    TALLIES,
+    LeftOut,
+    keep,
+    note_omissions,
+    remove_banned,
+    restore,
+)
+from cairn.federation.inbound.restoring import Point, put_back
+from cairn.federation.inbound.room_keys import Standing, standing_in
+from cairn.protocol.names import MEMBER
+from cairn.rooms.model import Entry, Found, StateVersion
+from cairn.rooms.registry import open_room, require_room, room_ids
+from cairn.rooms.room import Room
+
+MAX_ATTEMPTS = 60
+"""About two weeks of them."""
+_ALL_LISTED = ""
+"""The key of a row which says that the rooms from before format 4 have been listed."""
+
+RECHECKS = Records(
+    64,
+    "rooms to compare with a peer",
+    int,
+    Retention(Keep.QUEUE, "A row a room, until a peer answers or for 60 tries.", (WORKING,)),
+)
+
+
+class _LeftOutInFormat3(msgspec.Struct, array_like=True):
+    server: str
+    event_id: str
+    json: bytes
+    is_in_state: bool
+
+
+_FORMAT_3 = Records(
+    154,
+    "events left out of joins",
+    _LeftOutInFormat3,
+    Retention(Keep.QUEUE, "Emptied when the shard is first opened.", (WORKING,)),
+)
+
+
+class Recheck(msgspec.Struct):
+    survey: Survey
+    standing: Standing
+    join_id: str | None
+    """Our join through another server."""
+    newest_id: str
+
+
+@job(3600.0)
+def list_old_rooms(shard: Shard) -> None:
+    """Format 3 dropped some unverified events with no trace, so any shared room may lack state."""
+    if RECHECKS.get(shard, _ALL_LISTED) is not None:
+        return
+    for room_id in room_ids(shard):
+        if (room := open_room(shard, room_id)) is not None and _is_shared(room):
+            _take_over(room)
+            RECHECKS.put(shard, room_id, value=0)
+            shard.local(Inbox).ask_to_verify(room_id, NO_ORIGIN)
+        _FORMAT_3.delete_under(shard, room_id)
+        shard.pause()
+    RECHECKS.put(shard, _ALL_LISTED, value=0)
+
+
+def rooms_to_recheck(shard: Shard) -> list[str]:
+    return [room_id for key, _ in RECHECKS.under(shard) if (room_id := parts_of(key, str)[0])]
+
+
+@operation
+def plan_recheck(shard: Shard, room_id: str, has_gained: bool) -> Recheck | None:
+    """None unless one is due. `has_gained` says that some key has just been found."""
+    tally = TALLIES.get(shard, room_id)
+    if tally and tally.is_partial and (has_gained or not tally.size):
+        TALLIES.delete(shard, room_id)
+        if tally.size:
+            TALLIES.put(shard, room_id, value=msgspec.structs.replace(tally, is_partial=False))
+        RECHECKS.put(shard, room_id, value=0)
+    if (attempts := RECHECKS.get(shard, room_id)) is None:
+        return None
+    room, standing = open_room(shard, room_id), standing_in(shard, room_id, "")
+    if room is None or standing is None or not _is_shared(room) or attempts >= MAX_ATTEMPTS:
+        RECHECKS.delete(shard, room_id)
+        return None
+    RECHECKS.put(shard, room_id, value=attempts + 1)
+    join = _own_join(room)
+    return Recheck(
+        survey_of(room), standing, join.event.event_id if join else None, room.extremities[-1]
+    )
+
+
+@operation
+def mend_state(
+    shard: Shard,
+    room_id: str,
+    event_id: str,
+    theirs: StateVersion,
+    lacking: list[str],
+    is_believed: bool,
+) -> None:
+    """Take up what a peer has in the state before an event, and we do not."""
+    room = require_room(shard, room_id)
+    with room.writing():
+        found = room.lookup(event_id)
+        if not isinstance(found, Found) or (ours := found.entry.state_before) is None:
+            return
+        differing = room.state_difference(ours, theirs).items()
+        entries = {key: new for key, (old, new) in differing if new and not (old and is_believed)}
+        point = Point(ours, None if is_believed else ours, found.entry.number - 1)
+        if entries:
+            put_back(room, entries, point)
+        remove_banned(room, note_omissions(room, lacking, point))
+        restore(room, lacking)
+
+
+@operation
+def end_recheck(shard: Shard, room_id: str) -> None:
+    RECHECKS.delete(shard, room_id)
+
+
+def _is_shared(room: Room) -> bool:
+    return room.is_joined and (len(room.joined_servers) > 1 or arrival_in(room).depth > 0)
+
+
+def _take_over(room: Room) -> None:
+    with room.writing():
+        for _, old in _FORMAT_3.under(room.shard, room.room_id):
+            if LEFT_OUT.get(room.shard, room.room_id, old.event_id) is None:
+                keep(room, LeftOut(old.event_id, old.json, old.server, "", True, True))
+            if old.is_in_state:
+                remove_banned(room, note_omissions(room, [old.event_id], Point()))
+            room.shard.pause()
+
+
+def _own_join(room: Room) -> Entry | None:
+    arrival = arrival_in(room)
+    newest = room.state_event((MEMBER, arrival.user_id)) if arrival.user_id else None
+    if newest is None:
+        return None
+    for number in [room.state_number(newest.key), *reversed(room.auth_chain([newest]))]:
+        entry = room.entry(number) if room.graph.node(number).key == newest.key else None
+        if entry and entry.event.depth == arrival.depth and entry.state_before is not None:
+            return entry
+    return None

@@ -1,0 +1,266 @@
+"""While nobody supplies a key the room fails safe and goes on, and it mends when the key comes."""
+
+import asyncio
+
+import pytest
+
+from sim.matrix.signing import Signer
+from sim.remote.federation import Federation
+from sim.target import Target
+from tests.federation.dead_servers import (
+    MEGOLM,
+    MEMBER,
+    OldRoom,
+    status_when,
+    verify,
+    warning_about,
+)
+from tests.federation.scenes import bodies, crash, text
+from tests.rigs.waiting import eventually
+
+VISIBILITY = "m.room.history_visibility"
+
+
+@pytest.fixture
+async def alice(cairn, new_user):
+    return await new_user(cairn)
+
+
+def assert_names_the_remedy(reply, old):
+    assert reply.status == 403
+    assert old.gone.name in reply.json()["error"] and "federation.notaries" in reply.json()["error"]
+
+
+async def test_a_join_fails_safe_through_a_crash_and_mends_with_the_key(
+    start_cairn, authority, new_user
+):
+    cairn = start_cairn()
+    alice, troll = await new_user(cairn), await new_user(cairn)
+    with Federation(authority.issue(), Target.of(cairn)) as peers:
+        old = await OldRoom.hosted(peers)
+        old.add(old.mod, "m.room.encryption", MEGOLM, "")
+        old.ban(troll.user_id)
+        old.ban(remote_troll := old.host.user("troll"))
+        old.add(old.bob, "m.room.power_levels", {"users": {old.bob: 100}}, "")
+        (await old.join(alice)).ok()
+        crash(cairn)
+        assert_names_the_remedy(await old.try_to_send(alice), old)
+        assert (await old.try_to_send(alice, "m.room.encrypted")).status == 200
+        assert_names_the_remedy(await old.join(troll), old)
+        path = f"/v1/make_join/{old.room.id}/{remote_troll}?ver=11"
+        assert (await peers.link(old.host).request("GET", path)).status == 403
+        warning = await warning_about(cairn, old.room.id)
+        assert all(word in warning for word in (old.gone.name, "notaries", "encryption", "bans"))
+        shown = (await asyncio.to_thread(cairn.run, "status")).stdout
+        assert "healthy" not in shown and "complete" not in shown
+
+        await peers.revive(old.gone)
+        await old.has_the_state(alice)
+        assert "banned" in (await old.join(troll)).json()["error"].lower()
+        await status_when(cairn, lambda status: status["healthy"] and not status["warnings"])
+        await verify(cairn, old.room.id)
+
+
+@pytest.mark.parametrize("key_comes", ["from its owner", "from the room", "with its events"])
+async def test_what_a_crossed_gap_left_out_takes_its_place_later(cairn, peers, alice, key_comes):
+    old = await OldRoom.of_ours(peers, alice)
+    new = old.gone.user("new")
+    missed = [
+        old.ban(old.host.user("troll")),
+        old.add(old.mod, VISIBILITY, {"history_visibility": "joined"}, ""),
+        old.enter(new),
+    ]
+    await old.bob_is_heard(alice)
+    assert old.gone.name in await warning_about(cairn, old.room.id)
+    # By now the moderator could do none of it, but could at the time.
+    demotion = {"users": {alice.user_id: 100}}
+    demoted = await alice.set_state(old.room.id, "m.room.power_levels", demotion)
+    await eventually(lambda: demoted in old.room.events)
+    if key_comes == "from the room":
+        old.host.known_keys.append(old.gone.signer)
+    else:
+        await peers.revive(old.gone)
+    if key_comes == "with its events":
+        await peers.link(old.gone).send([*missed, old.say(new, "at once")])
+    await old.has_the_state(alice)
+    await old.push(said := old.say(new, "can you hear me?"))
+    await alice.wait_for_event(old.room.id, said.id)
+    assert ("at once" in await bodies(alice, old.room.id)) == (key_comes == "with its events")
+    await verify(cairn, old.room.id)
+
+
+async def test_an_unverified_ban_silences_and_removes_its_target(cairn, peers, alice, new_user):
+    old, carol = await OldRoom.of_ours(peers, alice), await new_user(cairn)
+    await carol.join(old.room.id)
+    await eventually(lambda: (MEMBER, carol.user_id) in old.room.state)
+    before, troll = list(old.room.tips.values()), old.host.user("troll")
+    spam = old.room.build(old.host.signer, troll, "m.room.message", text("spam"), parents=before)
+    old.ban(troll)
+    old.ban(carol.user_id)
+    await old.bob_is_heard(alice)
+    await old.push(spam)
+    assert await bodies(alice, old.room.id) == ["life goes on"]
+    later = await old.bob_is_heard(alice, "later")
+    assert (await carol.request("GET", f"/rooms/{old.room.id}/event/{later.id}")).status == 404
+    assert_names_the_remedy(await old.join(carol), old)
+    await peers.revive(old.gone)
+    bans = {e.id for e in old.room.events.values() if e.pdu["content"].get("membership") == "ban"}
+
+    async def has_both():
+        return bans <= set((await alice.state(old.room.id)).values())
+
+    await eventually(has_both)
+
+
+async def test_a_private_room_is_silent_until_a_moderator_repeats_the_ban(peers, alice):
+    old = await OldRoom.of_ours(peers, alice)
+    await alice.set_state(old.room.id, "m.room.join_rules", {"join_rule": "invite"})
+    await alice.invite(old.room.id, troll := old.host.user("invited"))
+    await peers.link(old.host).join(old.room.id, troll)
+    old.ban(troll)
+    await old.bob_is_heard(alice)
+    assert_names_the_remedy(await old.try_to_send(alice), old)
+    await alice.call("POST", "rooms", old.room.id, "ban", body={"user_id": troll})
+    assert (await old.try_to_send(alice)).status == 200
+
+
+async def test_an_unverified_acl_shuts_servers_out(cairn, peers, alice):
+    old = await OldRoom.of_ours(peers, alice)
+    said = old.say(old.bob, "shut out")
+    await old.push(old.add(old.mod, "m.room.server_acl", {"allow": [], "deny": ["*"]}, ""))
+    assert "server ACL" in await warning_about(cairn, old.room.id)
+    assert "ACL" in (await peers.link(old.host).send([said]))[said.id]
+
+
+async def test_unverified_power_levels_forbid_but_grant_nothing(cairn, peers, alice, new_user):
+    old, carol = await OldRoom.of_ours(peers, alice), await new_user(cairn)
+    await carol.join(old.room.id)
+    await eventually(lambda: (MEMBER, carol.user_id) in old.room.state)
+    levels = old.room.state["m.room.power_levels", ""].pdu["content"]
+    muting = levels | {"events_default": 10, "events": {"m.room.topic": 0}}
+    await old.push(old.add(old.mod, "m.room.power_levels", muting, ""))
+    await warning_about(cairn, old.room.id)
+    assert_names_the_remedy(await old.try_to_send(carol), old)
+    path = f"/rooms/{old.room.id}/state/m.room.topic/"
+    assert (await carol.request("PUT", path, {"topic": "mine"})).status == 403
+    await peers.revive(old.gone)
+    await old.has_the_state(alice)
+    assert (await carol.request("PUT", path, {"topic": "mine"})).status == 200
+
+
+async def test_what_is_said_under_an_unverified_visibility_stays_hidden(
+    cairn, peers, alice, new_user
+):
+    old, early, late = (
+        await OldRoom.of_ours(peers, alice),
+        await new_user(cairn),
+        await new_user(cairn),
+    )
+    shared = await alice.send(old.room.id, text("shared"))
+    await eventually(lambda: shared in old.room.events)
+    old.add(old.mod, VISIBILITY, {"history_visibility": "joined"}, "")
+    await old.bob_is_heard(alice)
+    await alice.send(old.room.id, text("secret"))
+    await early.join(old.room.id)
+    assert await bodies(early, old.room.id) == ["shared"]
+    await peers.revive(old.gone)
+    await old.has_the_state(alice)
+    await late.join(old.room.id)
+    assert await bodies(late, old.room.id) == ["shared"]
+    await verify(cairn, old.room.id)
+
+
+async def test_the_operator_can_give_a_key_up(cairn, peers, alice):
+    old = await OldRoom.hosted(peers)
+    old.add(old.mod, "m.room.encryption", MEGOLM, "")
+    (await old.join(alice)).ok()
+    assert (await old.try_to_send(alice)).status == 403
+    done = await asyncio.to_thread(cairn.run, "key", "give-up", old.room.id)
+    assert done.stdout.strip().endswith(": 2")
+    assert (await old.try_to_send(alice)).status == 200
+
+
+@pytest.mark.parametrize("keyless", ["refuses", "hangs"])
+async def test_a_healthy_servers_events_pass_each_keyless_one(peers, alice, keyless):
+    old = await OldRoom.of_ours(peers, alice)
+    if keyless == "hangs":
+        old.gone.delay_seconds = 3600
+        await peers.revive(old.gone)
+    for number in range(2):
+        old.say(old.mod, "unheard")
+        await old.bob_is_heard(alice, number)
+    assert await bodies(alice, old.room.id) == ["0", "1"]
+
+
+async def test_they_also_pass_a_member_whose_join_has_a_lost_key(peers, alice):
+    """Its new events verify, and wait for an auth event that never will."""
+    old = await OldRoom.hosted(peers)
+    old.gone.signer = peers.link(old.gone).signer = Signer(old.gone.name, seed=1)
+    await peers.revive(old.gone)
+    (await old.join(alice)).ok()
+    for number in range(3):
+        assert await peers.link(old.gone).send([old.say(old.mod, "unheard")]) == {}
+        await old.bob_is_heard(alice, number)
+
+
+@pytest.mark.parametrize("between", ["a message", "a join", "a long run"])
+async def test_scrollback_goes_past_events_that_cannot_be_verified(peers, alice, between):
+    old = await OldRoom.hosted(peers)
+    for number in range(20):
+        old.say(old.bob, number)
+    if between == "a join":
+        old.enter(old.gone.user("new"))
+    for _ in range({"a message": 1, "a join": 0, "a long run": 250}[between]):
+        old.say(old.mod, "unheard")
+    for number in range(20, 40):
+        old.say(old.bob, number)
+    (await old.join(alice)).ok()
+    assert await bodies(alice, old.room.id) == [str(number) for number in range(40)]
+    if between == "a message":
+        await peers.revive(old.gone)
+
+        async def is_filled():
+            return (await bodies(alice, old.room.id))[19:22] == ["19", "unheard", "20"]
+
+        await eventually(is_filled)
+
+
+async def test_a_backfill_that_fails_is_not_repeated_for_each_reader(peers, alice):
+    old = await OldRoom.hosted(peers)
+    old.say(old.bob, "before")
+    old.host.refused = {"backfill"}
+    (await old.join(alice)).ok()
+    for _ in range(30):
+        await alice.history(old.room.id)
+    assert peers.commons.requests["backfill"] < 10
+    old.host.refused = set()
+    await eventually(lambda: bodies(alice, old.room.id))
+
+
+@pytest.mark.parametrize("speaks", ["from the newest event", "from where it left", "in between"])
+async def test_a_member_left_out_of_a_join_may_build_on_any_point_after_its_own_join(
+    cairn, peers, alice, speaks
+):
+    old = await OldRoom.hosted(peers)
+    early = old.say(old.bob, "before carol")
+    joined = old.enter(carol := old.gone.user("carol"))
+    (await old.join(alice)).ok()
+    older, newer = [await old.bob_is_heard(alice, body) for body in ("older", "newer")]
+    assert joined.state_key not in await alice.state(old.room.id)
+    await alice.history(old.room.id)
+    await peers.revive(old.gone)
+    parent = {"from the newest event": newer, "from where it left": joined, "in between": older}
+
+    def says(body, parent):
+        return old.room.build(
+            old.gone.signer, carol, "m.room.message", text(body), parents=[parent]
+        )
+
+    said = [says("too early", early), says("back", parent[speaks])]
+    assert await peers.link(old.gone).send(said) == {}
+    await alice.wait_for_event(old.room.id, said[1].id)
+    assert await bodies(alice, old.room.id) == ["before carol", "older", "newer", "back"]
+    await old.has_the_state(alice)
+    await alice.send(old.room.id, text("welcome back"))
+    await old.gone.wait_for_pdu(lambda pdu: pdu["content"].get("body") == "welcome back")
+    await verify(cairn, old.room.id)
