@@ -180,6 +180,32 @@ async def test_the_operator_can_give_a_key_up(cairn, peers, alice):
     assert (await old.try_to_send(alice)).status == 200
 
 
+@pytest.mark.parametrize("lost_at", ["a join", "a gap"])
+async def test_state_that_was_lost_with_no_trace_is_found_again(
+    cairn, peers, alice, new_user, lost_at
+):
+    """As in rooms from format 3, where the banned member may even have come back."""
+    troll = await new_user(cairn)
+    old = await (OldRoom.hosted(peers) if lost_at == "a join" else OldRoom.of_ours(peers, alice))
+    lost = [old.add(old.mod, "m.room.encryption", MEGOLM, ""), old.ban(troll.user_id)]
+    if lost_at == "a join":
+        old.add(old.bob, "m.room.power_levels", {"users": {old.bob: 100}}, "")
+        (await old.join(alice)).ok()
+    await old.bob_is_heard(alice)
+    await asyncio.to_thread(cairn.run, "key", "give-up", old.room.id)
+    old.host.refused = old.gone.refused = {"send"}  # A real server would reject the join.
+    (await old.join(troll)).ok()
+    old.host.known_keys.append(old.gone.signer)
+    await old.bob_is_heard(alice)
+    await asyncio.to_thread(cairn.run, "key", "retry", old.room.id)
+
+    async def has_them():
+        return {event.id for event in lost} <= set((await alice.state(old.room.id)).values())
+
+    await eventually(has_them)
+    await verify(cairn, old.room.id)
+
+
 @pytest.mark.parametrize("keyless", ["refuses", "hangs"])
 async def test_a_healthy_servers_events_pass_each_keyless_one(peers, alice, keyless):
     old = await OldRoom.of_ours(peers, alice)

@@ -4,6 +4,7 @@ from msgspec import Raw, Struct
 
 from cairn.api.admin.auth import require_admin
 from cairn.api.http import Reply, Request, route
+from cairn.federation.inbound.recheck_store import ask_to_recheck
 from cairn.federation.inbound.unverified_report import give_up_unverified
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param
@@ -59,6 +60,13 @@ async def list_rooms(request: Request) -> Reply:
 async def give_up_keys(request: Request, room_id: str) -> Reply:
     await require_admin(request)
     return {"events": await request.front.cluster.call(give_up_unverified, room_id)}
+
+
+@route("POST", "/_cairn/admin/v1/rooms/{room_id}/unverified")
+async def look_for_keys(request: Request, room_id: str) -> Reply:
+    await require_admin(request)
+    await request.front.cluster.call(ask_to_recheck, room_id)
+    return {}
 
 
 @route("GET", _ROOMS + "/{room_id}")

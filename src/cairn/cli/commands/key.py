@@ -52,12 +52,24 @@ def export(directory: Path) -> None:
 def give_up(room: str, directory: Path) -> None:
     """Stop waiting for other servers' keys in ROOM, and lift its precautions.
 
-    The events that could not be verified are forgotten, so the room's state stays without them.
+    The events that could not be verified are forgotten, so the room's state stays without them
+    until `cairn key retry`.
     """
-    reply = AdminClient(directory).call(
-        "DELETE", f"{ADMIN}/rooms/{quote(room, safe='')}/unverified"
-    )
+    reply = AdminClient(directory).call("DELETE", _unverified_path(room))
     click.echo(f"Unverified state events forgotten: {reply['events']}")
+
+
+@command.command()
+@click.argument("room")
+@options.directory_option
+def retry(room: str, directory: Path) -> None:
+    """Look for other servers' keys in ROOM now, and take up state that a peer has and we lack."""
+    AdminClient(directory).call("POST", _unverified_path(room))
+    click.echo("It goes on in the background. See cairn status for what stays unverified.")
+
+
+def _unverified_path(room: str) -> str:
+    return f"{ADMIN}/rooms/{quote(room, safe='')}/unverified"
 
 
 def _report(keys: list[OwnKey], as_json: bool) -> None:

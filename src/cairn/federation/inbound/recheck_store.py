@@ -69,11 +69,17 @@ def list_old_rooms(shard: Shard) -> None:
     for room_id in room_ids(shard):
         if (room := open_room(shard, room_id)) is not None and _is_shared(room):
             _take_over(room)
-            RECHECKS.put(shard, room_id, value=0)
-            shard.local(Inbox).ask_to_verify(room_id, NO_ORIGIN)
+            ask_to_recheck(shard, room_id)
         _FORMAT_3.delete_under(shard, room_id)
         shard.pause()
     RECHECKS.put(shard, _ALL_LISTED, value=0)
+
+
+@operation
+def ask_to_recheck(shard: Shard, room_id: str) -> None:
+    require_room(shard, room_id)
+    RECHECKS.put(shard, room_id, value=0)
+    shard.local(Inbox).ask_to_verify(room_id, NO_ORIGIN)
 
 
 def rooms_to_recheck(shard: Shard) -> list[str]:
