@@ -36,6 +36,7 @@ class OddRoom:
 
     def __init__(self, peers, host, version, chance):
         self.host, self.link, self.chance = host, peers.link(host), chance
+        self.link.patience_seconds = 5
         self.owner = host.user("owner")
         self.values = ODD_VALUES + ODD_IN_OLD_ROOMS * (version < 6)
         self.room = self._found(version)
@@ -85,9 +86,13 @@ class OddRoom:
                 continue
             if self.chance.random() < 0.1 and kind not in kept:
                 state_key = self.chance.choice([None, "", "other"])
-            event = self.room.build(self.host.signer, self.owner, kind, content, state_key=state_key)
+            event = self.room.build(
+                self.host.signer, self.owner, kind, content, state_key=state_key
+            )
             assert await self.link.send([event]) == {}, content
-            if (await self.link.read("event", event.id)).status == 200:
+            assert (await self.link.read("event_auth", self.room.id, event.id)).status < 500
+            path = f"/rooms/{quote(self.room.id)}/event/{quote(event.id)}"
+            if (await reader.request("GET", path)).status == 200:
                 self.room.publish(event)
                 self.accepted.append(event)
 
@@ -169,7 +174,9 @@ async def act(odd, member, outsider):
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("ODD_SEEDS", "1"))))
 @pytest.mark.parametrize("version", [5, 9, 12])
-async def test_every_reader_takes_any_accepted_content(cairn, peers, new_user, gateway, version, seed):
+async def test_every_reader_takes_any_accepted_content(
+    cairn, peers, new_user, gateway, version, seed
+):
     member, outsider = await new_user(cairn), await new_user(cairn)
     odd = OddRoom(peers, await peers.add_server(), version, random.Random(f"{version} {seed}"))
     await member.call("PUT", "pushrules", "global", "override", "odd", body=RULE)
@@ -184,7 +191,9 @@ async def test_every_reader_takes_any_accepted_content(cairn, peers, new_user, g
         await read_everything(odd, member, outsider)
         await act(odd, member, outsider)
     await asyncio.wait_for(gateway[1].get(), 30)
-    upgrade = await member.request("POST", f"/rooms/{quote(odd.room.id)}/upgrade", {"new_version": "12"})
+    upgrade = await member.request(
+        "POST", f"/rooms/{quote(odd.room.id)}/upgrade", {"new_version": "12"}
+    )
     assert upgrade.status < 500
     await asyncio.to_thread(cairn.run, "compact", "--room", odd.room.id, "--keep-newest", "5")
     await asyncio.to_thread(cairn.run, "verify", "--room", odd.room.id)

@@ -5,6 +5,8 @@ from urllib.parse import quote
 
 import pytest
 
+from sim.remote import hosting
+from sim.remote.room import Room
 from tests.federation.scenes import Scene, bodies, text
 
 
@@ -57,3 +59,32 @@ async def test_an_integer_that_stock_servers_fail_on_is_refused(cairn, new_user)
     for number, status in ((2**63, 400), (2**63 - 1, 200)):
         reply = await alice.request("PUT", f"{path}{number}", text("big") | {"n": [{"n": number}]})
         assert reply.status == status
+
+
+async def test_state_with_many_parents_is_taken_in_a_join(cairn, peers, new_user):
+    alice, host = await new_user(cairn), await peers.add_server()
+    owner = host.user("owner")
+    room = hosting.found(Room, host.signer, owner, 6, {})
+    peers.commons.rooms[room.id] = room
+    forks = [room.build(host.signer, owner, "m.room.message", text(n)) for n in range(300)]
+    topic = room.build(
+        host.signer, owner, "m.room.topic", {"topic": "t"}, state_key="", parents=forks
+    )
+    room.publish(topic)
+    room.add(host.signer, owner, "m.room.message", text("after"))
+    (await alice.request("POST", f"/join/{quote(room.id)}?via={host.name}", {})).ok()
+    await asyncio.to_thread(cairn.run, "compact", "--room", room.id, "--keep-newest", "0")
+    assert (await alice.state(room.id))["m.room.topic", ""] == topic.id
+    await asyncio.to_thread(cairn.run, "verify", "--room", room.id)
+    crowded = room.build(host.signer, owner, "m.room.message", text("new"), parents=forks[:21])
+    assert list(await peers.link(host).send([crowded])) == [crowded.id]
+
+
+async def test_the_auth_chain_of_an_event_that_cites_a_rejected_one(cairn, peers, new_user):
+    scene = await Scene.set(await new_user(cairn), peers)
+    room, signer = scene.room, scene.peer.signer
+    grab = room.add(signer, scene.bob, "m.room.power_levels", {"users": {scene.bob: 100}}, "")
+    citing = scene.say("citing")
+    await scene.link.send([grab, citing])
+    scene.link.patience_seconds = 1
+    assert (await scene.link.read("event_auth", room.id, citing.id)).status in (200, 404)

@@ -219,9 +219,13 @@ class StoredRoom:
         return self.history.difference(old, new)
 
     def auth_chain(self, events: Collection[Event]) -> list[int]:
-        """Everything that a few events cite, directly or not, oldest first. Pauses."""
+        """Everything that a few events cite, directly or not, oldest first. Pauses.
+
+        A rejected event may cite a message or another rejected one. No chain has those.
+        """
         cited = {event_id for event in events for event_id in event.auth_events}
-        return self.graph.closure(map(self.events.require, cited))
+        records = filter(None, map(self.events.find, cited))
+        return self.graph.closure(record.number for record in records if record.flags & KEPT)
 
     # Members.
 
