@@ -27,7 +27,8 @@ groups:
       - alert: CairnCannotLoseANode
         expr: >
           max without (instance) (cairn_can_lose_nodes) == 0
-          and max without (instance) (cairn_healthy) == 0
+          and (max without (instance) (cairn_ready) == 0
+          or min without (node) (max without (instance) (cairn_node_up)) == 0)
         for: 15m
         labels: {severity: page}
         annotations:
@@ -46,6 +47,44 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: What must be kept fills the budget in {{ $value | humanizeDuration }}. Raise it.
+
+      - alert: CairnCompactionNear
+        expr: >
+          sum without (node, part) (max without (instance) (cairn_disk_bytes))
+          > 0.9 * max without (instance) (cairn_usable_bytes)
+          unless max without (instance) (cairn_history_start_timestamp_seconds)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Old messages will soon be dropped for good. To keep them, use cairn budget set.
+
+      - alert: CairnCompactionStarted
+        expr: >
+          sum without (node) (max without (instance) (increase(cairn_checkpoints_total[6h]))) > 0
+          unless sum without (node) (max without (instance)
+          (increase(cairn_checkpoints_total[14d] offset 6h))) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Old messages are being dropped for good. cairn budget show says why.
+
+      - alert: CairnHistoryShrinking
+        expr: >
+          time() - max without (instance) (cairn_history_start_timestamp_seconds)
+          < 0.8 * (time() - 7 * 86400
+          - max without (instance) (cairn_history_start_timestamp_seconds offset 7d))
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: History is down to {{ $value | humanizeDuration }}, a fifth less than a week ago.
+
+      - alert: CairnRoomsUnsound
+        expr: >
+          max without (instance) (cairn_healthy) == 0 and max without (instance) (cairn_ready) == 1
+          and min without (node) (max without (instance) (cairn_node_up)) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Some rooms are damaged, or have unverified state. cairn status names them.
 
       - alert: CairnDiskNearlyFull
         expr: max without (instance) (cairn_node_free_bytes) < 2e9

@@ -72,6 +72,8 @@ async def test_nothing_from_the_lost_future_is_given_out_again(start_cairn, tmp_
 
     async with restored(old, tmp_path / "backups", tmp_path / "new") as new:
         assert await claim(ada) == []
+        history = await eventually(lambda: new.status()["history"])
+        assert history["complete_since_ms"] == history["restore"]["restored_ms"]
         assert await upload_keys(ada, "a", "c") == 1
         assert [await claim(ada), await claim(ada)] == [["c"], []]
         assert await new_key_backup(ada) != lost_version

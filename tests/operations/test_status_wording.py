@@ -5,10 +5,16 @@ import time
 from cairn.cli.commands.status import _describe_history, _history
 
 
-def described(age_s, unverified_rooms=0):
-    budget = {"history_since_ms": None, "floor_bytes": 0, "days_until_full": None}
+def described(age_s, unverified_rooms=0, damaged_rooms=0):
+    budget = {"floor_bytes": 0, "days_until_full": None}
     survey = {"time_ms": (time.time() - age_s) * 1000, "budget": budget}
-    return _describe_history(_history(survey | {"unverified": {"room_count": unverified_rooms}}))
+    survey |= {"unverified": {"room_count": unverified_rooms}, "damaged": {"count": damaged_rooms}}
+    outlook = {"survey": survey | {"restore": None}, "complete_since_ms": None}
+    return _describe_history(_history(outlook))
+
+
+def test_history_is_not_called_complete_over_damage():
+    assert described(0, 0, 1) == "nothing has been compacted, but damage was found in 1 room"
 
 
 def test_history_is_not_called_complete_over_unverified_state():

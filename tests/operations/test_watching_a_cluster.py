@@ -12,8 +12,8 @@ from tests.operations.watching import ADMIN, Metrics, ask, operator_token, watch
 from tests.rigs.waiting import eventually
 
 ALERTS = Path(__file__).parents[2] / "deploy/alerts.yml"
-FORECAST = "cairn_floor_full_in_seconds"
-"""It appears after an hour."""
+LATER = {"cairn_floor_full_in_seconds", "cairn_history_start_timestamp_seconds"}
+"""They appear after an hour, and after a cut."""
 
 
 async def test_any_node_reports_on_all_even_without_a_majority(start_cairn, new_user):
@@ -41,7 +41,7 @@ async def test_any_node_reports_on_all_even_without_a_majority(start_cairn, new_
         ]
         assert [ask(url, path).status for path in ("/health", "/ready")] == [200, 200]
     watched = set(re.findall(r"cairn_\w+", ALERTS.read_text()))
-    assert watched - {sample.name for sample in metrics.samples} == {FORECAST}
+    assert watched - {sample.name for sample in metrics.samples} == LATER
 
     nodes = cairn.nodes()
     cairn.kill(nodes[2])

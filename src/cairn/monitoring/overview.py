@@ -4,9 +4,12 @@ import asyncio
 import contextlib
 import heapq
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from humanfriendly import format_timespan
+from humanfriendly.text import pluralize
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health, examine
@@ -14,11 +17,13 @@ from cairn.cluster.deployment.roster import NodeEntry
 from cairn.cluster.front import Front
 from cairn.cluster.shard.shard import now_ms
 from cairn.cluster.site import Site
+from cairn.federation.inbound.unverified_report import Unverified
 from cairn.federation.outbound.sender import Backlog
 from cairn.monitoring.activity import NodeActivity
-from cairn.monitoring.survey import LISTED, Survey, Surveyor
+from cairn.monitoring.survey import LISTED, PATIENCE_S, Survey, Surveyor, find_flaws
 from cairn.monitoring.traffic import Point, gather_activity, plot
 from cairn.move.operator import Operator, Status
+from cairn.rooms.repair.operations import DamagedRooms
 from cairn.runtime.errors import Unavailable
 
 MOVE_PATIENCE_S = 2.5
@@ -33,6 +38,9 @@ class Outlook(Struct):
     """The age of the oldest event that waits for a server which has not been written off."""
     lagging: list[Backlog]
     warnings: list[str]
+    is_sound: bool
+    """No room is known to be damaged, or to have state that is unverified."""
+    complete_since_ms: int | None
 
 
 class NodeRow(Struct):
@@ -69,52 +77,82 @@ class Observation:
     activity: dict[str, NodeActivity]
 
 
+class _Findings(NamedTuple):
+    survey: Survey | None
+    unverified: Unverified
+    damaged: DamagedRooms
+
+
 async def read_outlook(front: Front) -> Outlook:
     access = front.service(Site).access
-    return _outlook(
-        *await asyncio.gather(front.service(Surveyor).latest(), gather_activity(access, False))
-    )
+    return _outlook(*await asyncio.gather(_findings(front), gather_activity(access, False)))
 
 
 async def observe(front: Front, with_plots: bool) -> Observation:
     access = front.service(Site).access
-    health, survey, activity, move = await asyncio.gather(
+    health, findings, activity, move = await asyncio.gather(
         examine(access),
-        front.service(Surveyor).latest(),
+        _findings(front),
         gather_activity(access, with_plots),
         _move(front, access),
     )
     view = health.view or front.cluster.view
+    outlook = _outlook(findings, activity)
     overview = Overview(
         server_name=front.server_name,
         time_ms=now_ms(),
         ready=health.is_ready(),
-        healthy=health.is_healthy(),
+        healthy=health.is_healthy() and outlook.is_sound,
         can_lose=health.spare_nodes(),
         unserved_shards=front.cluster.shard_count - sum(map(health.shards_on, health.reports)),
         budget_bytes=view.budget_bytes or access.charter.budget_bytes,
         pressure=view.pressure,
         problems=health.problems(),
         nodes=[_row(health, node) for node in health.roster.nodes],
-        outlook=_outlook(survey, activity),
+        outlook=outlook,
         move=move,
         traffic=await plot(list(activity.values())),
     )
     return Observation(overview, activity)
 
 
-def _outlook(survey: Survey | None, activity: dict[str, NodeActivity]) -> Outlook:
+async def _findings(front: Front) -> _Findings:
+    """Flaws are read afresh, since a survey may be minutes old or not finished."""
+
+    async def flaws() -> tuple[Unverified, DamagedRooms] | None:
+        with contextlib.suppress(Unavailable, TimeoutError):
+            return await asyncio.wait_for(find_flaws(front), PATIENCE_S)
+        return None
+
+    survey, found = await asyncio.gather(front.service(Surveyor).latest(), flaws())
+    if found is None:
+        found = (
+            (survey.unverified, survey.damaged) if survey else (Unverified(), DamagedRooms(0, []))
+        )
+    unverified, damaged = found
+    return _Findings(survey and replace(survey, unverified=unverified, damaged=damaged), *found)
+
+
+def _outlook(findings: _Findings, activity: dict[str, NodeActivity]) -> Outlook:
+    survey, unverified, damaged = findings
     backlogs = [backlog for node in activity.values() for backlog in node.backlogs]
     lagging = heapq.nlargest(LISTED, backlogs, key=lambda backlog: backlog.lag_ms)
     warnings = list(survey.budget.warnings) if survey else []
-    if survey:
-        warnings += survey.unverified.describe()
+    warnings += unverified.describe()
+    if damaged.count:
+        warnings.append(
+            f"Damage was found in {pluralize(damaged.count, 'room')}: {', '.join(damaged.first)}. "
+            "cairn verify --room ID says what is wrong, and clears this once the room passes."
+        )
     if lagging and lagging[0].lag_ms > WORRYING_LAG_MS:
         warnings.append(
             f"Sending to {lagging[0].server} is {format_timespan(lagging[0].lag_ms // 1000)} "
             "behind. If many servers are, add a node with cairn node add --front."
         )
-    return Outlook(survey, lagging[0].lag_ms if lagging else 0, lagging, warnings)
+    lag_ms = lagging[0].lag_ms if lagging else 0
+    is_sound = not (unverified.room_count or damaged.count)
+    since_ms = survey.complete_since_ms if survey else None
+    return Outlook(survey, lag_ms, lagging, warnings, is_sound, since_ms)
 
 
 def _row(health: Health, node: NodeEntry) -> NodeRow:

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.restores import Restore, last_restore
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import parts_of
 from cairn.federation.inbound.unverified_report import (
@@ -18,6 +19,7 @@ from cairn.federation.inbound.unverified_report import (
 from cairn.federation.outbound.absences import ABSENCES
 from cairn.rooms.actions.summaries import state_text
 from cairn.rooms.registry import open_room, room_ids
+from cairn.rooms.repair.operations import DamagedRooms, damaged_rooms
 from cairn.rooms.room import Room
 from cairn.services.budget.report import BudgetReport, budget_report
 
@@ -62,6 +64,15 @@ class Survey(Struct):
     budget: BudgetReport
     contents: Share
     unverified: Unverified
+    damaged: DamagedRooms
+    restore: Restore | None
+    """The last from a backup."""
+
+    @property
+    def complete_since_ms(self) -> int | None:
+        """Nothing has been compacted or lost from this time on. None if nothing ever was."""
+        restored_ms = self.restore.restored_ms if self.restore else 0
+        return max(self.budget.history_since_ms or 0, restored_ms) or None
 
 
 @operation
@@ -85,6 +96,19 @@ def name_of(shard: Shard, room_id: str) -> str | None:
     name = state_text(room, "m.room.name", "name")
     name = name or state_text(room, "m.room.canonical_alias", "alias")
     return name and name[:MAX_NAME_CHARACTERS]
+
+
+@operation
+def last_restore_of(shard: Shard, index: int) -> Restore | None:
+    return last_restore(shard)
+
+
+async def find_flaws(front: Front) -> tuple[Unverified, DamagedRooms]:
+    """Quick, as it opens no sound room."""
+    call_all = front.cluster.call_all
+    unverified, damaged = await asyncio.gather(call_all(unverified_state), call_all(damaged_rooms))
+    first = [room_id for share in damaged for room_id in share.first][:LISTED]
+    return merge_unverified(unverified), DamagedRooms(sum(share.count for share in damaged), first)
 
 
 def _size(room: Room) -> RoomSize:
@@ -136,14 +160,14 @@ class Surveyor:
     async def _survey(self) -> None:
         began = time.monotonic()
         call_all = self._front.cluster.call_all
-        budget, shares, unverified = await asyncio.gather(
-            budget_report(self._front), call_all(survey_shard), call_all(unverified_state)
+        budget, shares, flaws = await asyncio.gather(
+            budget_report(self._front), call_all(survey_shard), find_flaws(self._front)
         )
         contents, call = _merge(shares), self._front.cluster.call
         listed = [*contents.largest, *contents.last_compacted]
         names = await asyncio.gather(*(call(name_of, size.room_id) for size in listed))
         for size, name in zip(listed, names, strict=True):
             size.name = name
-        self._latest = Survey(now_ms(), budget, contents, merge_unverified(unverified))
+        self._latest = Survey(now_ms(), budget, contents, *flaws, await call(last_restore_of, 0))
         rest_s = min(max(MIN_REST_S, REST_FACTOR * (time.monotonic() - began)), MAX_REST_S)
         self._next_at = time.monotonic() + rest_s

@@ -59,10 +59,10 @@ async def _status(access: Access) -> dict[str, Any]:
     # A sealed cluster holds or forwards requests.
     is_open = health.view is not None and health.view.is_settled() and not health.view.seal
     outlook = await asyncio.to_thread(_outlook, access.home) if is_open else {}
-    history = _history(outlook.get("survey"))
+    history = _history(outlook)
     return {
         "ready": health.is_ready(),
-        "healthy": health.is_healthy() and not (history and history["unverified_rooms"]),
+        "healthy": health.is_healthy() and outlook.get("is_sound", True),
         "server_name": charter.server_name,
         "engine": charter.engine,
         "can_lose": health.spare_nodes(),
@@ -105,13 +105,15 @@ def _move_notes(health: Health) -> list[str]:
     return ["A move is under way. See cairn move status."] if is_moving else []
 
 
-def _history(survey: dict[str, Any] | None) -> dict[str, Any] | None:
-    if survey is None:
+def _history(outlook: dict[str, Any]) -> dict[str, Any] | None:
+    if (survey := outlook.get("survey")) is None:
         return None
     budget = survey["budget"]
     return {
         "as_of_ms": survey["time_ms"],
-        "complete_since_ms": budget["history_since_ms"],
+        "complete_since_ms": outlook["complete_since_ms"],
+        "damaged_rooms": survey["damaged"]["count"],
+        "restore": survey["restore"],
         "unverified_rooms": survey["unverified"]["room_count"],
         "floor_bytes": budget["floor_bytes"],
         "days_until_full": budget["days_until_full"],
@@ -174,9 +176,16 @@ def _describe_history(history: dict[str, Any] | None) -> str:
     text = "complete, as nothing has been compacted"
     if since_ms := history["complete_since_ms"]:
         text = f"complete for the last {_time_since(since_ms)}, since {format_time(since_ms)}"
-    if count := history["unverified_rooms"]:
+    counts = {"state is unverified": "unverified_rooms", "damage was found": "damaged_rooms"}
+    if flaws := [
+        f"{flaw} in {pluralize(history[key], 'room')}"
+        for flaw, key in counts.items()
+        if history[key]
+    ]:
         kept = f"kept since {format_time(since_ms)}" if since_ms else "nothing has been compacted"
-        text = f"{kept}, but state is unverified in {pluralize(count, 'room')}"
+        text = f"{kept}, but {' and '.join(flaws)}"
+    if restore := history["restore"]:
+        text += f"; restored from a backup of {format_time(restore['backup_ms'])}"
     is_old = time.time() - history["as_of_ms"] / 1000 > FRESH_S
     return f"{text} (as of {_time_since(history['as_of_ms'])} ago)" if is_old else text
 

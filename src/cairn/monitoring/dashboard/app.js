@@ -27,8 +27,7 @@ function showVerdict(text, tone) {
 }
 
 function show(overview) {
-  const [verdict, tone] = overview.healthy && !overview.outlook.survey?.unverified.room_count
-    ? ["Healthy", "good"]
+  const [verdict, tone] = overview.healthy ? ["Healthy", "good"]
     : overview.ready ? ["Degraded", "warn"] : ["Not ready", "bad"];
   showVerdict(verdict, tone);
   document.title = `${overview.server_name}: ${verdict}`;

@@ -27,9 +27,11 @@ export function tiles(overview) {
     el("div", "card", el("span", "quiet", title), el("strong", tone, value), el("span", "quiet", detail));
   const up = nodes.filter((node) => node.up).length, used = sum(nodes.map(diskOf));
   const rates = overview.traffic.slice(-RECENT_POINTS).map((point) => point.events_per_s);
-  const since = survey?.budget.history_since_ms;
+  const since = overview.outlook.complete_since_ms;
   const unverified = survey?.unverified.room_count;
-  const history = unverified ? ["Unverified", `state missing in ${unverified} of the rooms`, "warn"]
+  const damaged = survey?.damaged.count;
+  const history = damaged ? ["Damaged", `in ${damaged} of the rooms`, "bad"]
+    : unverified ? ["Unverified", `state missing in ${unverified} of the rooms`, "warn"]
     : since ? [span(overview.time_ms - since), "in every room"] : ["Complete", "nothing compacted"];
   return [
     tile("Nodes", `${up} of ${nodes.length} up`, `can lose ${can_lose} more`, up < nodes.length ? "warn" : ""),

@@ -71,13 +71,7 @@ def newest_cut_ms(shard: Shard, index: int) -> int:
     """When the last compacted event of any room arrived, or 0."""
     with shard.in_background():
         cut = (room for room in _rooms(shard) if room.head.cut)
-        return max(map(_cut_ms, cut), default=0)
-
-
-def _cut_ms(room: Room) -> int:
-    """Once the event's record has expired, all that is known is that it came before the cut."""
-    checkpoint = room.checkpoint
-    return _arrival_ms(room, room.head.cut) or (checkpoint.created_ts if checkpoint else 0)
+        return max((_arrival_ms(room, room.head.cut) for room in cut), default=0)
 
 
 def _rooms(shard: Shard) -> Iterator[Room]:
