@@ -1,6 +1,6 @@
 import asyncio
 
-from cairn.net.rpc.connection import NOTHING, Connection, pack
+from cairn.net.rpc.connection import Connection, pack
 from cairn.runtime import batcher as gathering
 
 
@@ -35,20 +35,18 @@ async def test_a_busy_process_sends_on_the_beat_unless_something_is_urgent(monke
         heard.append(bytes(body))
         connection.reply(number, body)
 
-    peers = [joined({"hear": hear}) for _ in range(gathering.BUSY_PEERS)]
-    first, wire = peers[0]
-    for _ in range(gathering.BUSY_MESSAGES):
-        for near, _ in peers:
-            near.notify("hear", NOTHING)
+    first, wire = joined({"hear": hear})
+    monkeypatch.setattr(gathering, "wall_s", lambda: -1e12)
+    monkeypatch.setattr(gathering, "LONGEST_BEAT_S", 1e15)
+    monkeypatch.setattr(gathering.load, "busy_share", lambda: 0.0)
     assert await first.call("hear", pack(1), can_wait=True) == pack(1)
-    await asyncio.sleep(1.05)
 
-    monkeypatch.setattr(gathering, "BEAT_S", 1e12)
+    monkeypatch.setattr(gathering.load, "busy_share", lambda: 1.0)
     heard.clear()
     frames = wire.frames
     for number in range(3):
         first.notify("hear", pack(number))
-        await asyncio.sleep(gathering.GATHER_S)
+        await asyncio.sleep(0.02)
     assert not heard
     await first.call("hear", pack(3))
     assert heard == [bytes(pack(number)) for number in range(4)]

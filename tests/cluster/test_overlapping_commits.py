@@ -52,12 +52,8 @@ class Tower:
         return await flight.reply
 
 
-def add(shard, amount, is_pressing=True):
-    def work():
-        shard.call.is_pressing = is_pressing
-        return ledger.add.function(shard, "a", amount)
-
-    return shard.run(work)
+def add(shard, amount):
+    return shard.run(lambda: ledger.add.function(shard, "a", amount))
 
 
 @pytest.fixture
@@ -127,17 +123,20 @@ async def test_a_new_tenure_fences_every_batch_in_flight(local):
     assert await local.call(ledger.balance, "a") == 1
 
 
-async def test_only_a_pressing_caller_starts_a_second_round(local):
+async def test_no_more_than_two_rounds_are_in_flight(local):
     shard, tower = await local.shard(0), Tower(local)
-    replies = [add(shard, 1, is_pressing=False)]
-    first = await tower.next()
-    replies.append(add(shard, 10, is_pressing=False))
+    replies, flights = [], []
+    for amount in (1, 10):
+        replies.append(add(shard, amount))
+        flights.append(await tower.next())
+    replies.append(add(shard, 100))
     await asyncio.sleep(0.1)
     assert tower.flights.empty()
     tower.open()
-    await first.apply()
-    first.answer()
-    assert await asyncio.gather(*replies) == [1, 11]
+    for flight in flights:
+        await flight.apply()
+        flight.answer()
+    assert await asyncio.gather(*replies) == [1, 11, 111]
 
 
 async def test_a_read_waits_for_the_newest_batch_that_it_saw(local):
@@ -196,7 +195,7 @@ async def test_any_delays_and_losses_leave_each_write_once_and_in_order(local, s
 
     directing, replies = asyncio.create_task(direct()), []
     for _ in range(150):
-        replies.append(add(shard, 1, is_pressing=rng.random() < 0.8))
+        replies.append(add(shard, 1))
         await asyncio.sleep(rng.random() * 0.006)
     assert await asyncio.gather(*replies) == list(range(1, 151))
     tower.open()

@@ -2,7 +2,6 @@ import asyncio
 import time
 from functools import partial
 
-from cairn.cluster.ownership.strain import LATE_S
 from cairn.cluster.shard.shard import SLICE_S
 from cairn.runtime import scheduler as pacer
 from cairn.runtime.scheduler import TURN_S
@@ -106,18 +105,3 @@ async def test_a_task_that_works_in_every_pass_gets_no_more_time_than_operations
         replaying = asyncio.create_task(replay())
         assert await local.on_shard(0, work) <= 25
         replaying.cancel()
-
-
-async def test_a_worker_that_is_full_of_operations_counts_as_late(tmp_path):
-    """Its timers are nearly on time, since they run between turns."""
-    delays = []
-
-    def work(shard):
-        while len(delays) < 6:
-            time.sleep(LATE_S)
-            shard.pause()
-
-    async with LocalCluster(tmp_path, shards=1) as local:
-        local.running["w0"].worker._gauge.note_delay = delays.append
-        await local.on_shard(0, work)
-    assert min(delays[1:6]) >= LATE_S

@@ -2,21 +2,25 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
-from cairn.cluster.ownership.directory import WorkerInfo
+from cairn.cluster.ownership.directory import LoadReport, WorkerInfo
 from cairn.cluster.ownership.placement import replan
 
 SHARDS = 48
 
 
-def settle(plan, nodes, draining=()):
+def settle(plan, nodes, draining=(), work=None, paces=None):
     """Replan until nothing changes, with every assigned copy warm by the next step."""
+    work, paces = work or {}, paces or {}
     for _ in range(20):
         workers = {}
         for name, node in nodes.items():
             warm = [index for index, seat in enumerate(plan) if name in (seat.owner, seat.standby)]
-            workers[name] = WorkerInfo(name, node, "", "", "", 0, 1, name in draining, warm, {}, [])
-        following = replan(plan, workers, SHARDS)
+            owned = {index: 0 for index, seat in enumerate(plan) if seat.owner == name}
+            info = WorkerInfo(name, node, "", "", "", 0, 1, name in draining, warm, owned, [])
+            workers[name] = replace(info, load=LoadReport(paces.get(name, 1.0)))
+        following = replan(plan, workers, SHARDS, work)
         for old, new in zip(plan, following, strict=False):
             if old.owner != new.owner and old.owner in nodes:
                 assert new.owner == old.standby
@@ -40,3 +44,57 @@ def test_any_membership_settles_evenly_with_standbys_on_other_nodes(seed):
         assert max(load.values()) - min(load.values()) <= 1
         if len({nodes[name] for name in staying}) > 1:
             assert all(nodes[seat.standby] != nodes[seat.owner] for seat in plan)
+
+
+TWELVE = {f"n{node}": f"n{node}" for node in range(12)}
+
+
+def zipf_work(rng, cores=6.0):
+    work = dict.fromkeys(range(SHARDS), 0.0)
+    for rank in range(1, 9001):
+        work[rng.randrange(SHARDS)] += cores / 9.7 / rank
+    return work
+
+
+def costs(plan, work, paces):
+    found = Counter()
+    for index, seat in enumerate(plan):
+        found[seat.owner] += work[index] * paces[seat.owner]
+    return found
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_load_is_spread_by_speed_before_and_after_five_losses(seed):
+    rng = random.Random(seed)
+    work, paces = zipf_work(rng), {name: rng.uniform(0.7, 1.4) for name in TWELVE}
+    plan = settle([], TWELVE)
+    for names in (list(TWELVE), rng.sample(sorted(TWELVE), 7), list(TWELVE)):
+        plan = settle(plan, {name: name for name in names}, work=work, paces=paces)
+        even = sum(work.values()) / sum(1 / paces[name] for name in names)
+        least = max(even, max(work.values()) * min(paces[name] for name in names))
+        assert max(costs(plan, work, paces).values()) < 1.45 * least
+        assert {seat.owner for seat in plan} == set(names)
+
+
+def test_a_hot_shard_is_left_alone_and_moves_only_to_a_much_faster_machine():
+    work = dict.fromkeys(range(SHARDS), 0.05) | {7: 0.7}
+    even = settle([], TWELVE)
+    plan, home = settle(even, TWELVE, work=work), even[7].owner
+    assert [index for index, seat in enumerate(plan) if seat.owner == home] == [7]
+    assert settle(plan, TWELVE, work=work, paces={home: 1.2})[7].owner == home
+    moved = settle(plan, TWELVE, work=work, paces={home: 2.0})
+    assert moved[7].owner != home
+    assert Counter(seat.owner for seat in moved)[moved[7].owner] == 1
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_noise_in_the_figures_soon_moves_nothing(seed):
+    rng = random.Random(seed)
+    work, plan, moves = zipf_work(rng), settle([], TWELVE), []
+    for _ in range(40):
+        noisy = {index: each * rng.uniform(0.95, 1.05) for index, each in work.items()}
+        paces = {name: rng.uniform(0.97, 1.03) for name in TWELVE}
+        before, plan = plan, settle(plan, TWELVE, work=noisy, paces=paces)
+        moves.append(sum(old.owner != new.owner for old, new in zip(before, plan, strict=True)))
+    assert moves[0] > 0
+    assert sum(moves[20:]) <= 2

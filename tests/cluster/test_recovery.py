@@ -8,7 +8,8 @@ import pytest
 from cairn.cluster.commit import archiver, replica
 from cairn.cluster.commit.replica import Replica
 from cairn.cluster.ownership import directory, heartbeat
-from cairn.cluster.ownership.directory import Seat, Strain, WorkerInfo
+from cairn.cluster.ownership.controller import read_recent
+from cairn.cluster.ownership.directory import LoadReport, Seat, WorkerInfo
 from cairn.cluster.ownership.placement import replan
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engines import open_engine
@@ -98,16 +99,13 @@ async def test_a_restore_that_fails_or_stops_early_goes_on_from_there(archived, 
 
 
 def test_an_orphan_goes_to_no_worker_that_would_only_pass_it_on():
-    def worker(name, serving, quota=None):
-        strain = Strain(quota=quota)
-        return WorkerInfo(name, name, "", "", "", 0, 1, False, [], serving, [], strain=strain)
+    def worker(name, serving, pace_s=1.0):
+        load = LoadReport(pace_s)
+        return WorkerInfo(name, name, "", "", "", 0, 1, False, [], serving, [], load=load)
 
-    workers = {
-        "a": worker("a", {0: 1}),
-        "b": worker("b", {1: 1}),
-        "leader": worker("leader", {}, 0),
-    }
-    plan = replan([Seat("a", "b"), Seat("b", "a"), Seat("x", "y"), Seat("y", "x")], workers, 4)
+    workers = {"a": worker("a", {0: 1}), "b": worker("b", {1: 1}), "slow": worker("slow", {}, 3.0)}
+    seats = [Seat("a", "b"), Seat("b", "a"), Seat("x", "y"), Seat("y", "x")]
+    plan = replan(seats, workers, 4, dict.fromkeys(range(4), 0.1))
     assert sorted(seat.owner for seat in plan) == ["a", "a", "b", "b"]
 
 
@@ -120,7 +118,7 @@ def test_a_shard_moves_once_when_workers_return_one_after_another():
             for name, age in ages.items()
             if age >= 0
         }
-        plan, earlier = replan(plan, workers, 12), plan
+        plan, earlier = replan(plan, workers, 12, {}), plan
         moves.update(index for index in range(12) if plan[index].owner != earlier[index].owner)
     assert set(Counter(seat.owner for seat in plan).values()) == {3}
     assert list(moves.values()) == [1] * 9
@@ -198,6 +196,12 @@ async def test_a_worker_that_returns_takes_no_shard_until_it_has_caught_up(tmp_p
                 await may_read.wait()
             return await read(spans)
 
+        def recent_records_late(caller, number, body):
+            caller.refuse(number, Unavailable("Not yet"))
+
+        local.running["w0"].server.handlers[read_recent.name] = recent_records_late
+        for name in "abcdefghijklmnop":
+            await local.call(ledger.add, name, 1)
         away.link.read, away.link.is_cut = read_records_late, False
         await eventually(lambda: "w1" in local.cluster.view.workers)
         await asyncio.sleep(4 * heartbeat.BEAT_INTERVAL_S)

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -17,10 +16,10 @@ from cairn.cluster.admission_queue import HELD, INGEST, READS, Lobby
 from cairn.cluster.client import Cluster
 from cairn.cluster.commit.committer import Committer, Holding
 from cairn.cluster.commit.proxy import ScribeRoute
-from cairn.cluster.ownership.controller import Keeper
+from cairn.cluster.ownership.controller import Keeper, read_recent
 from cairn.cluster.ownership.directory import WorkerInfo
 from cairn.cluster.ownership.heartbeat import BEAT_INTERVAL_S, Heartbeat
-from cairn.cluster.ownership.strain import Gauge
+from cairn.cluster.ownership.load_report import LoadMeter
 from cairn.cluster.ownership.viewing import Viewpoint, current_view
 from cairn.cluster.relay import Relay
 from cairn.cluster.settings import Seconds, Section, Settings
@@ -31,9 +30,8 @@ from cairn.cluster.shard.timetable import TICK_S, Timetable
 from cairn.cluster.subscriptions.topics import FRONT_LEASE_S, RENEW, grant_lease
 from cairn.net.rpc.connection import Connection, pack
 from cairn.net.rpc.peers import RELAY, Dialer, Server
-from cairn.runtime.clock import elapsed_s
+from cairn.runtime.clock import elapsed_s, monotonic_s, wall_s
 from cairn.runtime.errors import Unavailable
-from cairn.runtime.scheduler import pacer
 from cairn.runtime.tasks import Tasks
 from cairn.storage.engine import Engine
 from cairn.storage.log import Log
@@ -108,8 +106,7 @@ class Worker:
         self._tending: dict[int, asyncio.Task[None]] = {}
         self._tasks = Tasks()
         self._lobbies = {kind: Lobby(kind) for kind in (INGEST, READS)}
-        self._gauge = Gauge()
-        self._tick_due = inf
+        self._meter = LoadMeter()
         self._is_draining = self._is_link_slow = False
         self._silent_until = -inf
 
@@ -121,6 +118,7 @@ class Worker:
         server.handlers[RENEW] = self._on_renew
         server.handlers[RELAY] = Relay(self.cluster, self._tasks).handle
         server.provide(self._viewpoint, current_view)
+        server.provide(self.keepers, read_recent)
         self._tasks.repeat(self._committer.run, 0)
         self._tasks.repeat(self._beat_in_step, TIMER_SLACK_S)
         self._tasks.repeat(self._tick, TICK_S)
@@ -179,15 +177,12 @@ class Worker:
         )
 
     async def _tick(self) -> None:
-        now = time.monotonic()
-        due = min(now, self._tick_due)
-        for keeper in self.keepers:
-            if keeper.holding is not None:
-                keeper.holding.shard.local(Timetable).tick(now)
-        ticked = time.monotonic()
-        await pacer(asyncio.get_running_loop()).wait_a_turn()
-        self._gauge.note_delay(now - due + time.monotonic() - ticked)
-        self._tick_due = time.monotonic() + TICK_S
+        now = monotonic_s()
+        for holding in self._holdings():
+            holding.shard.local(Timetable).tick(now)
+
+    def _holdings(self) -> list[Holding]:
+        return [keeper.holding for keeper in self.keepers if keeper.holding]
 
     def _close_shards(self) -> None:
         for keeper in self.keepers:
@@ -206,7 +201,7 @@ class Worker:
         """Workers whose clocks agree beat together, and so share their calls to the log."""
         with suppress(Unavailable):
             await self.beat()
-        await asyncio.sleep(BEAT_INTERVAL_S - time.time() % BEAT_INTERVAL_S)
+        await asyncio.sleep(BEAT_INTERVAL_S - wall_s() % BEAT_INTERVAL_S)
 
     async def _beat(self) -> None:
         if elapsed_s() > self._heartbeat.lease_end + CUT_OFF_S:
@@ -218,15 +213,14 @@ class Worker:
         for callback in self.on_view:
             callback()
         self._scribe.follow(view)
-        self._gauge.review(view, self.identity.name)
-        self._committer.worker_count = len(view.workers)
+        if len(view.workers) > 1:
+            self._meter.review([each.shard for each in self._holdings()], self._heartbeat.work)
         for keeper in self.keepers:
             running = self._tending.get(keeper.index)
             if keeper.has_work() and (running is None or running.done()):
                 self._tending[keeper.index] = self._tasks.spawn(keeper.tend())
 
     def _describe(self, incarnation: str, beat: int) -> WorkerInfo:
-        held = sorted(filter(None, (keeper.holding for keeper in self.keepers)), key=_busy_share)
         return WorkerInfo(
             name=self.identity.name,
             node=self.identity.node,
@@ -237,10 +231,10 @@ class Worker:
             timeout_s=float(self.settings.of(FailoverSettings).timeout),
             is_draining=self._is_draining or self._is_link_slow,
             warm=[keeper.index for keeper in self.keepers if keeper.is_warm],
-            serving={holding.shard.index: holding.sequence for holding in held},
+            serving={holding.shard.index: holding.sequence for holding in self._holdings()},
             fronts=self._viewpoint.recent_fronts(),
             is_beside_leader=self.log.is_led_here(),
-            strain=self._gauge.strain,
+            load=self._meter.report,
         )
 
     def _on_renew(self, front: Connection, number: int, body: Raw) -> None:
@@ -283,7 +277,3 @@ class Worker:
                 caller.refuse(number, error)
 
         shard.start(Call(work, done, caller))
-
-
-def _busy_share(holding: Holding) -> float:
-    return holding.shard.busy_s / (time.monotonic() - holding.opened_at + 1)

@@ -1,54 +1,68 @@
-"""When the messages that are in no hurry leave a process.
+"""When a batch leaves: at once while there is CPU to spare, and later as the load rises.
 
-A frame costs a packet, and a wake-up at both ends, whatever it carries. Connections grow with the
-square of the cluster, so on a large one nearly every message would travel alone. A process that is
-busy with many peers therefore sends to all of them on a beat. The beat follows the wall clock, so
-that their frames also arrive together. Only the saving depends on clocks agreeing.
+A frame or a commit costs much the same whatever it carries, in packets and wake-ups at both ends.
 """
 
 import asyncio
-import time
 from collections.abc import Callable
+from math import floor, log2
 from weakref import WeakKeyDictionary
 
-GATHER_S = 0.05
-"""The least time between such frames on a connection, in a process that is not busy."""
-BEAT_S = 0.2
-BUSY_PEERS, BUSY_MESSAGES = 8, 100
-"""In a second."""
+from cairn.runtime.clock import wall_s
+from cairn.runtime.load import load
+
+LONGEST_BEAT_S = 0.2
+SHORTEST_BEAT_S = LONGEST_BEAT_S / 16
+LONGEST_ROUND_S = 0.03
+"""A slower answer than this is a fault elsewhere, and no reason to hold work here."""
+ROUNDS_REMEMBERED = 8
 
 Flush = Callable[[], None]
 
 
 class Gatherer:
+    """For messages that no client is waiting for. They leave for all peers together, on a beat.
+
+    Beats are halvings of the longest and follow the wall clock, so that frames from different
+    processes also arrive together. Only the saving depends on clocks agreeing.
+    """
+
     def __init__(self) -> None:
-        self.messages = 0
-        self._peers: set[Flush] = set()
-        self._counting_until = 0.0
-        self._is_busy = False
         self._due: list[Flush] = []
 
-    def schedule(self, flush: Flush, flushed_at: float) -> None:
-        """Call `flush` once, when its connection's next frame is due."""
-        now, loop = time.monotonic(), asyncio.get_running_loop()
-        if now > self._counting_until:
-            is_recent = now < self._counting_until + 1
-            is_much = len(self._peers) >= BUSY_PEERS and self.messages >= BUSY_MESSAGES
-            self._is_busy = is_recent and is_much
-            self._counting_until, self.messages = now + 1, 0
-            self._peers.clear()
-        self._peers.add(flush)
-        if not self._is_busy:
-            loop.call_later(flushed_at + GATHER_S - now, flush)
-            return
+    def schedule(self, flush: Flush) -> None:
+        """Call `flush` once, at the next beat."""
         if not self._due:
-            loop.call_later(BEAT_S - time.time() % BEAT_S, self._beat)
+            loop, hold_s = asyncio.get_running_loop(), load.hold_s(LONGEST_BEAT_S)
+            if hold_s < SHORTEST_BEAT_S:
+                loop.call_soon(self._beat)
+            else:
+                beat_s = SHORTEST_BEAT_S * 2 ** floor(log2(hold_s / SHORTEST_BEAT_S))
+                loop.call_later(beat_s - wall_s() % beat_s, self._beat)
         self._due.append(flush)
 
     def _beat(self) -> None:
         due, self._due = self._due, []
         for flush in due:
             flush()
+
+
+class Cadence:
+    """For rounds that callers wait for, such as commits. Holds are in proportion to a round's time.
+
+    With CPU to spare two rounds overlap, so that work waits a quarter of a round for the next. A
+    busy process sends one at a time, and so spends half as much on them.
+    """
+
+    def __init__(self) -> None:
+        self._round_s = 0.0
+
+    def note_round(self, took_s: float) -> None:
+        self._round_s += (min(took_s, LONGEST_ROUND_S) - self._round_s) / ROUNDS_REMEMBERED
+
+    def spacing_s(self, is_overlapping: bool) -> float:
+        """The least time between the starts of two rounds."""
+        return max(load.hold_s(self._round_s), self._round_s / 2 if is_overlapping else 0.0)
 
 
 _gatherers: WeakKeyDictionary[asyncio.AbstractEventLoop, Gatherer] = WeakKeyDictionary()

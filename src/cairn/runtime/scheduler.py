@@ -42,12 +42,6 @@ class Pacer:
         self._waiting[run_queued] = None
         self.has_time()
 
-    async def wait_a_turn(self) -> None:
-        """As long as a new operation would take to start and end. Timers see less of a backlog."""
-        ended = asyncio.Event()
-        self.join(ended.set)
-        await ended.wait()
-
     def _end_turn(self, ends_at: float) -> None:
         now = time.monotonic()
         self._next_turn(FREE_PASSES if now >= ends_at else 0, now + FREE_S)

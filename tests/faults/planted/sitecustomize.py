@@ -23,7 +23,7 @@ def reply_before_commit():
 
     worker.Worker.wants_commit = reply_at_once
     # So that a kill is sure to fall before some commit.
-    committer.Committer._spacing_s = lambda self, landed: 0.3
+    committer.Cadence.spacing_s = lambda self, is_overlapping: 0.3
 
 
 def late_news():

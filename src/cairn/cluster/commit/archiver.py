@@ -92,17 +92,13 @@ class Archiver:
             self._segment_due = time.monotonic() + SEGMENT_MAX_AGE_S
 
     async def _trim(self, through: int) -> None:
-        index, first = self._shard.index, self.manifest.trimmed + 1
+        first = self.manifest.trimmed + 1
         records: list[bytes] = []
         size = 0
         while size < 2 * MAX_SEGMENT_BYTES and (left := through - first + 1 - len(records)):
-            after = first + len(records) - 1
-            span = directory.records_after(index, after, min(left, RECORDS_PER_READ))
-            (rows,) = await self._log.read([span])
-            if not rows or directory.sequence_of(rows[0][0]) != after + 1:
-                raise Unavailable("A newer owner has trimmed the log")
-            records += [record for _, record in rows]
-            size += sum(len(record) for _, record in rows)
+            more = await self._read(first + len(records) - 1, left)
+            records += more
+            size += sum(map(len, more))
         last = first + len(records) - 1
         with self._staged() as names:
             segments = []
@@ -115,6 +111,16 @@ class Archiver:
                 segments = [s for s in self.manifest.segments + segments if s.last > covered]
                 await self._publish(replace(self.manifest, segments=segments, trimmed=last))
         self._holding.logged_bytes = max(0, self._holding.logged_bytes - size)
+        self._holding.recent.forget(last)
+
+    async def _read(self, after: int, most: int) -> list[bytes]:
+        if records := self._holding.recent.after(after, most):
+            return records
+        span = directory.records_after(self._shard.index, after, min(most, RECORDS_PER_READ))
+        (rows,) = await self._log.read([span])
+        if not rows or directory.sequence_of(rows[0][0]) != after + 1:
+            raise Unavailable("A newer owner has trimmed the log")
+        return [record for _, record in rows]
 
     async def _snapshot_if_due(self) -> None:
         await self._delete_condemned()

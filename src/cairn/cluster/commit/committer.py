@@ -1,36 +1,32 @@
 """Commits what all of a worker's shards have written, in one log transaction for each round.
 
-As a rule a round starts when the last has landed. A pressing caller does not wait for that. A batch
-may then be sent before the one that it was built on has landed, but it is guarded by the head that
-this one writes. So the log takes a shard's batches in order or not at all, and rounds are settled
-here in the order in which they started.
+Rounds overlap, as `Cadence` allows. A batch may then be sent before the one that it was built on
+has landed, but it is guarded by the head that this one writes. So the log takes a shard's batches
+in order or not at all, and rounds are settled here in the order in which they started.
 """
 
 import asyncio
-import time
 from collections import deque
 from dataclasses import dataclass, field
 from math import inf
 
 from cairn.cluster.commit.proxy import ScribeRoute
+from cairn.cluster.commit.recent import RecentRecords
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import Replica, extend_digest
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Head
 from cairn.cluster.shard.shard import Batch, Shard
+from cairn.runtime.batcher import Cadence
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 from cairn.storage.log import Change, Log, read_keys
-from cairn.storage.logs.grouping import SPACING_S as GROUP_SPACING_S
 
 FULL_ROUND_BYTES = 512 << 10
 """Small, as etcd keeps its last 5,000 transactions in memory. One more batch of any size fits."""
-BUSY_CALLERS = 5
-"""With this many callers in and behind a round, rounds are spaced as widely as they get."""
-LEAST_SPACING_S = 0.001
-BUSY_SPACING_S, BUSY_SPACING_PER_WORKER_S = 0.006, 0.001
-MAX_SPACING_S, MAX_SPACING_WITHOUT_SCRIBE_S = 0.02, 0.04
-MAX_ROUNDS_IN_FLIGHT = 3
+TIMER_GRAIN_S = 0.001
+MAX_ROUNDS_IN_FLIGHT = 2
 LINGER_S = 0.04
 """How long the writes of unfinished operations wait for a round that some reply needs."""
 
@@ -46,8 +42,11 @@ class Holding:
     sequence: int
     logged_bytes: int = 0
     """Written to the log since the archiver last emptied it."""
-    opened_at: float = field(default_factory=time.monotonic)
     in_flight: deque["_Attempt"] = field(default_factory=deque)
+    recent: RecentRecords = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.recent = RecentRecords(self.sequence)
 
 
 @dataclass(slots=True, eq=False)
@@ -77,14 +76,13 @@ class _Attempt:
 
 class Committer:
     def __init__(self, log: Log, scribe: ScribeRoute) -> None:
-        self.worker_count = 1
         self._log = log
         self._scribe = scribe
         self._waiting: dict[int, Holding] = {}
         self._wake = asyncio.Event()
-        self._last_start = self._next_round = 0.0
+        self._cadence = Cadence()
+        self._last_start = 0.0
         self._wanted_at = inf
-        self._is_pressed = False
         self._is_retrying = False
         """Whatever was sent behind such a round would be refused, and have to retry in turn."""
         self._rounds: list[asyncio.Task[None]] = []
@@ -93,13 +91,10 @@ class Committer:
     def add(self, holding: Holding) -> None:
         shard = holding.shard
         self._waiting[shard.index] = holding
-        if shard.batch.is_pressing and not self._is_pressed:
-            self._is_pressed = True
-            self._wake.set()
         if self._wanted_at:
             is_needed = shard.batch.replies or shard.store.pending_bytes > FULL_ROUND_BYTES
             if is_needed or self._wanted_at == inf:
-                self._wanted_at = 0.0 if is_needed else time.monotonic() + LINGER_S
+                self._wanted_at = 0.0 if is_needed else monotonic_s() + LINGER_S
                 self._wake.set()
 
     async def run(self) -> None:
@@ -107,14 +102,14 @@ class Committer:
         try:
             while True:
                 self._wake.clear()
-                early_s = self._next_start() - time.monotonic()
+                early_s = self._next_start() - monotonic_s()
                 if early_s <= 0:
                     self._start_round()
                     await asyncio.sleep(0)
                 elif early_s == inf:
                     await self._wake.wait()
                 else:
-                    timer = loop.call_later(max(early_s, LEAST_SPACING_S), self._wake.set)
+                    timer = loop.call_later(max(early_s, TIMER_GRAIN_S), self._wake.set)
                     await self._wake.wait()
                     timer.cancel()
         except asyncio.CancelledError:
@@ -122,14 +117,12 @@ class Committer:
             raise
 
     def _next_start(self) -> float:
-        """The scribe takes one batch of a shard for each group, so a second may as well grow."""
-        if self._is_pressed and not self._is_retrying and len(self._rounds) < MAX_ROUNDS_IN_FLIGHT:
-            is_queueing = self._rounds and self._scribe.is_open
-            return self._last_start + GROUP_SPACING_S if is_queueing else 0.0
-        return inf if self._rounds else max(self._wanted_at, self._next_round)
+        if self._is_retrying or len(self._rounds) >= MAX_ROUNDS_IN_FLIGHT:
+            return inf
+        return max(self._wanted_at, self._last_start + self._cadence.spacing_s(bool(self._rounds)))
 
     def _start_round(self) -> None:
-        started = time.monotonic()
+        started = monotonic_s()
         if attempts := self._gather():
             self._last_start = started
             self._rounds.append(self._tasks.spawn(self._run_round(attempts, started)))
@@ -137,31 +130,17 @@ class Committer:
     async def _run_round(self, attempts: list[_Attempt], started: float) -> None:
         try:
             await self._commit(attempts)
-            self._next_round = started + self._spacing_s([each.batch for each in attempts])
+            self._cadence.note_round(monotonic_s() - started)
         finally:
             self._rounds = [each for each in self._rounds if each is not asyncio.current_task()]
             self._is_retrying &= bool(self._rounds)
             self._wake.set()
 
-    def _spacing_s(self, landed: list[Batch]) -> float:
-        """A round costs much the same whatever it holds, here and in the log.
-
-        So rounds are spaced out while several callers share them. A lone caller would gain
-        nothing by that, and neither would rounds that are large already.
-        """
-        waiting = [holding.shard.batch for holding in self._waiting.values()]
-        callers = sum(len(batch.replies) for batch in landed + waiting)
-        if callers < 2 or sum(batch.size for batch in landed) > FULL_ROUND_BYTES:
-            return LEAST_SPACING_S
-        most_s = MAX_SPACING_S if self._scribe.is_open else MAX_SPACING_WITHOUT_SCRIBE_S
-        busy_s = min(BUSY_SPACING_S + BUSY_SPACING_PER_WORKER_S * self.worker_count, most_s)
-        return busy_s * min((callers - 1) / (BUSY_CALLERS - 1), 1)
-
     def _gather(self) -> list[_Attempt]:
         attempts: list[_Attempt] = []
         size = 0
         waiting, self._waiting = self._waiting, {}
-        self._wanted_at, self._is_pressed = inf, False
+        self._wanted_at = inf
         for index, holding in waiting.items():
             shard = holding.shard
             if not shard.is_open:
@@ -266,6 +245,7 @@ def _land(holding: Holding, batch: Batch, attempt: _Attempt | None) -> None:
                 raise RuntimeError("A record landed out of turn")
             holding.head, holding.sequence = attempt.head, attempt.sequence
             holding.logged_bytes += len(attempt.record)
+            holding.recent.add(attempt.record)
             holding.replica.apply(holding.sequence, attempt.digest, batch.writes)
         shard.committed(batch)
     except Exception as error:

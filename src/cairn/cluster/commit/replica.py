@@ -91,6 +91,12 @@ class Replica:
         async with self._catching_up:
             await self._catch_up(through)
 
+    async def take_records(self, after: int, records: list[bytes]) -> None:
+        """Apply committed records that came by another way than the log."""
+        async with self._catching_up:
+            if self.sequence is not None and self.sequence >= after:
+                await self._replay(after + 1, records, after + len(records))
+
     async def _catch_up(self, through: int) -> None:
         while self.sequence is None or self.sequence < through:
             # Large records on a slow link may not arrive in time, so a failure asks for fewer.

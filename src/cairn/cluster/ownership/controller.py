@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-import time
+from contextlib import suppress
 from functools import partial
 from math import inf
 
@@ -20,6 +20,9 @@ from cairn.cluster.shard.overlay import Overlay
 from cairn.cluster.shard.shard import Host, Shard
 from cairn.cluster.shard.timetable import Timetable
 from cairn.cluster.subscriptions.topics import Audience
+from cairn.net.rpc.peers import remote
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Engine
 from cairn.storage.log import Change, Log, read_keys, single
 
@@ -28,7 +31,7 @@ logger = logging.getLogger(__name__)
 SPARE_COPY_S = 10.0
 """An unassigned copy is kept this long, as a restarted worker often gets its shards back."""
 STANDBY_REST_S = 0.7
-"""Between a standby's reads, each of which every member of the log pays for."""
+"""Between a standby's reads, and the longest that it waits for the owner to answer one."""
 WARM_LAG_S = 2.0
 """A standby that has been trying to catch up for longer is not given a shard that has an owner."""
 SLOW_OPENING_S = 1.0
@@ -58,13 +61,13 @@ class Keeper:
         self._claim: Tenure | None = None
         """Our entry in the log, which outlasts the open shard until it is released."""
         self._dismissal: asyncio.Future[list[None]] | None = None
-        self._needed_at = time.monotonic()
+        self._needed_at = monotonic_s()
         self._behind_since = -inf
         """Infinite while the copy is as new as the last look at the log."""
 
     @property
     def is_warm(self) -> bool:
-        return time.monotonic() < self._behind_since + WARM_LAG_S
+        return monotonic_s() < self._behind_since + WARM_LAG_S
 
     def note_absence(self) -> None:
         """The worker was out of the cluster, which went on without it."""
@@ -81,7 +84,7 @@ class Keeper:
         if self._claim is not None:
             return True
         if seat.owner == self._name:
-            self._needed_at = time.monotonic()
+            self._needed_at = monotonic_s()
             return False
         if seat.standby == self._name:
             return self._lags(seat) if self.is_warm else not self._must_wait_to_copy(seat)
@@ -99,14 +102,14 @@ class Keeper:
             await self._follow()
             return
         self._behind_since = -inf
-        if time.monotonic() > self._needed_at + SPARE_COPY_S:
+        if monotonic_s() > self._needed_at + SPARE_COPY_S:
             self.replica.erase()
 
     def close(self) -> None:
         """Stop serving at once. Whatever was not committed is dropped."""
         if self.holding is not None:
             shard, self.holding, self.archiver = self.holding.shard, None, None
-            self._needed_at = time.monotonic()
+            self._needed_at = monotonic_s()
             shard.close()
             # Now, so that the word travels ahead of any lease that this worker grants later.
             self._dismissal = shard.local(Audience).dismiss()
@@ -130,12 +133,30 @@ class Keeper:
         return is_failing_over and not self._cluster.view.is_served()
 
     async def _follow(self) -> None:
-        self._behind_since = min(self._behind_since, time.monotonic())
-        await self.replica.catch_up()
-        self._behind_since, self._needed_at = inf, time.monotonic()
+        self._behind_since = min(self._behind_since, monotonic_s())
+        if not await self._follow_owner():
+            await self.replica.catch_up()
+        self._behind_since, self._needed_at = inf, monotonic_s()
+
+    async def _follow_owner(self) -> bool:
+        """Whether the owner gave all that it had committed at its last heartbeat."""
+        owner = self._cluster.view.workers.get(self._seat().owner)
+        if owner is None or (goal := owner.serving.get(self.index)) is None:
+            return False
+        address = self._cluster.address_of(owner.name)
+        with suppress(Unavailable, TimeoutError):
+            while (after := self.replica.sequence) is not None and after < goal:
+                async with asyncio.timeout(STANDBY_REST_S):
+                    records = await self._cluster.dialer.call(
+                        address, read_recent, self.index, after
+                    )
+                if not records:
+                    break
+                await self.replica.take_records(after, records)
+        return self.replica.sequence is not None and self.replica.sequence >= goal
 
     def _lags(self, seat: Seat) -> bool:
-        if not seat.is_moving and time.monotonic() < self._needed_at + STANDBY_REST_S:
+        if not seat.is_moving and monotonic_s() < self._needed_at + STANDBY_REST_S:
             return False
         if self._cluster.view.seal is not None:
             return True
@@ -152,7 +173,7 @@ class Keeper:
             self._claim = None
 
     async def _take(self) -> None:
-        began, was_warm = time.monotonic(), self.is_warm
+        began, was_warm = monotonic_s(), self.is_warm
         if not was_warm:
             await self.replica.catch_up()
         while self._should_serve() and self._heartbeat.is_member:
@@ -160,7 +181,7 @@ class Keeper:
                 await self._open(claim)
                 break
             await asyncio.sleep(directory.RETRY_S)
-        if self.holding and (took_s := time.monotonic() - began) > SLOW_OPENING_S:
+        if self.holding and (took_s := monotonic_s() - began) > SLOW_OPENING_S:
             source = "a warm copy" if was_warm else "the vault"
             logger.info("Shard %d took %.1f s to open from %s", self.index, took_s, source)
 
@@ -205,3 +226,9 @@ class Keeper:
         for job in JOBS:
             is_wanted = timetable.has_new_writes() if job.follows_writes else None
             timetable.add(partial(shard.run, partial(job.step, shard)), job.interval_s, is_wanted)
+
+
+@remote
+async def read_recent(keepers: list[Keeper], index: int, after: int) -> list[bytes] | None:
+    holding = keepers[index].holding
+    return holding.recent.after(after) if holding else None

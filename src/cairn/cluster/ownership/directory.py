@@ -40,15 +40,11 @@ class Pressure(enum.IntEnum):
     NO_WRITES = 2
 
 
-class Strain(msgspec.Struct, array_like=True, frozen=True):
-    """How a worker has coped in the last seconds."""
-
-    late_s: float = 0.0
-    """The usual delay of its event loop."""
+class LoadReport(msgspec.Struct, array_like=True, frozen=True):
     pace_s: float = 0.0
-    """The CPU time that a fixed sum takes on its machine."""
-    quota: int | None = None
-    """The most shards that it should own, if that is below an equal share."""
+    """The time that a fixed sum takes on the worker's machine. Zero until it is known."""
+    work: dict[int, float] = {}
+    """By shard. Multiplied by a machine's pace, it is the share of a core needed there."""
 
 
 class WorkerInfo(msgspec.Struct, frozen=True):
@@ -68,12 +64,12 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     warm: list[int]
     """Shards of which it has a copy that is nearly up to date."""
     serving: dict[int, int]
-    """The shards that it owns, the least busy first, and the last record of each."""
+    """The shards that it owns, and the last record of each."""
     fronts: list[str]
     """Front workers that have been in touch with it lately."""
     is_beside_leader: bool = False
     """The log's leader is on its node."""
-    strain: Strain = Strain()
+    load: LoadReport = msgspec.field(default_factory=LoadReport)
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):

@@ -27,8 +27,9 @@ BEAT_INTERVAL_S = 0.3
 LEASE_SHARE = 0.9
 BLIND_S = 1.0
 """After a gap this long in our own view, others' silence may be the log's fault and not theirs."""
-AFTERMATH_S = 10.0
+AFTERMATH_S = 5.0
 """For this long after a worker has gone, its heirs have a backlog, and other work gives way."""
+BALANCE_INTERVAL_S = 3.0
 
 
 class Heartbeat:
@@ -54,6 +55,9 @@ class Heartbeat:
         self._last_look = 0.0
         self._lost_at = -math.inf
         self._settled_inputs: object = None
+        self._balance_due = 0.0
+        self.work: dict[int, float] = {}
+        """The last figure that any owner reported for each shard. It outlives that owner."""
 
     def guard(self) -> tuple[bytes, bytes]:
         """Holds for as long as this incarnation is a member."""
@@ -128,15 +132,17 @@ class Heartbeat:
             del view.workers[name]
 
     async def _replan(self, view: View, stored_plan: bytes | None) -> View:
-        wishes = [
-            (w.name, w.is_draining, w.warm, w.strain.quota, seniority(w))
-            for w in view.workers.values()
-        ]
-        may_balance = not self.has_lately_lost_workers()
+        for worker in view.workers.values():
+            self.work |= {i: work for i, work in worker.load.work.items() if i in worker.serving}
+        wishes = [(w.name, w.is_draining, w.warm, seniority(w)) for w in view.workers.values()]
+        # One worker balances, as each has slightly different figures.
+        staying = [name for name, worker in view.workers.items() if not worker.is_draining]
+        may_balance = min(staying, default="") == self._name and not self.has_lately_lost_workers()
         inputs = (stored_plan, wishes, may_balance)
-        if inputs == self._settled_inputs:
+        if inputs == self._settled_inputs and not (may_balance and elapsed_s() > self._balance_due):
             return view
-        plan = replan(view.plan, view.workers, self._shard_count, may_balance)
+        self._balance_due = elapsed_s() + BALANCE_INTERVAL_S
+        plan = replan(view.plan, view.workers, self._shard_count, self.work, may_balance)
         if plan == view.plan:
             self._settled_inputs = inputs
             return view

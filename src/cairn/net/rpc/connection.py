@@ -2,14 +2,13 @@
 
 A frame is a version byte, a 4-byte length and a MessagePack list of messages. Everything sent in
 one turn of the event loop shares a frame, and messages arrive in the order they were sent.
-Notices and unhurried calls wait for company: see `gathering`. Such a call has a negative number,
-which lets its reply wait too.
+Under load, notices and unhurried calls are batched: see `batcher`. Such a call has a negative
+number, which lets its reply wait too.
 """
 
 import asyncio
 import logging
 import struct
-import time
 from collections.abc import Callable, Mapping
 from typing import Any, cast
 
@@ -72,7 +71,6 @@ class Connection(asyncio.Protocol):
         self._unsent: list[tuple[int, int, str, Raw]] = []
         self._unsent_bytes = 0
         self._is_hurrying = self._is_gathering = False
-        self._flushed_at = 0.0
         self._gatherer = gatherer(self._loop)
         self._calls: dict[int, tuple[asyncio.Future[Raw], float]] = {}
         """Each with its deadline, on the scale of `_watched_s`."""
@@ -209,10 +207,9 @@ class Connection(asyncio.Protocol):
 
     def _send(self, kind: int, number: int, name: str, body: Raw, can_wait: bool = False) -> None:
         if can_wait:
-            self._gatherer.messages += 1
             if not (self._is_gathering or self._is_hurrying):
                 self._is_gathering = True
-                self._gatherer.schedule(self._end_gathering, self._flushed_at)
+                self._gatherer.schedule(self._end_gathering)
         elif not self._is_hurrying:
             self._is_hurrying = True
             self._loop.call_soon(self._flush)
@@ -229,7 +226,7 @@ class Connection(asyncio.Protocol):
         self._is_hurrying = False
         messages, self._unsent, self._unsent_bytes = self._unsent, [], 0
         if messages:
-            frame, self._flushed_at = _encode(messages), time.monotonic()
+            frame = _encode(messages)
             self._write(_HEADER.pack(WIRE_VERSION, len(frame)) + frame)
 
     def _write(self, data: bytes) -> None:

@@ -66,6 +66,9 @@ class Control:
     async def promote(self, member_id: int) -> None:
         await _call(self._cluster.MemberPromote, rpc.MemberPromoteRequest(ID=member_id))
 
+    async def hand_over(self, member_id: int) -> None:
+        await _call(self._maintenance.MoveLeader, rpc.MoveLeaderRequest(targetID=member_id))
+
     async def compact(self, revision: int) -> None:
         await _call(self._keys.Compact, rpc.CompactionRequest(revision=revision))
 

@@ -19,6 +19,7 @@ from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd import standing as calls
 from cairn.node.etcd.control import Control
+from cairn.node.etcd.leading import LOOK_INTERVAL_S
 from cairn.node.etcd.process import EtcdProcess
 from cairn.node.etcd.recovery import Found, Plan, Reseed, Testimony, Wait, decide, excuse
 from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each
@@ -80,6 +81,7 @@ class Member:
         self._tasks.repeat(self._live_once, RETRY_S)
         self._tasks.repeat(self._keep_small, UPKEEP_INTERVAL_S)
         self._tasks.repeat(self._warden.tend, UPKEEP_INTERVAL_S)
+        self._tasks.repeat(self._warden.hand_over_if_slow, LOOK_INTERVAL_S)
         self._tasks.repeat(self._yield_lead_if_slow, ROUND_S)
 
     async def stop(self, *, is_gentle: bool) -> None:

@@ -9,8 +9,9 @@ from typing import Any
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
-from cairn.cluster.ownership.directory import decode
+from cairn.cluster.ownership.directory import VIEW_SPAN, decode, parse_view
 from cairn.node.etcd.control import Control, has_alarm
+from cairn.node.etcd.leading import LOOKS_TO_HAND_OVER, better_leader
 from cairn.node.etcd.seats import (
     Add,
     Seat,
@@ -42,6 +43,7 @@ class Warden:
         self._reserved_until = 0.0
         self._compacted = 0
         self._compact_at = 0.0
+        self._slow_looks = 0
         self._first_allowance = allowances(access.charter).log
         """Writers hold back by the allowance that they started with, even if the budget rises."""
 
@@ -82,6 +84,22 @@ class Warden:
                 await self._take(step)
             elif has_alarm(status, "CORRUPT"):
                 await self._end_reseeding(roster, seats)
+
+    async def hand_over_if_slow(self) -> None:
+        heir = None
+        if self._access.log.is_led_here():
+            (rows,) = await self._access.log.read([VIEW_SPAN])
+            heir = better_leader(parse_view(rows), self._access.node)
+        self._slow_looks = self._slow_looks + 1 if heir else 0
+        if heir and self._slow_looks >= LOOKS_TO_HAND_OVER:
+            self._slow_looks = 0
+            async with self._lock:
+                roster, seats = await self._take_stock()
+                node = roster.find(heir)
+                for seat in seats:
+                    if node and seat.address == node.log_peer_address and not seat.is_learner:
+                        logger.info("Handing the log's lead to %s, whose machine is faster", heir)
+                        await self._control.hand_over(seat.member_id)
 
     async def _take_stock(self) -> tuple[Roster, list[Seat]]:
         """The read comes first, as it brings this member's list of seats up to date."""

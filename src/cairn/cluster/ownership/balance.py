@@ -1,0 +1,107 @@
+"""Evening out the workers' expected use of their cores, with few moves. Pure.
+
+The busiest worker limits the cluster, so each step lowers the higher of two workers' costs. A shard
+that is heavier than an equal share thus ends up alone, and then goes to a faster machine if there
+is a much faster one. A step must gain more than the measurements' noise, so that moves settle.
+"""
+
+from collections.abc import Iterator, Mapping
+from statistics import median
+
+from cairn.cluster.ownership.directory import WorkerInfo
+
+LEAST_CORES = 0.01
+"""What any shard counts for, so that an idle cluster has equal numbers of them."""
+NOISE = 0.15
+"""Of a worker's measured cost."""
+LEAST_GAIN_TO_REHOUSE = 0.22
+"""More than for other moves, as the busiest room pauses and loses its caches."""
+LEADER_HANDICAP = 1.5
+"""Every commit waits for the machine of the log's leader, so its cores count as slower."""
+
+_GRAIN = LEAST_CORES / 2
+
+Move = tuple[int, str]
+
+
+class Layout:
+    """Who is to hold each shard, and what that costs each worker, in cores."""
+
+    def __init__(self, workers: Mapping[str, WorkerInfo], work: Mapping[int, float]) -> None:
+        usual_s = median([each.load.pace_s for each in workers.values() if each.load.pace_s] or [0])
+        self._workers = workers
+        self._work = work
+        self._pace_s = {
+            name: (each.load.pace_s or usual_s) * (LEADER_HANDICAP if each.is_beside_leader else 1)
+            for name, each in workers.items()
+        }
+        self.held: dict[str, list[int]] = {name: [] for name in workers}
+
+    def cost_of(self, index: int, name: str) -> float:
+        return max(LEAST_CORES, self._work.get(index, 0.0) * self._pace_s[name])
+
+    def cost(self, name: str) -> float:
+        return sum(self.cost_of(index, name) for index in self.held[name])
+
+    def best_place(self, index: int) -> str:
+        """Among equals, one with a warm copy."""
+        return min(self.held, key=lambda name: self._rank(index, name, self.cost(name)))
+
+    def rebalance(self) -> Iterator[Move]:
+        """Make the moves that are worth their pauses, and yield each."""
+        while len(self.held) > 1 and (moves := self._next_step()):
+            for index, name in moves:
+                next(held for held in self.held.values() if index in held).remove(index)
+                self.held[name].append(index)
+                yield index, name
+
+    def _next_step(self) -> list[Move]:
+        costs = {name: self.cost(name) for name in self.held}
+        for name in sorted(costs, key=costs.__getitem__, reverse=True):
+            measured = costs[name] - LEAST_CORES * len(self.held[name])
+            bar = costs[name] - max(NOISE * measured, _GRAIN)
+            if moves := self._shed(name, costs, bar):
+                return moves
+            if costs[name] == max(costs.values()) and (moves := self._rehouse(name, costs, bar)):
+                return moves
+        return []
+
+    def _shed(self, source: str, costs: dict[str, float], bar: float) -> list[Move]:
+        """Give away the shards that others can hold better, if that gets the cost under the bar."""
+        moves, costs, left = [], dict(costs), costs[source]
+        del costs[source]
+        for index in sorted(self.held[source], key=lambda index: self._reluctance(index, source)):
+            name = self._cheapest(index, costs)
+            if (cost := costs[name] + self.cost_of(index, name)) < min(bar, left - _GRAIN):
+                moves.append((index, name))
+                costs[name], left = cost, left - self.cost_of(index, source)
+        return moves if left < bar else []
+
+    def _rehouse(self, source: str, costs: dict[str, float], bar: float) -> list[Move]:
+        """Clear the fastest worker for this one's heaviest shard."""
+        if not self.held[source]:
+            return []
+        heaviest = max(self.held[source], key=lambda index: self.cost_of(index, source))
+        fastest = min(self.held, key=self._pace_s.__getitem__)
+        if fastest == source:
+            return []
+        moves = [(heaviest, fastest)]
+        after = costs | {source: costs[source] - self.cost_of(heaviest, source)}
+        del after[fastest]
+        for index in sorted(self.held[fastest], key=lambda i: -self.cost_of(i, fastest)):
+            name = self._cheapest(index, after)
+            after[name] += self.cost_of(index, name)
+            moves.append((index, name))
+        changed = {source, *(name for _, name in moves[1:])}
+        worst = max(self.cost_of(heaviest, fastest), *(after[name] for name in changed))
+        return moves if worst < min(bar, (1 - LEAST_GAIN_TO_REHOUSE) * costs[source]) else []
+
+    def _cheapest(self, index: int, costs: Mapping[str, float]) -> str:
+        return min(costs, key=lambda name: self._rank(index, name, costs[name]))
+
+    def _rank(self, index: int, name: str, cost: float) -> tuple[float, bool]:
+        return round(cost + self.cost_of(index, name), 3), index not in self._workers[name].warm
+
+    def _reluctance(self, index: int, name: str) -> tuple[float, bool]:
+        """Among equals, first one that has yet to arrive."""
+        return self.cost_of(index, name), index in self._workers[name].serving
