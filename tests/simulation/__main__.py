@@ -1,0 +1,36 @@
+"""`PYTHONHASHSEED=0 python -m tests.simulation SEED [MUTATION]` replays one trial exactly."""
+
+import asyncio
+import json
+import os
+import sys
+
+from tests.simulation import world
+
+
+def main(seed, mutation=None):
+    world.begin(int(seed))
+    # Only now, as these keep the clocks that they find.
+    from cairn.cluster.ownership import load_report
+    from cairn.cluster.sealed.packer import Packer
+    from cairn.net.rpc.connection import Connection
+    from cairn.node.modules import import_everything
+    from cairn.runtime.randomness import chance
+    from tests.simulation import mutations
+    from tests.simulation.trial import Trial
+
+    import_everything()
+    chance.seed(int(seed))
+    Connection.__hash__ = world.numbered
+    Packer.run = lambda _, work: asyncio.to_thread(work)
+    load_report._machine_times = lambda: (0.0, 0.0)
+    if mutation:
+        getattr(mutations, mutation)()
+    trial = Trial()
+    trial.world.run(trial.run())
+    trace = trial.storage.trace.hexdigest()
+    print(json.dumps({"wrong": trial.wrong, "checks": trial.counts, "trace": trace}), flush=True)
+    os._exit(0)
+
+
+main(*sys.argv[1:])

@@ -1,0 +1,32 @@
+"""Faults planted in the server, each with the check that must notice it."""
+
+from types import SimpleNamespace
+
+from cairn.cluster import worker
+from cairn.cluster.shard import shard
+
+
+def reply_without_the_lease():
+    def reply(self, *args):
+        host, self.host = self.host, SimpleNamespace(has_lease=lambda: True)
+        try:
+            original(self, *args)
+        finally:
+            self.host = host
+
+    original, shard.Shard._reply = shard.Shard._reply, reply
+
+
+def front_lease_outlives_the_workers():
+    def renew(self, *args):
+        heartbeat, self._heartbeat = self._heartbeat, SimpleNamespace(lease_end=float("inf"))
+        try:
+            original(self, *args)
+        finally:
+            self._heartbeat = heartbeat
+
+    original, worker.Worker._on_renew = worker.Worker._on_renew, renew
+
+
+def retries_run_again():
+    worker.run_once = lambda shard, _, called, args: worker.pack(called.function(shard, *args))

@@ -1,0 +1,36 @@
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+
+def trial(*arguments):
+    command = [sys.executable, "-m", "tests.simulation", *map(str, arguments)]
+    run = subprocess.run(command, env=os.environ | {"PYTHONHASHSEED": "0"}, capture_output=True)
+    assert run.returncode == 0, run.stderr.decode()
+    return json.loads(run.stdout)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_no_reply_is_wrong_or_stale_through_crashes_freezes_and_partitions(seed):
+    outcome = trial(seed)
+    assert outcome["wrong"] == {}
+    assert min(outcome["checks"][kind] for kind in ("write", "read", "feed", "retry")) > 100
+
+
+def test_a_seed_replays_exactly():
+    assert trial(8) == trial(8)
+
+
+@pytest.mark.parametrize(
+    ("mutation", "kind"),
+    [
+        ("reply_without_the_lease", "read"),
+        ("front_lease_outlives_the_workers", "feed"),
+        ("retries_run_again", "write"),
+    ],
+)
+def test_a_planted_fault_is_noticed(mutation, kind):
+    assert any(kind in trial(seed, mutation)["wrong"] for seed in range(8))

@@ -1,0 +1,183 @@
+"""The real workers, feeds and rooms under faults, with every reply checked as it comes."""
+
+import asyncio
+import logging
+from collections import Counter
+
+from cairn.cluster.client import Cluster
+from cairn.cluster.ownership.directory import BUDGET_KEY
+from cairn.cluster.ownership.viewing import POLL_INTERVAL_S, ViewFollower
+from cairn.cluster.settings import Settings
+from cairn.cluster.shard.operations import command, operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.subscriptions.feeds import Feeds
+from cairn.cluster.worker import Identity, Worker
+from cairn.net.rpc.peers import Dialer, Server
+from cairn.rooms.actions.sending import send_message
+from cairn.rooms.registry import require_room
+from cairn.runtime.tasks import Tasks
+from tests.cluster import ledger
+from tests.rooms.room_rig import ADA, new_room, whole_timeline
+from tests.simulation import disks, world
+from tests.simulation.world import Process, rng
+
+WORKERS, FRONTS, SHARDS, SECONDS = ["w0", "w1", "w2"], ["f0", "f1"], 4, 90
+COUNTERS, ACCOUNTS = "abcd", "stuvwxyz"
+
+
+@operation
+def read_late(shard: Shard, name: str, delay_s: float) -> tuple[int, float]:
+    """Like a long-poll, or a read that waits for the vault. It says when it looked."""
+    shard.wait(asyncio.sleep(delay_s))
+    return ledger.balance(shard, name), world.now
+
+
+@command
+def make_room(shard: Shard, room_id: str) -> None:
+    new_room(shard, "11", room_id[1])
+
+
+@operation
+def messages(shard: Shard, room_id: str) -> list[str]:
+    entries, _ = whole_timeline(require_room(shard, room_id), limit=100)
+    return [each.event.event_id for each in entries if each.event.type == "m.room.message"]
+
+
+class Trial(logging.Handler):
+    def __init__(self):
+        super().__init__(logging.WARNING)
+        self.world = world.World()
+        self.storage = disks.Storage(self.world)
+        self.storage.log.write([(BUDGET_KEY, b"%d" % (1 << 26))])
+        self.wrong, self.counts = {}, Counter()
+        self.clusters, self.engines, self.kept = {}, {}, []
+        self.totals = {name: [(0.0, 0)] for name in COUNTERS}
+        """When each was acknowledged."""
+        self.balances = dict.fromkeys(ACCOUNTS, 0)
+        self.sent = {f"!{name}:cairn.test": [] for name in "pq"}
+        self.ends_at = world.now + SECONDS
+        logging.getLogger().addHandler(self)
+
+    def emit(self, record):
+        if record.levelno >= logging.ERROR or record.exc_info:
+            self.check("error logged", False, self.format(record))
+
+    def check(self, kind, holds, detail):
+        self.counts[kind] += 1
+        if not holds:
+            self.wrong.setdefault(kind, f"at {world.now:.3f}: {detail}")
+
+    async def run(self):
+        for name in WORKERS:
+            self.start_worker(name)
+        tasks = [Process(self.world, name).create_task(self.front(name)) for name in FRONTS]
+        while world.now < self.ends_at:
+            await asyncio.sleep(rng.uniform(1, 4))
+            await rng.choice([self.crash, self.freeze, self.partition])(rng.choice(WORKERS))
+        while not all(task.done() for task in tasks):
+            await asyncio.sleep(1)
+        audit = self.world.processes[FRONTS[0]].create_task(self.audit())
+        while not audit.done():
+            await asyncio.sleep(1)
+        for task in (*tasks, audit):
+            task.result()
+
+    def start_worker(self, name):
+        async def start():
+            address, server = f"unix:{name}", Server()
+            identity = Identity("cairn.test", SHARDS, name, name, address, address)
+            log, vault = disks.Log(self.storage), disks.Vault(self.storage)
+            engine = self.engines.setdefault(name, disks.Rows())
+            worker = Worker(identity, Settings({}), log, vault, engine, Dialer(None))
+            await server.listen(address, None)
+            worker.start(server)
+            self.kept.append(worker)
+
+        Process(self.world, name).create_task(start())
+
+    async def crash(self, name):
+        old = disks.Rows(self.engines[name].values)
+        await asyncio.sleep(rng.uniform(0, 2))
+        self.world.kill(name)
+        self.engines[name] = rng.choice([self.engines[name], old, disks.Rows()])
+        await asyncio.sleep(rng.uniform(0.1, 5))
+        self.start_worker(name)
+
+    async def freeze(self, name):
+        process = self.world.processes[rng.choice([name, name, *FRONTS])]
+        process.is_frozen = True
+        await asyncio.sleep(rng.uniform(0.5, 6))
+        process.is_frozen = False
+
+    async def partition(self, name):
+        self.world.cut_off = {name, *rng.sample(FRONTS[1:], rng.randint(0, 1))}
+        await asyncio.sleep(rng.uniform(0.5, 8))
+        self.world.cut_off = set()
+
+    async def front(self, name):
+        cluster = self.clusters[name] = Cluster(name, SHARDS, Dialer(None))
+        self.kept.append(tasks := Tasks())
+        seeds = [f"unix:{worker}" for worker in WORKERS]
+        tasks.repeat(ViewFollower(cluster, name, seeds).keep_up, POLL_INTERVAL_S)
+        steps = [self.transfer, self.watcher(cluster), *[self.read] * 6]
+        clients = [self.repeat(step, cluster) for step in steps]
+        if name == FRONTS[0]:
+            clients += [self.repeat(self.count, cluster, counter) for counter in COUNTERS]
+            clients += [self.speak(cluster, room_id) for room_id in self.sent]
+        await asyncio.gather(*clients)
+
+    async def repeat(self, step, *args):
+        while world.now < self.ends_at:
+            await step(*args)
+            await asyncio.sleep(rng.expovariate(8))
+
+    async def count(self, cluster, name):
+        total = await cluster.call(ledger.add, name, 1)
+        self.check("write", total == self.totals[name][-1][1] + 1, f"{name} became {total}")
+        self.totals[name].append((world.now, total))
+
+    async def transfer(self, cluster):
+        source, target = rng.sample(ACCOUNTS, 2)
+        await cluster.call(ledger.transfer, source, target, 1)
+        self.balances[source] -= 1
+        self.balances[target] += 1
+
+    async def read(self, cluster):
+        name = rng.choice(COUNTERS)
+        total, at = await cluster.call(read_late, name, rng.choice([0, 0, rng.uniform(0, 4)]))
+        least = next(total for when, total in reversed(self.totals[name]) if when < at)
+        self.check("read", least <= total <= self.totals[name][-1][1] + 1, f"{total} < {least}")
+
+    def watcher(self, cluster):
+        seen, tasks = {}, Tasks()
+        feed = Feeds(cluster).open(ledger.BALANCE, lambda k, v, _: seen.update({k: v}), seen.pop)
+        for name in COUNTERS:
+            tasks.repeat(lambda name=name: feed.follow([name]), 0.1)
+
+        async def look(_):
+            for name in filter(feed.is_current, COUNTERS):
+                least = self.totals[name][-1][1]
+                self.check("feed", seen[name] >= least, f"{seen[name]} < {least}")
+
+        return look
+
+    async def speak(self, cluster, room_id):
+        async def say():
+            sent = self.sent[room_id]
+            number = rng.randrange(len(sent)) if sent and rng.random() < 0.1 else len(sent)
+            body = b'{"msgtype":"m.text","body":"%d"}' % number
+            arguments = (room_id, ADA, "D", "send", str(number), "m.room.message", body)
+            event_id = await cluster.call(send_message, *arguments)
+            if number == len(sent):
+                sent.append(event_id)
+            self.check("retry", sent[number] == event_id, f"{number} made a second event")
+
+        await cluster.call(make_room, room_id)
+        await self.repeat(say)
+
+    async def audit(self):
+        call = self.clusters[FRONTS[0]].call
+        for name, balance in self.balances.items():
+            self.check("balance", await call(ledger.balance, name) == balance, name)
+        for room_id, sent in self.sent.items():
+            self.check("timeline", await call(messages, room_id) == sent, room_id)
