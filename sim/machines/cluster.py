@@ -1,4 +1,4 @@
-"""The cluster as the leading machine sees it, through the `cairn` command alone."""
+"""The cluster as its operator sees it, through the `cairn` command alone."""
 
 import contextlib
 import io
@@ -63,8 +63,8 @@ def wait_until_ready(plan: Plan) -> None:
 
 
 @contextlib.contextmanager
-def compacting(plan: Plan) -> Iterator[list[int]]:
-    """Keep compacting, if the plan asks for that. Gives the exit code of each finished pass."""
+def compacting(plan: Plan, host: str) -> Iterator[list[int]]:
+    """Keep compacting from the last storage machine. Gives the exit code of each pass."""
     ended = threading.Event()
     codes: list[int] = []
 
@@ -72,7 +72,7 @@ def compacting(plan: Plan) -> Iterator[list[int]]:
         while not ended.wait(_COMPACTION_REST_SECONDS):
             codes.append(_run(plan, "compact", "--older-than", age).returncode)
 
-    if plan.options.compact:
+    if plan.options.compact and host == plan.storage[-1]:
         threading.Thread(target=repeat, args=[plan.options.compact], daemon=True).start()
     try:
         yield codes

@@ -27,6 +27,7 @@ class _Result(msgspec.Struct):
     host: str
     tally: Tally | None = None
     usages: list[Usage] | None = None
+    compactions: list[int] = []
 
 
 def take_part(plan: Plan, host: str, port: int, on_stage: Callable[[Json], None]) -> None:
@@ -43,10 +44,9 @@ def take_part(plan: Plan, host: str, port: int, on_stage: Callable[[Json], None]
         play = running.enter_context(
             (_serving if host in plan.servers else _loading)(plan, host, meeting)
         )
-        passes = running.enter_context(cluster.compacting(plan)) if is_leading else []
 
         def publish(stage: Stage, words: list[bytes]) -> bytes:
-            on_stage(_report(plan, stage, words) | {"compaction_exit_codes": list(passes)})
+            on_stage(_report(plan, stage, words))
             return b""
 
         for number, (rate, seconds) in enumerate(plan.loads, 1):
@@ -61,9 +61,10 @@ def _serving(plan: Plan, host: str, meeting: Meeting) -> Iterator[Callable[[Stag
     try:
         node.act("start")
         meeting.exchange()
-        yield lambda stage: _Result(
-            host, usages=node.watch(stage.number - 1, stage.start, stage.seconds)
-        )
+        with cluster.compacting(plan, host) as passes:
+            yield lambda stage: _Result(
+                host, None, node.watch(stage.number - 1, stage.start, stage.seconds), passes
+            )
     finally:
         node.stop()
 
@@ -95,5 +96,6 @@ def _report(plan: Plan, stage: Stage, words: list[bytes]) -> Json:
     results.sort(key=lambda result: plan.hosts.index(result.host))
     return report(stage, combine(result.tally for result in results if result.tally)) | {
         "machines": usage_report({each.host: each.usages for each in results if each.usages}),
+        "compaction_exit_codes": [code for each in results for code in each.compactions],
         "status": cluster.status(plan),
     }
