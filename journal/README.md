@@ -68,6 +68,8 @@ shows how the parts fit.
 | [keys-derived-from-the-first](keys-derived-from-the-first.md) | Rotating the signing key on machines that may be down |
 | [outbound-cursors](outbound-cursors.md) | Sending to thousands of servers with one row for each event |
 | [closing-gaps](closing-gaps.md) | An inbox and a walk back, for events whose parents are missing |
+| [keys-of-dead-servers](keys-of-dead-servers.md) | Whose word is taken for a lost key, and what a room does without one |
+| [inbox-quotas](inbox-quotas.md) | What outsiders and shut-out senders can make the server keep |
 | [gaps-side-by-side](gaps-side-by-side.md) | Fetching every missing parent at once, so that a busy room recovers |
 | [moved-events](moved-events.md) | An event that moves after it was shown, and a parent that nobody has |
 | [remote-receipts](remote-receipts.md) | Three ways to lose an acknowledged receipt, and saving them in the events' own commit |

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from cairn.cluster.budget.classes import DAY_MS, INBOX, STRANGERS, BudgetClass
-from cairn.cluster.budget.reservations import charge, deletes, held, release
+from cairn.cluster.budget.reservations import charge, deletes, held, is_full, release
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import (
@@ -125,9 +125,17 @@ class Inbox:
         spare = int(held(self._shard, budget_class, origin) * (1 / share - 1))
         return has_space(self._shard, budget_class, origin, size + spare + ROW_BYTES)
 
-    def require_space(self, room_id: str, origin: str, size: int) -> None:
-        if not self.has_space(room_id, origin, size):
-            raise retry_later("Too many of this server's events await their parents or keys", 5000)
+    def refusal(self, room_id: str, origin: str, size: int) -> str | None:
+        """None if there is space. Otherwise an error for the event, or a 429 for the request.
+
+        Strangers share their space, so a 429 would let them hold up one another's other rooms.
+        """
+        if self.has_space(room_id, origin, size):
+            return None
+        is_stranger = class_for(self._shard, room_id, origin) is STRANGERS
+        if is_stranger and is_full(self._shard, STRANGERS, origin, size + ROW_BYTES):
+            return "The sending server is not in the room, and there is no space for its events"
+        raise retry_later("Too many of this server's events await their parents or keys", 5000)
 
     def add(self, origin: str, event: Event) -> Waiter:
         """The caller must go on to note what it lacks, or else to judge it."""

@@ -9,7 +9,7 @@ from cairn.federation.inbound.left_out_store import forget_left_out
 from cairn.federation.inbound.receiving import hold
 from cairn.federation.inbound.releasing import release_children
 from cairn.federation.inbound.unverified_report import REFUSED_JOINS
-from cairn.protocol.errors import forbidden
+from cairn.protocol.errors import forbidden, retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.versions import room_version
 from cairn.rooms.model import Missing, Verdict
@@ -71,7 +71,8 @@ def add_own_join(shard: Shard, room_id: str, join: Event, resident: str) -> bool
     with room.writing():
         outcome = room.receive(join)
         if isinstance(outcome, Missing):
-            hold(room, resident, join, outcome)
+            if refusal := hold(room, resident, join, outcome):
+                raise retry_later(refusal, 5000)
             return False
         release_children(room, join.event_id)
     if outcome.verdict is not Verdict.ACCEPTED:

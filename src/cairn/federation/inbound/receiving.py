@@ -81,7 +81,9 @@ def set_aside(
         room = open_room(shard, room_id)
         if room is None or not room.is_joined or not is_allowed(room, escort.origin):
             return False
-        if not shard.local(Inbox).has_space(room_id, escort.origin):
+        if not shard.local(Inbox).has_space(
+            room_id, escort.origin, sum(len(e.json) for e in events)
+        ):
             return False
     if not shard.local(Escorted).add(escort, events):
         return False
@@ -108,7 +110,8 @@ def hold_unverified(shard: Shard, room_id: str, origin: str, event_id: str, json
     if room and not is_allowed(room, origin):
         return SHUT_OUT
     inbox = shard.local(Inbox)
-    inbox.require_space(room_id, origin, len(json))
+    if refusal := inbox.refusal(room_id, origin, len(json)):
+        return refusal
     inbox.add_unverified(room_id, origin, event_id, json)
     return ""
 
@@ -153,7 +156,8 @@ def _receive(shard: Shard, room: Room | None, origin: str, event: Event) -> str 
     if room is None or not room.is_joined:
         if not join_under_way(shard, event.room_id):
             return NOT_IN_ROOM
-        inbox.require_space(event.room_id, origin, len(event.json))
+        if refusal := inbox.refusal(event.room_id, origin, len(event.json)):
+            return refusal
         inbox.store(origin, event)
         inbox.ask_to_sort(event.room_id)
         return None
@@ -161,23 +165,23 @@ def _receive(shard: Shard, room: Room | None, origin: str, event: Event) -> str 
         return SHUT_OUT
     backlog = inbox.backlogs.get(room.room_id)
     if backlog and not backlog.waiters.keys().isdisjoint(event.prev_events):
-        hold(room, origin, event, Missing(absent_parents(room, event), []))
-        return None
+        return hold(room, origin, event, Missing(absent_parents(room, event), []))
     outcome = verdict_on(room, origin, event)
     if isinstance(outcome, Missing):
-        hold(room, origin, event, outcome)
-        return None
+        return hold(room, origin, event, outcome)
     if inbox.backlogs:
         release_children(room, event.event_id)
     return None if outcome.number else outcome.reason
 
 
-def hold(room: Room, origin: str, event: Event, missing: Missing) -> None:
-    """Keep an event that a server has sent us. Needs `writing()`."""
+def hold(room: Room, origin: str, event: Event, missing: Missing) -> str | None:
+    """Keep an event that a server has sent us, or say why not. Needs `writing()`."""
     inbox = room.shard.local(Inbox)
-    inbox.require_space(room.room_id, origin, len(event.json))
+    if refusal := inbox.refusal(room.room_id, origin, len(event.json)):
+        return refusal
     waiter = inbox.add(origin, event)
     inbox.backlogs[room.room_id].note(waiter, first_needs(missing), origin)
     inbox.note_heard(room.room_id, origin)
     if not waiter.lacks:
         release(room, [waiter])
+    return None

@@ -1,0 +1,19 @@
+# What outsiders can make the inbox keep
+
+A server in no room could send events with made-up parents, or with no key. Each room and origin had a free first 128 KiB and a
+quota of at least 4 MiB, and nothing expired. Across 16 rooms that filled a 50 MB budget, and the members' history was cut to pay for it.
+Rejected and soft-failed events had no bound at all, and nor had the state that an outsider named across a gap.
+
+Every row now counts against its origin in a class of the disk budget: `inbox` if the origin has a member in the room, and
+`strangers` if not. The choices below were reasoned about, and only the chosen ones were built.
+
+| Question | Choice | Why |
+|---|---|---|
+| A full share: 429, or an error for the event? | 429 for a room's server, and an error for a stranger | An error loses the event until someone cites it. But a 429 holds up all the origin's rooms, and strangers share their space, so they could stall an honest server that had been kicked from one room |
+| Two members fill `inbox` between them | Origins that hold over 64 KiB leave an eighth of it, at most 1 MiB | An ordinary missing parent needs a few kilobytes, for milliseconds |
+| Expiry by tray or by row? | By row, after 30 days | A re-keyed server's tray never empties and keeps making progress, so it would never expire |
+| Store refused events at all? | Yes, within the origin's share as a stranger | A soft-failed event is often the parent of an honest one a moment later |
+| Refused events cannot be deleted | They count for 30 days | That bounds the rate of growth. Past it, the state after each is remembered in memory, so that its children are judged with no fetch |
+
+One cost remains. If an honest event cites a banned user's message that was not stored, a reader who pages into that gap gets the
+message, as backfilled events are not soft-failed. Synapse does the same across any gap.
