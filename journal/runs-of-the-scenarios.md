@@ -1,0 +1,53 @@
+# Runs of the scenarios, up to 0.3.1
+
+What each scenario does is in [the manual](../docs/developers/scenarios.md). These are the runs behind its first figures.
+
+Figures in bold miss their limit. `large-room` and `late` ran with two fronts on a 4-core AMD EPYC virtual machine, which also ran the
+scripted servers. The first two columns of `late` had 6 cores of a shared machine instead, at `1604f12`.
+
+| `large-room`, with 1 shard worker | Result | Limit |
+|---|---|---|
+| Owner's CPU for an event, beside a small room on the same server | 376 against 279 µs | Twice |
+| Owner's added memory, taking 20,000 events after a restart | 158 MB | 300 MB |
+| Owner's added memory while the room was built, which fills every cache of the process | 260 MB | 300 MB |
+
+| `late`, with 2 shard workers | Replayed | Pulled | Replayed, `--with power_changes=5` | Pulled, the same | Limit |
+|---|---|---|---|---|---|
+| Drain | 21 s | 32 s | 38 s | 31 s | 60 s |
+| p99 in other rooms, calm / during | 13 / 29 ms | 19 / 31 ms | 16 / 39 ms | 15 / 42 ms | 250 ms |
+| p99 in the same room, calm / during | 11 / 53 ms | 15 / 79 ms | 9 / 92 ms | 11 / 93 ms | 250 ms |
+| Owner's added memory | 225 MB | 245 MB | 238 MB | 273 MB | 300 MB |
+
+Each ended in the state of a twin that never compacted. The compaction took 23 to 45 s. These machines' speed varies about twofold from
+minute to minute: in three earlier runs without changes of power levels, the drains took from 32 to **68 s**.
+
+A queue that closes the room, or demotes a moderator, is much slower, as every membership that it could undo is then resolved in full.
+So is one in a room that is joined by invitation.
+
+`stampede` ran as one node, on AMD EPYC cores that also ran the scripted servers. Those that ask use only idle CPU. The first
+column had 6 cores of a shared virtual machine, at `d3890f1`. The second had a machine of 8, at `2ff0a84`.
+
+| `stampede` | 800 servers in 8 processes, three runs | 3,000 servers, a process each, of which 800 ask | Limit |
+|---|---|---|---|
+| Ingest p99, calm / during | 28 / 42, 26 / 35 and 29 / 34 ms | 32 / 52 ms | 250 ms, and twice the calm |
+| Ingest p99 in the first wave of reads alone | 54, 49 and 54 ms | 172 ms | |
+| Reads shed or wrong, of 6,400 | 0 | 0 | 0 |
+| Longest wait for a whole answer | 12, 12 and 10 s | 12 s | 20 s |
+
+In the first column, the compaction took 54 to 62 s. Those runs predate handshakes in threads. One run with them, on a busier machine, gave 38 / 64 ms,
+a longest wait of 15 s and a compaction of 115 s. The second column is `--with per_process=1 --with onlookers=2200`, and needs 31 GB of memory.
+
+One worker serves all of a room's history, at about 100 reads a second, so the longest wait needs that worker to have a core: on an
+overloaded machine it was **26 s**. With `--with askers=3000`, ingest kept a p99 of 44 ms, but **2,937 of 24,000 reads timed out**.
+
+`bounded` has 12 nodes and 12 shards on one machine, with their files in `tmpfs`. Its budget is their least, 4.8 GB, of which 3.6 GB is
+set aside for logs; the first and last runs had 3.4. Its events are 60 kB of noise each, so that the bytes pass in an hour.
+
+| `bounded` | Result | Messages kept | In use at rest, of the space at which compaction starts |
+|---|---|---|---|
+| Ten budgets, at `7d73334` on 8 cores: 792,000 events, 145,000 receipts and to-device messages, 604 logins | The highest of 3,501 samples was 91.8% | 822 MB | 80% |
+| Two budgets, at `9601184` on 32 shared cores | The highest of 624 samples was 94.6% | 776 MB | 89% |
+| Lowered from 33 GB, at `16d8f00` on shared cores | Under budget in 60 s, and no send took over 0.36 s | 932 MB | 91% |
+
+The scenario's bar for the last column is 70%. A flood's segments and unsealed rows take space until it ends, and history is
+cut for them too.

@@ -1,0 +1,110 @@
+# Runs of the promise checker, up to 0.3.1
+
+[The manual](../docs/faults.md) says what is checked and how.
+
+All had `everyday` and compaction running.
+
+| Where | `everyday` | Faults | Commit | Verdict |
+|---|---|---|---|---|
+| Twelve machines, `--press` | 1,000/s | 43 in a random order and a move, in 32 minutes | 1604f12 | **Failed** `everyday`. The other twelve promises held |
+| The same | 1,000/s | The same in another order, in 31 minutes | d3890f1 | Passed |
+| One machine, 3 or 5 nodes, both engines, `--hosts` | 50/s | Seeds 1 to 50, with `--draw 2`: each of the 32 faults by itself and during a move. Ten had `--press` | 1604f12 | All passed |
+| One machine, 3 nodes | 50/s | `resize`, `stay-down` | 1604f12 | Passed |
+
+Two small changes to the server came after these runs: 6aa6311 takes out a suspect in the failure, and 9601184 sets more aside for the log.
+Seeds 1 to 24 passed again with both. No run on twelve machines has had them.
+
+**In the run that failed,** no write was lost and no state was wrong. After the cutover, three of the 600 online members, each in 14 rooms or more,
+fell up to six minutes behind, and compaction overtook them. They were told of a cut 29 times, but `everyday` requires that every member gets every event.
+The run sets `history.min_age=0s`, so the governor may cut what is minutes old. The [journal](checking-the-promises.md#the-last-run-failed) has what is known of the cause.
+
+| The two long runs | 1604f12 | d3890f1 |
+|---|---|---|
+| Events of `everyday`, all acknowledged and delivered to their servers | 2,218,690 | 2,105,813 |
+| Deliveries to members that never came | 57,128 (0.13%) | 0 |
+| Events that came without a parent, all to members who were told of a cut | 354 | 0 |
+| Time to the reply: p50 / p99 / longest, s | 0.17 / 29 / 73 | 0.10 / 22 / 45 |
+| To a member's `/sync` | 0.46 / 81 / 365 | 0.36 / 37 / 148 |
+| To a remote server | 0.63 / 24 / 40 | 0.57 / 23 / 44 |
+| Longest that a member took to fill one sync's gaps, s | 189 | 35 |
+| Events judged by the oracle | 149,243 | 145,215 |
+| The governor's cuts in the rooms that press it, and the disks' peak share of the budget | 154, 79% | 153, 80% |
+| Rounds of `cairn compact` that finished, and their median time | 93 of 97, 8 s | 130 of 131, 6 s |
+
+In each run one round was under way at the cutover, and failed. The other three ran out of the checker's 120 s.
+
+## Time to recover
+
+From the long run at 1604f12: `external --rooms 24 --rate 20 --everyday 1000 --scale 0.05 --processes 6 --press`.
+It had twelve virtual machines of 4 AMD EPYC cores and a budget of 6 GB, and one of 8 cores for the load, joined by software
+tunnels. The run at d3890f1 had other such machines, on which the same load took about a fifth less CPU. Their host cut the power, the network and the disks' speed. Each figure is of a single fault.
+
+- **Outage** is the longest time that any of the checker's rooms went without an acknowledged send. Each gets one
+  every 0.5 s. The targets are 10 s after one node dies and 60 s after five, and the aims 3 s and 15 s.
+- **p99** is of the time to a reply, for the checker's clients and remote servers, from this fault to the next. A client
+  spends 2 s or more on each silent node that it picks, and nothing steers it away.
+- **Healthy** is when `cairn status` said so again, from the start of the fault and to within about 2 s. It is blank if it never stopped.
+  "Over" means that the next fault came first.
+
+| Fault, on RocksDB | Outage, s | p99, s | Healthy, s | Outage at d3890f1, s |
+|---|---|---|---|---|
+| None, while the disks were being filled | 1.1 | 0.4 | | 1.8 |
+| Kill one node, for 8 s | 1.7 | 1.9 | 21 | 4.4 |
+| Kill the leader, for 8 s | 3.9 | 3.4 | 22 | 1.8 |
+| Kill an owner and its standby, for 8 s | 4.1 | 3.0 | 20 | 3.2 |
+| Kill five, for 10 s | 15.0 | 12.7 | 36 | 4.0 |
+| Kill seven, for 5 s | 16.8 | 15.6 | 32 | 15.2 |
+| Drain and restart one | 2.2 | 1.6 | 16 | 1.6 |
+| Pause one, for 10 s | 3.7 | 2.9 | 18 | 3.3 |
+| Pause the leader, for 10 s | 2.2 | 2.3 | 18 | 1.6 |
+| Pause an owner and its standby, for 10 s | 3.6 | 5.2 | 15 | 3.4 |
+| Pause five, for 10 s | 4.8 | 7.7 | 25 | 4.3 |
+| Power loss of one, for 5 s | 3.6 | 2.0 | 16 | 3.4 |
+| Power loss of all, for 2 s | 24.9 | 24.3 | Over 45 | 16.3 |
+| Erase five, for 5 s | 17.4 | 14.9 | 38 | 5.9 |
+| Erase five others, 80 s later | 6.6 | 7.4 | 34 | 10.1 |
+| Pause five for 15 s, then erase five others | 9.9 | 10.3 | 56 | 8.1 |
+| Roll five back by 17 minutes | 9.2 | 7.3 | 28 | 5.7 |
+| `lose-overlap`, with no majority for 14 s | 32.4 | 40.0 | 59 | 28.5 |
+| Corrupt the engines of five | 7.6 | 6.8 | 18 | 6.3 |
+| Flip bytes in the fragments of five | 1.1 | 0.9 | | 1.3 |
+| Fill five disks, for 15 s | 2.0 | 1.5 | 31 | 3.6 |
+| Partition five, for 15 s | 5.2 | 9.8 | 33 | 3.9 |
+| Five cannot hear, for 15 s | 6.5 | 11.8 | 29 | 5.4 |
+| Five cannot send, for 15 s | 7.9 | 10.2 | Over 35 | 4.0 |
+| Partition six from six, for 10 s | 12.4 | 13.7 | 19 | 11.8 |
+| Cut the link between two nodes, for 15 s | 1.1 | 1.4 | | 1.1 |
+| One node's link with 200 ms of delay and 5% loss, for 15 s | 1.7 | 1.5 | 23 | 2.1 |
+| One node's link at 1 Mbit/s, for 20 s | 3.8 | 3.1 | 30 | 2.4 |
+| One disk at 20 operations a second, for 15 s | 1.4 | 0.2 | | 1.6 |
+| Half the clocks two hours ahead, half two hours behind | 0.8 | 0.3 | | 0.7 |
+
+The server then moved to a SQLite cluster on the same twelve machines, so both shared their cores until the old one was stopped.
+The copy of 1 GB took 77 s.
+
+| During the move | Outage, s | p99, s | Healthy, s | Outage at d3890f1, s |
+|---|---|---|---|---|
+| The start of the copy | 1.2 | 2.1 | | 1.7 |
+| Kill the leader | 4.8 | 4.5 | 30 | 11.7 |
+| One slow, lossy link | 7.8 | 8.7 | 28 | 2.0 |
+| Power loss of all | 20.3 | 37.9 | 64 | 30.0 |
+| Drain and restart one | 12.5 | 15.2 | Over 39 | 3.2 |
+| The cutover, sealed for under 1 s | 7.2 | 8.7 | 78 | 8.6 |
+| Stop the old cluster | 1.1 | 1.1 | Over 12 | 2.0 |
+
+| Afterwards, on SQLite | Outage, s | p99, s | Healthy, s | Outage at d3890f1, s |
+|---|---|---|---|---|
+| Power loss of one | 2.6 | 1.9 | 16 | 3.1 |
+| Pause an owner and its standby | 4.1 | 5.2 | 30 | 3.5 |
+| Kill five | 22.7 | 17.6 | 43 | 6.4 |
+| Kill seven | 16.8 | 21.4 | 35 | 18.7 |
+| Erase five | 5.7 | 5.5 | 42 | 10.9 |
+| Erase five others, 80 s later | 10.6 | 7.6 | 36 | 6.4 |
+| Fill five disks | 8.7 | 6.8 | 47 | 4.0 |
+| Five cannot hear | 9.5 | 14.4 | 38 | 5.5 |
+| Five cannot send | 11.2 | 13.7 | 37 | 7.2 |
+| Partition six from six | 11.6 | 11.2 | 23 | 12.1 |
+
+Outside the move, both targets are met at 1,000 events/s on both engines. The aim for one node is missed by up to 1.4 s. The aim for five was met
+at d3890f1, and missed by up to 7.7 s at 1604f12. With two clusters on the same machines, both cutovers missed their target of 5 s, and in each run the loss of one node once cost over 10 s.
+[Moving](../docs/moving.md#figures) times a cutover between separate machines, and [Performance](../docs/performance.md#twelve-machines) has kills at 2,000/s.
