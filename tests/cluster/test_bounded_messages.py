@@ -4,9 +4,10 @@ import pytest
 
 from cairn.accounts import memberships
 from cairn.accounts.memberships import MEMBERSHIPS, ROOMS_OF_USER, Membership
+from cairn.api.admin import rooms as admin
 from cairn.net.rpc import connection
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.actions import founding, summaries
+from cairn.rooms.actions import founding, inventory, summaries
 from cairn.rooms.client import pages
 from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import Viewer
@@ -81,3 +82,10 @@ async def test_replies_about_a_room_of_large_events_are_bounded_in_bytes(tmp_pat
 
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.on_shard(0, work)
+
+
+async def test_the_operators_list_of_rooms_comes_in_pages(tmp_path, monkeypatch):
+    monkeypatch.setattr(inventory, "ROOMS_PER_PAGE", 2)
+    async with LocalCluster(tmp_path, shards=1) as local:
+        made = await local.on_shard(0, lambda s: [new_room(s, name=n).room_id for n in "abcde"])
+        assert [room.room_id for room in await admin._rooms_on(local.cluster, 0)] == sorted(made)

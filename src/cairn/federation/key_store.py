@@ -2,9 +2,12 @@
 
 import msgspec
 
+from cairn.cluster.budget.classes import STRANGERS
+from cairn.cluster.budget.reservations import deletes
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.federation import stranger_keys
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject
 from cairn.protocol.signing import KEY_PREFIX, decode_base64, verify_json
 
@@ -23,7 +26,7 @@ KEYS = Records(
     140,
     "remote keys",
     Keys,
-    Retention(Keep.FLOOR, "A row of up to 64 keys for each remote server."),
+    Retention(Keep.FLOOR, "A row of up to 64 keys a server. Those of strangers expire."),
 )
 
 
@@ -87,5 +90,13 @@ def store_keys(shard: Shard, server: str, keys: Keys) -> Keys:
     """Add to what is known. A key that is no longer published still vouches for old events."""
     known = stored_keys(shard, server)
     if (merged := merge_keys(known, keys)) != known:
-        KEYS.put(shard, server, value=merged)
+        size = len(msgspec.msgpack.encode(merged))
+        if stranger_keys.admit(shard, server, size, is_new=not known):
+            KEYS.put(shard, server, value=merged)
     return merged
+
+
+@deletes(STRANGERS)
+def _forget_keys(shard: Shard, server: str, before_ms: int) -> None:
+    if stranger_keys.stop_charging(shard, server, before_ms):
+        KEYS.delete(shard, server)

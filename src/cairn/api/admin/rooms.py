@@ -1,9 +1,12 @@
 """Listing and blocking rooms, at Synapse's paths."""
 
+import asyncio
+
 from msgspec import Raw, Struct
 
 from cairn.api.admin.auth import require_admin
 from cairn.api.http import Reply, Request, route
+from cairn.cluster.client import Cluster
 from cairn.federation.inbound.recheck_store import ask_to_recheck
 from cairn.federation.inbound.unverified_report import give_up_unverified
 from cairn.protocol.canonical import JsonObject
@@ -20,16 +23,26 @@ class _Block(Struct):
     block: bool
 
 
+async def _rooms_on(cluster: Cluster, shard: int) -> list[Particulars]:
+    rooms = page = await cluster.call(inventory.list_rooms, shard, "")
+    while len(page) == inventory.ROOMS_PER_PAGE:
+        page = await cluster.call(inventory.list_rooms, shard, page[-1].room_id)
+        rooms = rooms + page
+    return rooms
+
+
 @route("GET", _ROOMS)
 async def list_rooms(request: Request) -> Reply:
     await require_admin(request)
     field = request.param("order_by") or "name"
     if field not in Particulars.__struct_fields__:
         raise invalid_param(f"order_by must be one of {', '.join(Particulars.__struct_fields__)}")
-    term = (request.param("search_term") or "").casefold()
+    term, cluster = (request.param("search_term") or "").casefold(), request.front.cluster
     rooms = [
         room
-        for share in await request.front.cluster.call_all(inventory.list_rooms)
+        for share in await asyncio.gather(
+            *[_rooms_on(cluster, i) for i in range(cluster.shard_count)]
+        )
         for room in share
         if any(
             term in (t or "").casefold() for t in (room.room_id, room.name, room.canonical_alias)

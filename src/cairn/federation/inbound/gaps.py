@@ -10,7 +10,6 @@ from cairn.federation.inbound.arrivals import arrival_in
 from cairn.federation.inbound.edu_barriers import Escorted
 from cairn.federation.inbound.inbox import ROW_BYTES, Inbox
 from cairn.federation.inbound.left_out_store import completed, note_omissions, remove_banned
-from cairn.federation.inbound.quotas import spend
 from cairn.federation.inbound.releasing import (
     absent_parents,
     judge,
@@ -22,6 +21,7 @@ from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
 from cairn.rooms.model import START, Missing, StateVersion
 from cairn.rooms.registry import require_room
+from cairn.rooms.remote.outsiders import spend
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
 

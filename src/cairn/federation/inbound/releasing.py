@@ -10,12 +10,12 @@ from cairn.federation.inbound.arrivals import arrival_in
 from cairn.federation.inbound.backlog import Waiter
 from cairn.federation.inbound.inbox import Inbox
 from cairn.federation.inbound.left_out_store import restore
-from cairn.federation.inbound.quotas import spend
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.rooms.model import Missing, Received, StateVersion, Verdict
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.remote.intents import join_under_way
+from cairn.rooms.remote.outsiders import spend
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import PLACED

@@ -14,7 +14,7 @@ from cairn.rooms.actions.summaries import federates, state_text, summarise
 from cairn.rooms.registry import open_room, require_room, room_ids
 from cairn.rooms.room import Room
 
-MEMBERS_PER_PAGE = 2000
+MEMBERS_PER_PAGE, ROOMS_PER_PAGE = 2000, 250
 MAX_STATE_BYTES = 32 << 20
 
 
@@ -41,11 +41,14 @@ class Particulars(Struct):
 
 
 @operation
-def list_rooms(shard: Shard, index: int) -> list[Particulars]:
+def list_rooms(shard: Shard, index: int, after: str) -> list[Particulars]:
+    """A page, by room ID. It is short only at the end."""
     found = []
-    for room_id in room_ids(shard):
+    for room_id in room_ids(shard, after):
         if (room := open_room(shard, room_id)) is not None:
             found.append(_particulars(room))
+        if len(found) == ROOMS_PER_PAGE:
+            break
         shard.pause()
     return found
 

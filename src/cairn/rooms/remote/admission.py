@@ -20,7 +20,7 @@ from cairn.rooms.actions.restricted import admitting_rooms, local_authoriser
 from cairn.rooms.client.previews import STRIPPED_TYPES
 from cairn.rooms.model import Entry, Found, Missing, StateVersion, Verdict
 from cairn.rooms.registry import open_room
-from cairn.rooms.remote import knocks
+from cairn.rooms.remote import outsiders
 from cairn.rooms.remote.expected_invites import expect, is_judged
 from cairn.rooms.remote.intents import intend
 from cairn.rooms.remote.publishing import publish
@@ -107,14 +107,14 @@ def admit_join(shard: Shard, room_id: str, origin: str, join: Event, omit_member
 def admit(shard: Shard, room_id: str, origin: str, event: Event) -> list[Event]:
     """Take a leave or a knock. Gives what someone who knocks is shown of the room."""
     room = _resident_room(shard, room_id, origin)
-    is_charged = knocks.require_room(room, origin, event)
+    is_charged = outsiders.check_handshake(room, origin, event)
     with room.writing():
         last = room.last_number
         try:
             _admit(room, origin, event)
         finally:
             if is_charged and room.last_number != last:
-                knocks.charge(shard, origin, event)
+                outsiders.count(shard, origin, len(event.json))
     return _preview(room, ()) if event.membership == "knock" else []
 
 

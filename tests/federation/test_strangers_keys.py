@@ -1,0 +1,39 @@
+"""Keys are stored for good only for servers that some room has known."""
+
+from cairn.cluster.budget import reservations
+from cairn.cluster.budget.classes import STRANGERS
+from cairn.federation.key_store import PublicKey, store_keys, stored_keys
+from cairn.federation.stranger_keys import keep_known_servers_keys
+from cairn.runtime import clock
+from tests.rigs.local import LocalCluster
+from tests.rooms.room_rig import Branch, new_room, receive
+
+KEYS = {"ed25519:a": PublicKey(bytes(32), 5)}
+
+
+async def test_a_strangers_keys_expire_and_a_former_members_do_not(tmp_path, monkeypatch):
+    def join_and_leave(shard):
+        branch = Branch(room := new_room(shard))
+        receive(room, *(branch.member("@eve:gone.test", each) for each in ("join", "leave")))
+
+    async with LocalCluster(tmp_path, shards=2) as local:
+        for server in ("gone.test", "stranger.test"):
+            await local.call(store_keys, server, KEYS)
+        await local.on_shard(1 - local.cluster.shard_of("gone.test"), join_and_leave)
+        later_s = clock.wall_s() + 31 * 86_400
+        monkeypatch.setattr(clock, "wall_s", lambda: later_s)
+        for index in range(2):
+            await local.on_shard(index, keep_known_servers_keys)
+            await local.on_shard(index, reservations.expire_reservations)
+            assert await local.on_shard(index, lambda s: reservations.held(s, STRANGERS)) == 0
+        assert await local.call(stored_keys, "gone.test") == KEYS
+        assert await local.call(stored_keys, "stranger.test") == {}
+
+
+async def test_keys_past_the_strangers_share_are_used_but_not_stored(tmp_path):
+    servers = [f"{number}.test" for number in range(60)]
+    async with LocalCluster(tmp_path, shards=1, budget=2_000_000) as local:
+        for server in servers:
+            assert await local.call(store_keys, server, KEYS) == KEYS
+        stored = [server for server in servers if await local.call(stored_keys, server)]
+        assert 0 < len(stored) < len(servers) / 2
