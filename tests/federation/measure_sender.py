@@ -27,6 +27,8 @@ from cairn.cluster.front import Front
 from cairn.cluster.ownership.viewing import ViewFollower
 from cairn.cluster.settings import Settings
 from cairn.federation.outbound import sender
+from cairn.federation.outbound.transmitter import Transmitter
+from cairn.federation.request_signing import authorisation
 from cairn.net.rpc.peers import Dialer
 from cairn.protocol.canonical import encode_canonical
 from cairn.protocol.events import Event
@@ -115,11 +117,23 @@ async def shards(options, folder, start):
         await asyncio.sleep(4)
 
 
+async def put_with_aiohttp(self, transaction, route):
+    uri, body = transaction.uri, transaction.body
+    header = authorisation(self._equipment.key(), "PUT", uri, self.server, body)
+    url, headers = f"https://{route.address}{uri}", {"Authorization": header}
+    return (
+        await self._equipment.web.fetch("PUT", url, body, headers=headers, tls_name=route.tls_name)
+    ).status
+
+
 async def send(options, folder, start, port):
     sender.share_lanes = lambda fronts, senders: {"sender": masks(options)[0]}
     (key := folder / "key").write_text(SigningKey.generate("cairn.test").to_text())
     hosts = {f"s{number}.peers.test": f"localhost:{port}" for number in range(3000)}
     given = {"hosts": hosts, "extra_ca": str(folder / "ca.pem"), "allow_networks": "127.0.0.1/32"}
+    given["longest_hold"] = options.longest_hold
+    if options.aiohttp:
+        Transmitter._put = put_with_aiohttp
     await asyncio.sleep(start - 1 - time.monotonic())
     cluster = Cluster("sender", SHARDS, Dialer(None))
     await ViewFollower(cluster, "sender", [(folder / "address").read_text()]).refresh()
@@ -180,6 +194,8 @@ def main():
     parser.add_argument("--scale", type=float, default=1.0)
     parser.add_argument("--seconds", type=float, default=10.0)
     parser.add_argument("--busy", type=float, default=0.0, help="the front's other work, in cores")
+    parser.add_argument("--longest-hold", default="1.5s")
+    parser.add_argument("--aiohttp", action="store_true", help="send with the general client")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name, socket.create_server(("127.0.0.1", 0)) as listener:
         shared = options, Path(name), time.monotonic() + 7
