@@ -12,11 +12,8 @@ from operator import add
 from msgspec import Struct, field
 
 from cairn.cluster.deployment.access import Access
-from cairn.federation.outbound.sender import Backlog
+from cairn.federation.outbound.backlogs import Backlog
 from cairn.net.rpc.peers import remote
-from cairn.rooms.model import Checkpoint, Entry
-from cairn.rooms.room import Room
-from cairn.rooms.store.indexing import INDEXERS
 
 POST_INTERVAL_S = 1.0
 BACKLOG_LIFE_S = 5.0
@@ -96,18 +93,6 @@ def kind_of(template: str) -> str:
     if template.endswith("/sync"):
         return "sync"
     return next((kind for prefix, kind in _KINDS if template.startswith(prefix)), "other")
-
-
-def _count_event(room: Room, entry: Entry) -> None:
-    COUNTS.events += 1
-
-
-def _count_checkpoint(room: Room, checkpoint: Checkpoint) -> None:
-    COUNTS.checkpoints += 1
-
-
-INDEXERS.event_added.indexers.append(_count_event)
-INDEXERS.cut.indexers.append(_count_checkpoint)
 
 
 class Board:

@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import IO
+from typing import IO, Protocol
 
 from cairn.storage.files import memory_file
 
@@ -42,6 +42,28 @@ def python_module(name: str) -> list[str]:
     return [sys.executable, "-P", "-m", name]
 
 
+def spawn(program: Program, log: int = subprocess.PIPE) -> subprocess.Popen[bytes]:
+    with memory_file(program.input) as source:
+        return subprocess.Popen(
+            [sys.executable, "-I", "-S", _TETHER, str(os.getpid()), *program.command],
+            stdin=source,
+            stdout=subprocess.PIPE,
+            stderr=log,
+            pass_fds=program.descriptors,
+            env={**(os.environ if program.inherits else {}), **program.environment},
+            process_group=0 if program.leads_group else None,
+        )
+
+
+class Process(Protocol):
+    @property
+    def stdout(self) -> IO[bytes] | None: ...
+    @property
+    def stderr(self) -> IO[bytes] | None: ...
+    def poll(self) -> int | None: ...
+    def send_signal(self, sig: int) -> None: ...
+
+
 class Child:
     """A child says that it is serving by writing to its standard output. The rest is its log."""
 
@@ -49,40 +71,33 @@ class Child:
         self.program = program
         self.is_serving = False
         self._on_line = on_line
-        self._process: subprocess.Popen[bytes] | None = None
+        self._process: Process | None = None
         self._is_wanted = True
 
     @property
     def is_running(self) -> bool:
         return self._process is not None and self._process.poll() is None
 
-    def launch(self) -> asyncio.Task[int]:
-        """Start the program now. The task ends with its exit code."""
+    def launch(self, started: Process | None = None) -> asyncio.Task[int]:
+        """Start the program now, unless it has been. The task ends with its exit code."""
         program = self.program
-        with memory_file(program.input) as source:
-            self._process = process = subprocess.Popen(
-                [sys.executable, "-I", "-S", _TETHER, str(os.getpid()), *program.command],
-                stdin=source,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.PIPE,
-                pass_fds=program.descriptors,
-                env={**(os.environ if program.inherits else {}), **program.environment},
-                process_group=0 if program.leads_group else None,
-            )
+        self._process = process = started or spawn(program)
         _read_lines(process.stdout, self._note_serving)
         _read_lines(process.stderr, lambda line: self._on_line(program.name, line))
         return asyncio.create_task(self._outlive(process))
 
-    async def _outlive(self, process: subprocess.Popen[bytes]) -> int:
+    async def _outlive(self, process: Process) -> int:
         await self._exit()
         self.is_serving = False
-        return process.returncode
+        return process.poll() or 0
 
-    async def keep_running(self, on_exit: Callable[[int], None] = lambda code: None) -> None:
+    async def keep_running(
+        self, on_exit: Callable[[int], None] = lambda code: None, first: Process | None = None
+    ) -> None:
         rest_s = FIRST_REST_S
         while self._is_wanted:
             started = time.monotonic()
-            code = await self.launch()
+            code, first = await self.launch(first), None
             on_exit(code)
             if self._is_wanted:
                 logger.warning("%s ended with code %d; starting it again", self.program.name, code)

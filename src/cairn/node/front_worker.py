@@ -31,8 +31,10 @@ from cairn.node.assignment import (
 )
 from cairn.node.garbage import collect_garbage
 from cairn.node.ports import bind_address
+from cairn.node.settings import ProcessSettings, TlsSettings
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
+from cairn.runtime.ticks import Ticks
 from cairn.services.sync.homes import Host, abandon, host_address, sync_here
 
 FIRST_VIEW_RETRY_S = 0.05
@@ -70,7 +72,11 @@ async def serve(assignment: Assignment) -> None:
     for descriptor in assignment.plain_listeners:
         server.serve(socket.socket(fileno=descriptor), None)
     for descriptor in assignment.tls_listeners:
-        server.serve(socket.socket(fileno=descriptor), (certificate, key))
+        server.serve(
+            socket.socket(fileno=descriptor), (certificate, key), settings.of(TlsSettings).group
+        )
+    if tick_ms := settings.of(ProcessSettings).tick_ms:
+        Ticks(tick_ms / 1000)
     announce_serving()
 
     await stopping.is_requested.wait()

@@ -19,6 +19,12 @@ class ProcessSettings(Section, frozen=True):
     """For each node. 0 chooses from the number of cores."""
     drain_timeout: Seconds = Seconds(20)
     """How long a stopping node waits for others to take over its shards."""
+    tick_ms: Annotated[int, Meta(ge=0, le=50)] = 0
+    """The longest that a busy front rests, so as to work in batches. 0 is never.
+
+    10 saves about 5% of the workers' CPU, and 25 about 11%. It is off because each reply is then
+    about that much later. Use it where CPU costs more than latency. See journal/cheap-requests.md.
+    """
     log_level: Literal["debug", "info", "warning", "error"] = "info"
 
 
@@ -38,6 +44,12 @@ class TlsSettings(Section, frozen=True):
     """A PEM file with the public port's certificate chain. Empty means self-signed."""
     key: str = ""
     """A PEM file with that certificate's key."""
+    group: Literal["system", "X25519", "P-256", "P-384"] = "system"
+    """The only key exchange that the public port offers, in place of the system's list.
+
+    Where that list begins with P-384, X25519 makes a handshake nine times cheaper. It is not the
+    default, since the system's policy is its owner's choice. See journal/no-native-module.md.
+    """
 
     def __post_init__(self) -> None:
         if bool(self.certificate) != bool(self.key):

@@ -2,11 +2,13 @@
 
 import difflib
 import json
+import multiprocessing
 import re
 import ssl
 import tomllib
 import unicodedata
 from collections.abc import Iterable, Mapping
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +29,12 @@ _LOCATION = re.compile(r"(.*) - at `\$\.(\w+).*`", re.DOTALL)
 def load_settings(file: Path, overrides: Iterable[str]) -> Tables:
     """The file's tables with each `KEY=VALUE` applied, all checked."""
     return apply_overrides(_read(file), overrides)
+
+
+def load_settings_apart(file: Path, overrides: Iterable[str]) -> Tables:
+    """For a process that lives long. Checking imports all of Cairn, which takes 30 MB."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as other:
+        return other.submit(load_settings, file, list(overrides)).result()
 
 
 def apply_overrides(tables: Tables, overrides: Iterable[str]) -> Tables:

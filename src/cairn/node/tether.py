@@ -10,7 +10,12 @@ import sys
 
 _PR_SET_PDEATHSIG = 1
 
-if __name__ == "__main__":
+
+def die_with(parent: int) -> bool:
+    """False if the parent has died already."""
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() == int(sys.argv[1]):
-        os.execv(sys.argv[2], sys.argv[2:])
+    return os.getppid() == parent
+
+
+if __name__ == "__main__" and die_with(int(sys.argv[1])):
+    os.execv(sys.argv[2], sys.argv[2:])

@@ -17,6 +17,7 @@ from cairn.cluster.settings import Settings
 from cairn.node.assignment import DRAIN_SIGNAL, STOP_SIGNAL, Assignment
 from cairn.node.children import Child, Program, python_module
 from cairn.node.directories import NodeDirectory
+from cairn.node.forked import fork_together
 from cairn.node.ports import Lane, share_of
 from cairn.node.settings import ProcessSettings, TlsSettings
 from cairn.node.sizing import WorkerCounts
@@ -68,10 +69,11 @@ class Workers:
         return all(child.is_serving for child in (*self.shard_workers, *self.fronts))
 
     def start(self) -> None:
+        forked = iter(fork_together([child.program for child in self.shard_workers + self.fronts]))
         for index, child in enumerate(self.shard_workers):
-            self._tasks.spawn(child.keep_running(partial(self._after_exit, index)))
+            self._tasks.spawn(child.keep_running(partial(self._after_exit, index), next(forked)))
         for child in self.fronts:
-            self._tasks.spawn(child.keep_running())
+            self._tasks.spawn(child.keep_running(first=next(forked)))
 
     async def stop(self, *, is_gentle: bool) -> None:
         """Fronts go first, since their open requests may need this node's shards."""

@@ -17,7 +17,7 @@ from cairn.node import changes
 from cairn.node.directories import RunDirectory
 from cairn.node.launcher import borrow
 from cairn.node.ports import local_node
-from cairn.node.settings_file import apply_overrides, load_settings
+from cairn.node.settings_file import apply_overrides, load_settings_apart
 from cairn.node.start import run_node
 
 
@@ -39,7 +39,7 @@ def run(directory: Path, name: str | None, overrides: tuple[str, ...]) -> None:
         tables = loan.terms.settings
         tables = apply_overrides(tables, overrides) if overrides else tables
     else:
-        tables = load_settings(home.settings_file, overrides)
+        tables = load_settings_apart(home.settings_file, overrides)
     run_node(home, name, Settings(tables), loan)
 
 

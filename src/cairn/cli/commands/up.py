@@ -24,7 +24,7 @@ from cairn.node.founding import MAX_STORAGE_NODES, Founding, found, local_nodes,
 from cairn.node.launcher import Launcher
 from cairn.node.ports import check_ports, open_lanes
 from cairn.node.settings import HttpSettings, ProcessSettings
-from cairn.node.settings_file import load_settings
+from cairn.node.settings_file import load_settings_apart
 from cairn.node.sizing import worker_counts
 from cairn.runtime.errors import Unavailable
 from cairn.storage.errors import UnknownFormat
@@ -60,7 +60,7 @@ def command(
     """Run a whole cluster on this machine, creating it if need be."""
     logging.basicConfig(format="%(message)s")
     home = Home(directory)
-    settings = Settings(load_settings(home.settings_file, overrides))
+    settings = Settings(load_settings_apart(home.settings_file, overrides))
     budget_bytes = None if budget is None else parse_budget(budget)
     if pid := RunDirectory(home.path).holder():
         raise SetupError(f"{home.path} is in use by process {pid}.")

@@ -11,10 +11,11 @@ from dataclasses import dataclass, field
 from itertools import count
 
 import msgspec
-from msgspec import Raw, Struct
+from msgspec import Raw
 
 from cairn.cluster.client import Moved
 from cairn.cluster.front import Front, standing
+from cairn.federation.outbound.backlogs import Backlog as Backlog
 from cairn.federation.outbound.destination import Context, Destination, Parcel
 from cairn.federation.outbound.sender_count import SenderCount
 from cairn.federation.outbound.transmitter import RETRY, Equipment, Transmitter
@@ -42,14 +43,6 @@ SLICE_S = 0.002
 _decode_push = msgspec.msgpack.Decoder(Push).decode
 _decode_row = msgspec.msgpack.Decoder(SentRow).decode
 _subscriptions = count(1)
-
-
-class Backlog(Struct):
-    """Events that wait for a server which has not been written off."""
-
-    server: str
-    events: int
-    lag_ms: int
 
 
 @standing

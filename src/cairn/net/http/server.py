@@ -55,9 +55,11 @@ class HttpServer(Generic[R]):
         self._tasks = Tasks()
         self._tasks.repeat(self._sweep, SWEEP_INTERVAL_S)
 
-    def serve(self, listener: socket.socket, tls: tuple[Path, Path] | None) -> None:
+    def serve(
+        self, listener: socket.socket, tls: tuple[Path, Path] | None, group: str = "system"
+    ) -> None:
         """Take over a listening socket. `tls` names a certificate chain and its key."""
-        context = None if tls is None else server_context(*tls)
+        context = None if tls is None else server_context(*tls, group)
         # Else `dup` makes it block, for every front that shares it, and one may hang in `accept`.
         listener.setblocking(False)
         with listener:

@@ -16,14 +16,17 @@ from cairn.net.http.handshakes import handshakes
 RECORD_BYTES = 16 << 10
 MAX_HELLO_BYTES = 20 << 10
 WRITE_SLICE_BYTES = 4 << 10
+_OPENSSL_NAMES = {"X25519": "X25519", "P-256": "prime256v1", "P-384": "secp384r1"}
 
 
-def server_context(certificate: Path, key: Path) -> ssl.SSLContext:
+def server_context(certificate: Path, key: Path, group: str = "system") -> ssl.SSLContext:
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     context.load_cert_chain(certificate, key)
     context.set_alpn_protocols(["http/1.1"])
     context.options |= ssl.OP_NO_RENEGOTIATION
     context.num_tickets = 1  # One resumes only at this front, so a second is seldom used.
+    if group != "system":
+        context.set_ecdh_curve(_OPENSSL_NAMES[group])
     return context
 
 
