@@ -6,15 +6,12 @@ import os
 import re
 import socket
 import ssl
-from types import SimpleNamespace
 
 import aiohttp
 import pytest
 
 from cairn.api.http import Response
 from cairn.api.router import Router
-from cairn.cluster.client import Cluster
-from cairn.net.rpc.peers import Dialer
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.runtime.errors import Unavailable
 from tests.rigs.http import bare_server
@@ -85,12 +82,12 @@ async def serve(request, authority):
     identity = authority.issue()
     tls = (identity.certificate, identity.key) if request.param == "https" else None
     TRUST.load_verify_locations(authority.certificate)
-    servers, front = [], SimpleNamespace(cluster=Cluster("", 1, Dialer(None)))
+    servers = []
 
     def start(method, path, endpoint):
         listener = socket.create_server(("127.0.0.1", 0))
         url = f"{request.param}://127.0.0.1:{listener.getsockname()[1]}{path}"
-        servers.append(bare_server([(method, path, endpoint)], front))
+        servers.append(bare_server([(method, path, endpoint)]))
         servers[-1].serve(listener, tls)
         return url
 
