@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from cairn.protocol.acl import ServerAcl, server_allowed
+from cairn.protocol.acl import ServerAcl
 from cairn.protocol.canonical import decode_json
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import sign_event
@@ -14,6 +14,7 @@ from cairn.protocol.local_checks import check_local_event
 from cairn.protocol.names import POWER_LEVELS_KEY
 from cairn.protocol.resolution import resolve
 from cairn.protocol.visibility import server_may_see, user_may_see, visibility_of
+from cairn.rooms.acls import server_allowed
 from tests.oracle.graphs import VERSIONS
 from tests.oracle.synapse_oracle import Oracle
 from tests.protocol.json_strategies import SEEDED, contents

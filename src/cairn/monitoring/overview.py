@@ -18,7 +18,7 @@ from cairn.cluster.front import Front
 from cairn.cluster.shard.shard import now_ms
 from cairn.cluster.site import Site
 from cairn.federation.inbound.unverified_report import Unverified
-from cairn.federation.outbound.sender import Backlog
+from cairn.federation.outbound.backlogs import Backlog
 from cairn.monitoring.activity import NodeActivity
 from cairn.monitoring.survey import LISTED, PATIENCE_S, Survey, Surveyor, find_flaws
 from cairn.monitoring.traffic import Point, gather_activity, plot

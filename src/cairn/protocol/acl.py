@@ -3,10 +3,8 @@
 import ipaddress
 import re
 from fnmatch import translate
-from functools import lru_cache
 
 from cairn.protocol.canonical import JsonObject
-from cairn.protocol.events import Event
 from cairn.protocol.identifiers import split_server_name
 
 
@@ -28,16 +26,6 @@ class ServerAcl:
         if not self._allow_ip_literals and _is_ip_literal(host):
             return False
         return not self._deny.match(host) and self._allow.match(host)
-
-
-def server_allowed(acl_event: Event | None, server_name: str) -> bool:
-    """Whether a room whose current ACL is `acl_event` takes requests from this server."""
-    return acl_event is None or _compile(acl_event).allows(server_name)
-
-
-@lru_cache(maxsize=512)
-def _compile(acl_event: Event) -> ServerAcl:
-    return ServerAcl(acl_event.content)
 
 
 class _Globs:

@@ -10,7 +10,7 @@ reservations, not both.
 import sys
 from collections.abc import Callable, Hashable
 from functools import wraps
-from typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
+from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeVar, overload
 from weakref import WeakKeyDictionary, WeakSet
 
 from lru import LRU
@@ -49,6 +49,15 @@ def deep_size(*values: object) -> int:
             ):
                 unseen += [getattr(value, name) for name in fields]
     return size
+
+
+class Weighed(Protocol):
+    def memory_bytes(self) -> int: ...
+
+
+def own_size(key: object, value: Weighed) -> int:
+    """For a value that knows its size, under a small key."""
+    return value.memory_bytes()
 
 
 class Cache(Generic[K, V]):

@@ -28,6 +28,7 @@ EDU_HANDLERS: dict[str, EduHandler] = {}
 def edu_handler(edu_type: str, *, durable: bool = False) -> Callable[[Handle], Handle]:
     """A durable handler finishes before the transaction's PDUs are judged, and if it raises
     `Unavailable` the sender is made to try again. Others run after the PDUs, at best effort.
+    They hold up the reply, so they must only queue their work, and never wait.
     """
 
     def register(handle: Handle) -> Handle:

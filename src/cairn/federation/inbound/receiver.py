@@ -52,7 +52,6 @@ VERSIONS = MemoryClass("versions of rooms", 24 * MIB)
 PRESSING = MemoryClass("pressing origins", MIB)
 KEY_PATIENCE_S = 3.0
 """After this an event waits for its keys in the inbox, and no longer holds up its neighbours."""
-MAX_LOOSE_HANDLERS = 2000
 MAX_ESCORT_BYTES = 32 << 10
 MANY_EVENTS, PRESSING_S = 16, 0.25
 """A server that sends so many again so soon has more waiting, which each reply's delay holds up."""
@@ -92,7 +91,6 @@ class Receiver:
         self._cluster = front.cluster
         self._versions: Cache[str, RoomVersion] = Cache(VERSIONS, lambda key, _: 50 + len(key))
         self._pressing_until: Cache[str, float] = Cache(PRESSING)
-        self._loose_handlers = 0
         self._finishing: set[str] = set()
 
     async def receive(self, origin: str, transaction: JsonObject) -> JsonObject:
@@ -108,9 +106,8 @@ class Receiver:
         else:
             results = await self._deliver(origin, pdus, receipts)
         # These come last, since a typist may depend on one of the events.
-        if contents and self._loose_handlers < MAX_LOOSE_HANDLERS:
-            self._loose_handlers += 1
-            self._front.tasks.spawn(self._handle_loose_edus(origin, contents))
+        for edu_type, of_type in contents.items():
+            await self._handle_edus(origin, edu_type, of_type)
         return results
 
     async def receive_in_parts(self, origin: str, body: bytes) -> JsonObject:
@@ -186,13 +183,6 @@ class Receiver:
                 return
             for content in contents:
                 await self._handle_edus(origin, edu_type, [content])
-
-    async def _handle_loose_edus(self, origin: str, contents: dict[str, list[JsonObject]]) -> None:
-        try:
-            for edu_type, of_type in contents.items():
-                await self._handle_edus(origin, edu_type, of_type)
-        finally:
-            self._loose_handlers -= 1
 
     async def _deliver(
         self, origin: str, pdus: list[Any], receipts: ByRoom, ahead: _Ahead | None = None

@@ -15,7 +15,7 @@ from msgspec import Raw
 
 from cairn.cluster.client import Moved
 from cairn.cluster.front import Front, standing
-from cairn.federation.outbound.backlogs import Backlog as Backlog
+from cairn.federation.outbound.backlogs import Backlog
 from cairn.federation.outbound.destination import Context, Destination, Parcel
 from cairn.federation.outbound.sender_count import SenderCount
 from cairn.federation.outbound.transmitter import RETRY, Equipment, Transmitter

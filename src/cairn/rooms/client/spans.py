@@ -8,16 +8,16 @@ import struct
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from lru import LRU
-
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.rooms.model import START, Checkpoint, Cursor, Entry
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 SPAN_SLOTS = 128
-MAX_OPEN_SPANS = 2048
+OPEN_SPANS = MemoryClass("open spans", 8 * MIB)
 MAX_DELETED_BY_CUT = 2048
 """An observer cannot pause. The next cut deletes what this one leaves."""
 
@@ -44,7 +44,7 @@ class _Growing:
 
 class _Open:
     def __init__(self, shard: Shard) -> None:
-        self.spans: LRU[bytes, _Growing] = LRU(MAX_OPEN_SPANS)
+        self.spans: Cache[bytes, _Growing] = Cache(OPEN_SPANS, lambda _, __: 200)
         """The last of each room."""
 
 
@@ -78,7 +78,7 @@ def forget_span(room: Room, entry: Entry) -> None:
     """Its ancestors may have moved here too, so the span's timestamps are no longer known."""
     index, spans = _index_of(entry.cursor or START), room.shard.local(_Open).spans
     if (last := spans.get(room.prefix)) is not None and last.index <= index:
-        del spans[room.prefix]
+        spans.pop(room.prefix)
     if SPANS.get(room.shard, key := room.prefix + _boundary(index)) is not None:
         SPANS.delete(room.shard, key)
 

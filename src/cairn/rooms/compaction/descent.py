@@ -6,9 +6,10 @@ from msgspec import Struct
 
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.store.cache import Cache
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.stored_room import StoredRoom
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 
 class Descent(Struct, gc=False):
@@ -17,7 +18,10 @@ class Descent(Struct, gc=False):
     """Those that we know."""
 
 
-_descents: Cache[int, Descent] = Cache(60_000)
+_descents: Cache[int, Descent] = Cache(
+    MemoryClass("descents", 24 * MIB),
+    lambda _, each: 180 + len(each.server) + 40 * len(each.parents),
+)
 
 
 class Descents:

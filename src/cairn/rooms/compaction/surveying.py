@@ -11,14 +11,15 @@ from cairn.rooms.compaction.retention import retention_of
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
-from cairn.rooms.store.cache import Cache
+from cairn.runtime.cache import FixedCache, fixed_cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 MAX_SAMPLES = 64
 EVENTS_PER_SAMPLE = 16
 MAX_EXACT_STRETCH = 128
 """Longer ones end at a round number, which the next survey will ask about again."""
 
-_arrivals: Cache[int, int] = Cache(50_000)
+_arrivals: "FixedCache[int, int]" = fixed_cache(MemoryClass("times of arrival", 12 * MIB), 80)
 
 _LAYER_OF = {
     schema.MESSAGES.name: "messages",
@@ -108,5 +109,5 @@ def _arrival_ms(room: Room, number: int) -> int:
     if (arrival_ms := _arrivals.get(room.history.owner + number)) is None:
         record = room.events.record(number)
         arrival_ms = 0 if record is None else record.received_s * 1000
-        _arrivals.put(room.history.owner + number, arrival_ms)
+        _arrivals[room.history.owner + number] = arrival_ms
     return arrival_ms

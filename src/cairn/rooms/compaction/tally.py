@@ -16,11 +16,12 @@ from hashlib import sha256
 import numpy as np
 from numpy.typing import NDArray
 
-from cairn.cluster.sealed.cache import Cache
 from cairn.protocol.signing import encode_base64
 from cairn.rooms.compaction.digest import HASH_BYTES, hash_id, in_storage_order, stored_id
 from cairn.rooms.model import Checkpoint, StateVersion
 from cairn.rooms.room import Room
+from cairn.runtime.cache import Cache, own_size
+from cairn.runtime.memory import MIB, MemoryClass
 
 logger = logging.getLogger(__name__)
 
@@ -50,7 +51,7 @@ class _Hashed:
 
 
 _NOTHING = Tally(np.empty(0, np.uint64), np.empty(0, _HASH), "")
-TALLIES = Cache[Tally](64 << 20)
+TALLIES: Cache[int, Tally] = Cache(MemoryClass("tallies of state", 64 * MIB), own_size)
 """The last that was made for each room, which may be of a cut that then failed."""
 
 
@@ -64,7 +65,7 @@ def digest_at_cut(room: Room, state: StateVersion, previous: Checkpoint | None) 
     else:
         base, left, entered = _NOTHING, [], (number for _, number in room.state_items(state))
     tally = _changed(room, base, left, _from_bodies(room, entered))
-    TALLIES.add(room.history.owner, tally)
+    TALLIES.put(room.history.owner, tally)
     return tally.digest, len(tally.numbers)
 
 

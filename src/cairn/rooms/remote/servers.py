@@ -5,9 +5,9 @@ from math import inf
 
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
-from cairn.protocol.acl import server_allowed
 from cairn.protocol.errors import forbidden
 from cairn.protocol.names import SERVER_ACL_KEY
+from cairn.rooms.acls import server_allowed
 from cairn.rooms.registry import OpenRooms, open_room
 from cairn.rooms.room import Room
 from cairn.rooms.write.precautions import allows_server

@@ -10,11 +10,11 @@ from msgspec import Struct
 
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol import names
-from cairn.protocol.acl import server_allowed
 from cairn.protocol.auth import auth_keys, check_against_state
 from cairn.protocol.events import Event
 from cairn.protocol.names import StateKey
 from cairn.protocol.visibility import strictest, visibility_of
+from cairn.rooms.acls import server_allowed
 from cairn.rooms.model import EMPTY_STATE, StateVersion
 from cairn.rooms.store.head import Veil
 from cairn.rooms.stored_room import StoredRoom
