@@ -2,7 +2,7 @@
 
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
-from urllib.parse import unquote
+from urllib.parse import unquote_to_bytes
 
 from cairn.api.http import Reply
 from cairn.monitoring.activity import kind_of
@@ -61,10 +61,12 @@ class Router:
             is_known = any(self._match(other, segments) for other in self._methods)
             reason = f"This server does not support that feature ({method} {path[:200]})."
             raise MatrixError(405 if is_known else 404, "M_UNRECOGNIZED", reason)
+        arguments = {}
         try:
-            return route, {
-                name: unquote(segments[index], errors="strict") for name, index in route.parameters
-            }
+            for name, index in route.parameters:
+                text = segments[index]
+                arguments[name] = unquote_to_bytes(text).decode() if "%" in text else text
+            return route, arguments
         except UnicodeDecodeError:
             raise invalid_param("The path is not UTF-8") from None
 

@@ -10,10 +10,11 @@ every handshake would be wasted, and their retries would keep the line long.
 
 import logging
 import threading
-import time
 from collections import OrderedDict
 from collections.abc import Callable
 from functools import cache
+
+from cairn.runtime.clock import monotonic_s
 
 logger = logging.getLogger(__name__)
 
@@ -35,7 +36,7 @@ class Handshakes:
 
     def join(self, answer: Answer) -> None:
         with self._changed:
-            self._waiting[answer] = time.monotonic()
+            self._waiting[answer] = monotonic_s()
             self._changed.notify()
 
     def leave(self, answer: Answer) -> None:
@@ -52,7 +53,7 @@ class Handshakes:
     def _take_next(self) -> Answer:
         with self._changed:
             self._changed.wait_for(lambda: self._waiting)
-            is_long = time.monotonic() - next(iter(self._waiting.values())) > LONG_WAIT_S
+            is_long = monotonic_s() - next(iter(self._waiting.values())) > LONG_WAIT_S
             return self._waiting.popitem(last=is_long)[0]
 
 
