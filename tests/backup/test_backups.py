@@ -3,13 +3,16 @@
 import asyncio
 import itertools
 import os
+import subprocess
+import sys
 import time
+from pathlib import Path
 
 from sim.clients import Client
 from sim.servers.cairn import Cairn
 from sim.target import Target
 from tests.backup.backup_rig import back_up, refusal, restored
-from tests.move.moving_rig import download, in_thread, tracebacks, upload
+from tests.move.moving_rig import download, in_thread, move, tracebacks, upload
 from tests.node.notes import Notes
 from tests.rigs.waiting import eventually
 
@@ -85,6 +88,32 @@ async def test_later_backups_copy_only_what_is_new_and_keep_to_the_rate(start_ca
         assert fourth["kept"] == [third["backup"], fourth["backup"]]
         for name in fourth["kept"]:
             await in_thread(new.run, "restore", "--from", str(backups), "--at", name, "--dry-run")
+
+
+async def test_a_restore_that_was_refused_or_killed_is_run_again(start_cairn, tmp_path):
+    old, backups = start_cairn(shards=24), tmp_path / "backups"
+    notes = await Notes(old).register()
+    await notes.write()
+    media = await upload(old, notes.users[0], data := os.urandom(12 << 20))
+    await back_up(old, backups)
+    await in_thread(old.stop)
+    new = Cairn(tmp_path / "new", old.authority)
+    assert "too small" in await refusal(new, "restore", "--from", backups, "--budget", "20MB")
+
+    command = [Path(sys.executable).parent / "cairn", "restore", "--from", backups]
+    command += ["--dir", new.data, "--budget", "1GB", "--nodes", "1"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        next(line for line in process.stderr if "Restoring" in line and "30%" in line)
+        process.kill()
+    assert not (new.data / "secrets" / "signing.key").exists()
+    await eventually(lambda: not any(node.pid for node in new.nodes()))
+
+    standby = await in_thread(start_cairn, standby=True)
+    async with restored(old, backups, tmp_path / "new") as new:
+        await notes.check()
+        await move(new, "start", "--to", standby.data)
+        await move(new, "cutover")
+        assert await download(standby, notes.users[0], media) == data
 
 
 async def test_directories_that_do_not_belong_together_are_refused(start_cairn, tmp_path):

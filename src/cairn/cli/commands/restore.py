@@ -12,12 +12,15 @@ from cairn.backup.store import BlobFiles, Point, Store
 from cairn.cli import options
 from cairn.cli.progress import show_progress
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.health import examine
 from cairn.cluster.deployment.home import Home, SetupError, write_whole
+from cairn.cluster.ownership.directory import BUDGET_KEY
 from cairn.node.directories import RunDirectory
 from cairn.node.founding import MAX_STORAGE_NODES, Founding, found, local_nodes, parse_budget
 from cairn.node.launcher import run_with_storage
 from cairn.runtime.errors import Unavailable
+from cairn.storage.log import Change
 
 
 @click.command("restore")
@@ -57,13 +60,14 @@ def command(
         files = store.blobs_of(point.cluster_id)
         budget_bytes = None if budget is None else parse_budget(budget)
         if not dry_run and home.charter_file.exists():
-            _check_empty(home, is_shaped=bool(nodes or engine or budget))
+            _check_empty(home, nodes, engine)
         uvloop.run(check_backup(point, files, None, tell))
         summary = f"Backup {point.name} of {point.server_name} is whole."
         if not dry_run:
             if not home.charter_file.exists():
                 _create(home, point, nodes or 1, engine or options.DEFAULT_ENGINE, budget_bytes)
-            summary = f"Restored backup {point.name}. {uvloop.run(_fill(home, point, files, tell))}"
+            next_step = uvloop.run(_fill(home, point, files, budget_bytes, tell))
+            summary = f"Restored backup {point.name}. {next_step}"
         kept = store.point_names()
     if as_json:
         facts = {"backup": point.name, "taken_ms": point.taken_ms, "kept": kept}
@@ -72,16 +76,18 @@ def command(
         click.echo(summary)
 
 
-def _check_empty(home: Home, is_shaped: bool) -> None:
+def _check_empty(home: Home, nodes: int | None, engine: str | None) -> None:
     charter = home.read_charter()
     if not charter.is_standby or home.key_file.exists() or home.farewell_file.exists():
         raise SetupError(
             f"{home.path} is not empty: it holds data of {charter.server_name}. "
             "Restore into a new --dir, or a cluster made with --standby."
         )
-    if is_shaped:
+    count = len(charter.roster.storage())
+    if nodes not in (None, count) or engine not in (None, charter.engine):
         raise SetupError(
-            f"{home.path} is a cluster already: leave out --nodes, --engine and --budget."
+            f"{home.path} was created with --nodes {count} --engine {charter.engine}. "
+            "Leave those options out, or give another --dir."
         )
 
 
@@ -101,13 +107,20 @@ def _create(home: Home, point: Point, nodes: int, engine: str, budget_bytes: int
         write_whole(home.settings_file, point.settings)
 
 
-async def _fill(home: Home, point: Point, files: BlobFiles, tell: Tell) -> str:
+async def _fill(
+    home: Home, point: Point, files: BlobFiles, budget_bytes: int | None, tell: Tell
+) -> str:
     """Gives what the operator does next."""
     is_stopped = home.read_charter().is_local and not RunDirectory(home.path).holder()
 
     async def work() -> None:
         access = Access(home)
         try:
+            if budget_bytes is not None:
+                charter = access.charter
+                check_budget(budget_bytes, len(charter.roster.storage()), charter.has_etcd)
+                change = Change(put=[(BUDGET_KEY, b"%d" % budget_bytes)])
+                await patiently(lambda: access.log.commit([change]))
             await restore_backup(access, point, files, tell)
             if not is_stopped:
                 tell("Waiting for the shards to open")
