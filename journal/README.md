@@ -69,6 +69,7 @@ shows how the parts fit.
 | [outbound-cursors](outbound-cursors.md) | Sending to thousands of servers with one row for each event |
 | [closing-gaps](closing-gaps.md) | An inbox and a walk back, for events whose parents are missing |
 | [keys-of-dead-servers](keys-of-dead-servers.md) | Whose word is taken for a lost key, and what a room does without one |
+| [states-from-shared-pages](states-from-shared-pages.md) | Serving a whole state and its auth chain to many askers at different events |
 | [inbox-quotas](inbox-quotas.md) | What outsiders and shut-out senders can make the server keep |
 | [gaps-side-by-side](gaps-side-by-side.md) | Fetching every missing parent at once, so that a busy room recovers |
 | [moved-events](moved-events.md) | An event that moves after it was shown, and a parent that nobody has |

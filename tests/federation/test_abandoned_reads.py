@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from cairn.api.federation import room_history
 from cairn.cluster.client import Cluster
 from cairn.net.rpc.peers import Dialer
-from cairn.services.federation import history
+from cairn.services.federation import history, shared_reads
 from tests.rigs.http import bare_server
 from tests.rigs.waiting import eventually
 
@@ -33,9 +33,11 @@ async def test_reads_that_were_given_up_never_reach_the_shard(monkeypatch):
         return reader, writer
 
     monkeypatch.setattr(room_history, "authenticate", authenticate)
-    monkeypatch.setattr(history, "READS_PER_ORIGIN", 1)
-    front = SimpleNamespace(cluster=Cluster("", 1, Dialer(None)), server_name="a", service=str)
+    monkeypatch.setattr(shared_reads, "READS_PER_ORIGIN", 1)
+    front = SimpleNamespace(cluster=Cluster("", 1, Dialer(None)), server_name="a")
     front.cluster.call = call
+    reads = shared_reads.SharedReads(front)
+    front.service = lambda _: reads
     service = history.History(front)
     front.service = lambda _: service
     server = bare_server([("GET", PATH, room_history.state_ids)], front)

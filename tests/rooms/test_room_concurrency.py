@@ -12,6 +12,7 @@ from cairn.rooms.store import event_store, history
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_benchmark import churn
 from tests.rooms.room_rig import Branch, new_room, receive, state_ids, whole_timeline
+from tests.rooms.whole_state import state_and_chain
 
 
 async def test_readers_get_exact_answers_throughout(tmp_path, monkeypatch):
@@ -33,8 +34,7 @@ async def test_readers_get_exact_answers_throughout(tmp_path, monkeypatch):
         found = room.lookup(event_id)
         version = (found.entry if isinstance(found, Found) else found).state_after
         assert state_ids(room, version) == state
-        links = room.state_and_chain(version, 0, 10_000)
-        assert {room.event_id(each.number) for each in links if each.in_state} == {*state.values()}
+        assert set(map(room.event_id, state_and_chain(room, version)[0])) == {*state.values()}
         cursors = [entry.cursor for entry in whole_timeline(room, limit=30)[0]]
         assert cursors == sorted(set(cursors))
         reads.append(type(found))

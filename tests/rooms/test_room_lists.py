@@ -17,10 +17,11 @@ from cairn.rooms.client.news import View, Viewer
 from cairn.rooms.client.standing import standing_of
 from cairn.rooms.client.state_pages import Selection, read_listed, read_state
 from cairn.rooms.packs.unpacking import Unpacker
-from cairn.rooms.remote import reading
+from cairn.rooms.remote import reading, state_reads
 from cairn.rooms.store import event_store
 from cairn.rooms.store.schema import AUTH_EVENTS
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
+from tests.rooms.whole_state import state_and_chain
 
 MEMBER = "m.room.member"
 BY_ID = itemgetter("event_id")
@@ -256,19 +257,21 @@ def test_too_many_changes_of_members_still_bring_the_new_count(on_shard, monkeyp
     on_shard(work)
 
 
-@pytest.mark.parametrize("with_json", [False, True])
-def test_servers_get_the_same_state_and_chain_in_short_pages(on_shard, monkeypatch, with_json):
+def test_servers_get_the_same_state_and_chain_in_short_pages(on_shard, monkeypatch):
     monkeypatch.setattr(reading, "MAX_LIST_BYTES", 50_000)
+    monkeypatch.setattr(state_reads, "PAGE_VERSIONS", 37)
+    monkeypatch.setattr(state_reads, "PAGE_NODES", 53)
 
     def work(shard):
         room, states = crowded_room(shard, "12")
         for state in states:
-            events, bodies, chain, after = one_by_one(room, state), [], [], 0
-            while after or not bodies:
+            events, bodies = one_by_one(room, state), []
+            numbers, chain = state_and_chain(room, state)
+            while len(bodies) < len(numbers):
                 forget_events()
-                page = reading.read_state_page(shard, room.room_id, state, after, with_json)
-                bodies, chain, after = bodies + page.bodies, chain + page.chain, page.last
-            assert bodies == [(e.event_id, e.json if with_json else b"") for e in events]
+                bodies += reading.read_bodies(shard, room.room_id, numbers[len(bodies) :])
+            assert bodies == [(e.event_id, e.json) for e in events]
+            assert reading.read_ids(shard, room.room_id, numbers) == [e.event_id for e in events]
             assert chain == room.auth_chain(events)
 
     on_shard(work)

@@ -28,6 +28,7 @@ from tests.rooms.room_rig import (
     state_ids,
     whole_timeline,
 )
+from tests.rooms.whole_state import state_and_chain
 
 EVE, FAR = "@eve:b.test", "@far:c.test"
 
@@ -90,11 +91,9 @@ def test_an_event_that_dodges_a_ban_is_soft_failed(on_shard):
     on_shard(work)
 
 
-def whole(room, state):
-    links = []
-    while page := room.state_and_chain(state, links[-1].number if links else 0, 17):
-        links += page
-    return links
+def whole(room):
+    state, chain = state_and_chain(room, room.current)
+    return [room.event(number) for number in sorted({*state, *chain})]
 
 
 def test_a_state_and_its_chain_can_be_paged_after_the_room_moves_on(on_shard):
@@ -104,10 +103,9 @@ def test_a_state_and_its_chain_can_be_paged_after_the_room_moves_on(on_shard):
         receive(room, *islice(changes, 100))
         state = room.current
         receive(room, *islice(changes, 600))
-        numbers, links = sorted(number for _, number in room.state_items(state)), whole(room, state)
-        assert [link.number for link in links if link.in_state] == numbers
+        numbers = sorted(number for _, number in room.state_items(state))
         chain = room.auth_chain([room.event(number) for number in numbers])
-        assert [link.number for link in links if link.in_chain] == chain
+        assert state_and_chain(room, state) == (numbers, chain)
 
     on_shard(work)
 
@@ -149,7 +147,7 @@ def resident(name, shard):
     for turn in range(2):
         receive(room, *islice(churn(branch, random.Random(turn), turn * 9, 9, bans=0), 12))
         before = state_ids(room)
-        events = [room.event(link.number) for link in whole(room, room.current)]
+        events = whole(room)
         receive(room, join := branch.member(FAR))
         joins.append((room.version, events[::-1], before, join, state_ids(room)))
         receive(room, branch.member(FAR, "leave"))
@@ -170,7 +168,7 @@ async def test_the_later_of_two_joins_at_once_does_not_undo_the_first(tmp_path):
     def answers(shard):
         room = new_room(shard)
         receive(room, Branch(room).member(ADA, "leave"))
-        events = [room.event(link.number) for link in whole(room, room.current)]
+        events = whole(room)
         joins = [Branch(room).member(name) for name in (BEN, "@cy:cairn.test")]
         return [(room.version, events, state_ids(room), join, None) for join in joins]
 

@@ -45,14 +45,6 @@ class Reading(msgspec.Struct):
     numbers: list[int] | None = None
 
 
-class StatePage(msgspec.Struct, array_like=True):
-    bodies: list[Body]
-    last: int
-    """Where to go on from, or 0 at the end."""
-    chain: list[int]
-    """The events of the state's auth chain that are numbered within this page."""
-
-
 class Viewer:
     """What one server may see of a room, for the length of a request."""
 
@@ -253,36 +245,21 @@ def read_date(shard: Shard, room_id: str, origin: str, ts: int, backwards: bool)
 
 
 @operation
-def read_state_page(
-    shard: Shard, room_id: str, state: StateVersion, after: int, with_json: bool
-) -> StatePage:
-    """Part of a state. The caller has checked who is asking."""
-    room = require_room(shard, room_id)
+def read_bodies(shard: Shard, room_id: str, numbers: list[int]) -> list[Body]:
+    """As many of these state events as fit in one answer, and at least one. Numbers must rise."""
+    bodies, size = [], 0
     with shard.in_background():
-        links = room.state_and_chain(state, after, PAGE_EVENTS)
-    own, last = [link for link in links if link.in_state], links[-1].number if links else 0
-    if with_json:
-        bodies = _bodies(room, [link.number for link in own], with_json)
-        last = own[len(bodies) - 1].number if len(bodies) < len(own) else last
-    else:
-        read = iter(_bodies(room, [link.number for link in own if not link.event_id], with_json))
-        bodies = [(link.event_id, b"") if link.event_id else next(read) for link in own]
-    cited = [link.number for link in links if link.in_chain and link.number <= last]
-    is_over = len(links) < PAGE_EVENTS and len(bodies) == len(own)
-    return StatePage(bodies, 0 if is_over else last, cited)
+        batches = require_room(shard, room_id).events.read_many(numbers)
+        for _, event_id, json in chain.from_iterable(batches):
+            bodies.append((event_id, json))
+            if (size := size + len(json)) > MAX_LIST_BYTES:
+                break
+    return bodies
 
 
 @operation
-def read_bodies(shard: Shard, room_id: str, numbers: list[int], with_json: bool) -> list[Body]:
-    """As many of these state events as fit in one answer, and at least one. Numbers must rise."""
-    return _bodies(require_room(shard, room_id), numbers, with_json)
-
-
-def _bodies(room: Room, numbers: list[int], with_json: bool) -> list[Body]:
-    bodies, size = [], 0
-    with room.shard.in_background():
-        for _, event_id, json in chain.from_iterable(room.events.read_many(numbers)):
-            bodies.append((event_id, json if with_json else b""))
-            if with_json and (size := size + len(json)) > MAX_LIST_BYTES:
-                break
-    return bodies
+def read_ids(shard: Shard, room_id: str, numbers: list[int]) -> list[str]:
+    """Of state events. Numbers must rise."""
+    with shard.in_background():
+        batches = require_room(shard, room_id).events.read_many(numbers)
+        return [event_id for batch in batches for _, event_id, _ in batch]
