@@ -112,6 +112,7 @@ async def test_peers_get_no_id_twice_and_are_told_to_fetch_devices(start_cairn, 
             edus = [e for e in scene.peer.edus if e["edu_type"] == "m.device_list_update"]
             return [edu["content"] for edu in edus]
 
+        await scene.alice.sync(0)
         await back_up(old, tmp_path / "backups")
         ghost = await Client(Target.of(old)).login("ada", PASSWORD)
         await eventually(lambda: ghost.device_id in [each["device_id"] for each in updates()])
@@ -126,6 +127,12 @@ async def test_peers_get_no_id_twice_and_are_told_to_fetch_devices(start_cairn, 
             assert first["stream_id"] > max(used)
             assert not used & set(first["prev_id"])
             await scene.alice_says("back")
+
+            async def is_told_of_bob():
+                lists = (await scene.alice.sync(1000)).get("device_lists", {})
+                return scene.bob in lists.get("changed", [])
+
+            await eventually(is_told_of_bob)
         assert not peers.commons.faults
 
 

@@ -1,8 +1,8 @@
 """What a server does once after a restore from a backup.
 
 Each room gets a marked gap where the backup ended, and asks a peer for what it has missed. That
-includes our own lost events, so that our next one descends from them. Peers are told to fetch
-every member's devices again, as they may know of some that this server no longer does.
+includes our own lost events, so that our next one descends from them. Peers and clients are told
+to fetch everyone's devices again, as changes to them may have been lost.
 """
 
 import logging
@@ -26,7 +26,9 @@ from cairn.federation.inbound.receiver import Receiver
 from cairn.federation.outside import remote
 from cairn.federation.transactions import MAX_PDUS
 from cairn.protocol.canonical import JsonObject
+from cairn.protocol.identifiers import server_of
 from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.rooms.client.companions import everyone_tracked, note_device_change
 from cairn.rooms.registry import open_room, require_room, room_ids
 from cairn.rooms.room import Room
 from cairn.services.accounts.errands import errand
@@ -75,6 +77,10 @@ def _settle_room(room: Room, restore: Restore) -> None:
             room.order.mark_loss(room.order.boundary_after(last))
     if room.is_joined and len(room.joined_servers) > 1:
         add_errand(room.shard, Errand(CATCH_UP, room.room_id))
+    for tracked in everyone_tracked(room, has_left=False):
+        if server_of(tracked.user_id) != room.shard.server_name:
+            note_device_change(room.shard, room.room_id, tracked.user_id)
+        room.shard.pause()
 
 
 @errand(CATCH_UP)
