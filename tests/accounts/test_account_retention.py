@@ -12,8 +12,9 @@ from cairn.accounts.lifecycle import create_account, deactivate
 from cairn.accounts.media import cache, files, writing
 from cairn.accounts.sessions import MAX_DEVICES, list_devices
 from cairn.accounts.users import Account
-from cairn.cluster.budget.classes import TO_DEVICE
+from cairn.cluster.budget.classes import EVERYONE, TO_DEVICE, UPLOADS
 from cairn.cluster.budget.payers import Payer
+from cairn.cluster.budget.reservations import held, release
 from cairn.cluster.shard.blobs import listed_blobs
 from cairn.cluster.shard.shard import now_ms
 from cairn.cluster.shard.tables import TABLES
@@ -133,3 +134,16 @@ async def test_an_upload_that_was_cut_off_is_freed(local, monkeypatch):
     await local.on_shard(0, writing.expire_unfinished_media)
     assert await local.call(files.media_usage, 0) == files.Usage(0, 0)
     assert await local.on_shard(0, listed_blobs) == {}
+
+
+async def test_media_from_before_reservations_is_counted(local):
+    await write(local, "upload", uploader=ADA)
+    await write(local, "cached")
+
+    def forget_and_count(shard):
+        release(shard, UPLOADS, ADA, 40_000)
+        release(shard, files.MEDIA_CACHE, EVERYONE, 40_000)
+        files.count_older_media(shard)
+        return held(shard, UPLOADS, ADA), held(shard, files.MEDIA_CACHE)
+
+    assert await local.on_shard(0, forget_and_count) == (40_000, 40_000)

@@ -49,3 +49,10 @@ def test_at_the_least_budget_the_commits_between_snapshots_fit_one_write_ahead_f
 
     assert entries(MIN_ETCD_NODE_BUDGET_BYTES) * 1_000_000 < 64_000_000
     assert entries(50 * 10**9) == 1000
+
+
+def test_an_outage_costs_history_only_once_all_that_was_set_aside_is_spent():
+    room = gauge(0).room()
+    assert gauge(room, reserved=SHARES, passing=OUTAGE).overrun() == 0
+    assert gauge(room, passing=SHARES + OUTAGE).overrun() == 0
+    assert gauge(room, reserved=SHARES, passing=2 * OUTAGE).overrun() > 0

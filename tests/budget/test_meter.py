@@ -28,7 +28,7 @@ class Log:
 def cluster(monkeypatch):
     """Three nodes with 45 GB of lasting data, a little under what 100 GB has room for."""
     reports = {name: report(vault=12, engines=3) for name in ("n1", "n2", "n3")}
-    surveys = [Survey(0, 24 * GB, GB, {})]
+    surveys = [Survey(0, 24 * GB, GB, 0, {})]
 
     async def gather_reports(access):
         return reports

@@ -28,6 +28,9 @@ def test_usual_spellings_are_read(tmp_path):
     ("content", "message"),
     [
         (b'[history]\nmin_age = "6M"', "history.min_age is wrong. '6M' could be minutes or months"),
+        (b'[history]\nmin_age = "6m"', "history.min_age is wrong. '6m' could be minutes or months"),
+        (b"[history]\nmin_age = 30", "history.min_age is wrong. '30' needs a unit"),
+        (b"[shares]\nuploads = 0.6\ninbox = 0.6", "leaves too little for messages"),
         (b'[media]\nquota = "5 Gbit"', "media.quota is wrong. Expected a size"),
         (b'[media]\nquota = "1,500MB"', "media.quota is wrong. Expected a size"),
         ("[media]\nquota =\u00a01".encode(), "line 2.*NO-BREAK SPACE"),

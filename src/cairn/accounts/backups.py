@@ -6,6 +6,7 @@ import msgspec
 
 from cairn.accounts.purging import purge
 from cairn.accounts.quotas import Quota
+from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.restores import unused_from
 from cairn.cluster.shard.shard import Shard
@@ -45,7 +46,9 @@ BACKUPS = Records(108, "key backups", Backup, Retention(Keep.FLOOR, "A user's la
 ROOM_KEYS = Records(
     109, "backed-up keys", RoomKey, Retention(Keep.FLOOR, "Until deleted, up to 512 MiB a user.")
 )
-DISCARDED = Records(110, "deleted key backups", bool, Retention(Keep.QUEUE, "Until emptied."))
+DISCARDED = Records(
+    110, "deleted key backups", bool, Retention(Keep.QUEUE, "Until emptied.", (WORKING,))
+)
 LAST_VERSIONS = Records(111, "key backup numbers", int, Retention(Keep.FLOOR, "A row a user."))
 
 

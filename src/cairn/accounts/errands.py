@@ -8,6 +8,7 @@ from itertools import islice
 
 import msgspec
 
+from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -24,7 +25,7 @@ class Errand(msgspec.Struct, array_like=True, frozen=True):
     """Given when it is added. It rises."""
 
 
-ERRANDS = Records(113, "account errands", Errand, Retention(Keep.QUEUE, "Until done."))
+ERRANDS = Records(113, "account errands", Errand, Retention(Keep.QUEUE, "Until done.", (WORKING,)))
 DOORBELL = Topic("errands", bool, lambda shard, _: True)
 """Rings whenever a shard may have errands."""
 

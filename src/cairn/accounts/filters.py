@@ -2,6 +2,7 @@
 
 from hashlib import sha256
 
+from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -9,7 +10,10 @@ from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 MAX_FILTERS = 100
 
 FILTERS = Records(
-    104, "filters", tuple[int, bytes], Retention(Keep.EXPIRES, f"A user's last {MAX_FILTERS}.")
+    104,
+    "filters",
+    tuple[int, bytes],
+    Retention(Keep.EXPIRES, f"A user's last {MAX_FILTERS}.", (FLOOR,)),
 )
 
 

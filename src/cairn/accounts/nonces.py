@@ -1,12 +1,13 @@
 """Nonces that have been used, remembered until well after they expire."""
 
+from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import command, job
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import Keep, Retention, Table
 
 MEMORY_MS = 600_000
 
-SPENT = Table(114, "spent nonces", Retention(Keep.EXPIRES, "Ten to twenty minutes."))
+SPENT = Table(114, "spent nonces", Retention(Keep.EXPIRES, "Ten to twenty minutes.", (WORKING,)))
 
 
 @command

@@ -6,6 +6,7 @@ import msgspec
 from xxhash import xxh3_64_digest
 
 from cairn.accounts.stream import announce
+from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.shard.operations import command
 from cairn.cluster.shard.restores import unused_from
 from cairn.cluster.shard.shard import Shard
@@ -52,7 +53,7 @@ CLAIMED = Records(
     100,
     "claimed one-time keys",
     list[bytes],
-    Retention(Keep.EXPIRES, f"Digests of a device's last {REMEMBERED_CLAIMS}."),
+    Retention(Keep.EXPIRES, f"Digests of a device's last {REMEMBERED_CLAIMS}.", (FLOOR,)),
 )
 """A client that missed our reply uploads its keys again. Claimed ones must not come back."""
 

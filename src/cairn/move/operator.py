@@ -14,7 +14,7 @@ from cairn.cluster.deployment.profiles import node_profile
 from cairn.cluster.deployment.reports import ask_every_node
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Tenure
-from cairn.move import cutover, pairing, source, target
+from cairn.move import cutover, pairing, source, space, target
 from cairn.move.channel import Peer
 from cairn.move.comparison import Comparison, compare
 from cairn.move.cutover import Departure, Phase, Refused, Swap
@@ -120,6 +120,8 @@ class Operator:
             yield (status := await self.status())
             if status.is_caught_up or status.phase == Phase.HANDED_OVER.value:
                 return
+            if shortage := [each for each in status.problems if each.endswith(space.ADVICE)]:
+                raise Refused(shortage[0])
             if status.phase in (Phase.ABORTED.value, "none"):
                 raise Refused("No move is under way. Begin one with: cairn move start --to NEW")
             await asyncio.sleep(POLL_S)

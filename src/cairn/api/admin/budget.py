@@ -120,7 +120,8 @@ async def reclaim(request: Request) -> Reply:
 @route("POST", ADMIN + "/rooms/{room_id}/verify")
 async def verify_room(request: Request, room_id: str) -> Reply:
     await require_admin(request)
-    return await check_room(request.front, room_id, request.param("against"))
+    peer, anchors = request.param("against"), request.param("anchors") == "true"
+    return await check_room(request.front, room_id, peer, anchors)
 
 
 @route("POST", ADMIN + "/fragments/verify")

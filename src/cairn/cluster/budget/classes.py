@@ -71,7 +71,7 @@ HISTORY = BudgetClass("history")
 FLOOR = BudgetClass("floor")
 """What must be kept. Its growth costs history, and is refused when there is none left to cut."""
 WORKING = BudgetClass("working")
-"""Rows that last minutes or have a fixed count. They live in the budget's margin."""
+"""Rows that last minutes or have a fixed count. They are measured with the floor."""
 
 UPLOADS = BudgetClass(
     "uploads",

@@ -12,13 +12,16 @@ from operator import attrgetter
 import msgspec
 from msgspec.structs import replace
 
+from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.blobs import condemn_blob, publish_blob
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import Keep, Retention, Table
 
 PARTS = Table(10, "sealed parts", Retention(Keep.FLOOR, "A row for each blob of a sealed table."))
 DROPS = Table(
-    11, "sealed drops", Retention(Keep.QUEUE, "A row for each range, until its bytes are erased.")
+    11,
+    "sealed drops",
+    Retention(Keep.QUEUE, "A row for each range, until its bytes are erased.", (WORKING,)),
 )
 
 _LOWER, _START, _END = attrgetter("lower"), attrgetter("start"), attrgetter("end")

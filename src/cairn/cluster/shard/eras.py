@@ -10,6 +10,7 @@ import secrets
 
 from msgspec import Struct
 
+from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -28,7 +29,9 @@ class _Row(Struct, array_like=True):
     ends: dict[int, int] = {}
 
 
-ERAS = Records(175, "eras", _Row, Retention(Keep.EXPIRES, f"The last {MAX_ERAS}, in one row."))
+ERAS = Records(
+    175, "eras", _Row, Retention(Keep.EXPIRES, f"The last {MAX_ERAS}, in one row.", (WORKING,))
+)
 
 
 class Eras:

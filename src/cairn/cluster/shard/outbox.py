@@ -30,7 +30,9 @@ class Message(NamedTuple):
     arguments: bytes
 
 
-OUTBOX = Records(4, "outbox", Message, Retention(Keep.QUEUE, "Until the target has applied it."))
+OUTBOX = Records(
+    4, "outbox", Message, Retention(Keep.QUEUE, "Until the target has applied it.", (WORKING,))
+)
 COUNTS = Records(5, "outbox counts", int, Retention(Keep.FLOOR, "Two rows a pair of shards."))
 DEAD_LETTERS = Records(
     6,

@@ -4,6 +4,7 @@ from typing import Any
 
 from msgspec import Raw
 
+from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import Operation, job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
@@ -13,7 +14,7 @@ from cairn.runtime.clock import monotonic_s
 GENERATION_S = 120.0
 """Twice the longest that a caller retries. A reply is kept for one to two generations."""
 
-REPLIES = Table(2, "replies", Retention(Keep.EXPIRES, "Two to four minutes."))
+REPLIES = Table(2, "replies", Retention(Keep.EXPIRES, "Two to four minutes.", (WORKING,)))
 _CURRENT = b"generation"
 """A byte that names the generation, and then its age in seconds. Each owner adds the time that it
 has seen pass, since clocks on different machines may disagree. A row with no age is new."""

@@ -9,6 +9,7 @@ import time
 
 import msgspec
 
+from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.events import Event
@@ -30,7 +31,9 @@ SET_ASIDE = Records(
     155,
     "inbox, awaiting EDUs",
     tuple[Escort, list[Event]],
-    Retention(Keep.QUEUE, "Until their transaction's EDUs are stored. Up to 8 MiB a shard."),
+    Retention(
+        Keep.QUEUE, "Until their transaction's EDUs are stored. Up to 8 MiB a shard.", (WORKING,)
+    ),
 )
 
 

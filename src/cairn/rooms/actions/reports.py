@@ -5,6 +5,7 @@ from itertools import islice
 from msgspec import Struct
 from msgspec.structs import replace
 
+from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -25,7 +26,9 @@ class Report(Struct):
     received_ts: int = 0
 
 
-REPORTS = Records(200, "reports", Report, Retention(Keep.EXPIRES, f"The newest {MAX_REPORTS}."))
+REPORTS = Records(
+    200, "reports", Report, Retention(Keep.EXPIRES, f"The newest {MAX_REPORTS}.", (WORKING,))
+)
 _LAST = Records(201, "report count", int, Retention(Keep.FLOOR, "One row."))
 
 

@@ -3,6 +3,7 @@
 from functools import partial
 from hashlib import blake2b
 
+from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.sealed import SealedTable
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
@@ -22,7 +23,7 @@ def _is_expired(oldest_hour: int, key: bytes, value: bytes) -> bool:
 TRANSACTIONS = SealedTable(
     190,
     "client transactions",
-    Retention(Keep.EXPIRES, "At least a day, and at most a day and a half."),
+    Retention(Keep.EXPIRES, "At least a day, and at most a day and a half.", (FLOOR,)),
     is_filtered=True,
     dead_rows=lambda shard: partial(_is_expired, now_ms() // HOUR_MS - KEPT_HOURS),
 )

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from lru import LRU
 
 from cairn.accounts.device_lists import LISTENERS, Change
+from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import job, operation, postable
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
@@ -34,7 +35,10 @@ SHARED = Records(75, "rooms that track devices", bool, _RETENTION)
 """On the user's shard, by user and room. Remote users have rows too."""
 OUTGROWN = Records(76, "rooms that track no devices", bool, Retention(Keep.FLOOR, "A row a room."))
 ENROLLING = Records(
-    77, "rooms turning to encryption", bool, Retention(Keep.QUEUE, "Until members are tracked.")
+    77,
+    "rooms turning to encryption",
+    bool,
+    Retention(Keep.QUEUE, "Until members are tracked.", (WORKING,)),
 )
 
 

@@ -1,5 +1,6 @@
 """Which device sent an event, so that it can match the event with its local echo."""
 
+from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -13,7 +14,10 @@ Transaction = tuple[str, str]
 """A device ID and its transaction ID."""
 
 SENT = Records(
-    72, "local echoes", tuple[int, int, Transaction], Retention(Keep.EXPIRES, "Ten minutes.")
+    72,
+    "local echoes",
+    tuple[int, int, Transaction],
+    Retention(Keep.EXPIRES, "Ten minutes.", (WORKING,)),
 )
 """By shard position, which is the order of expiry: the time, the event's number, and who."""
 

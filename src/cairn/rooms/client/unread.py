@@ -12,6 +12,7 @@ from operator import itemgetter
 import msgspec
 from lru import LRU
 
+from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -40,7 +41,7 @@ MENTIONS = Records(
     79,
     "mentions",
     list[Alert],
-    Retention(Keep.EXPIRES, f"A local member's last {MAX_MENTIONS_KEPT} in each room."),
+    Retention(Keep.EXPIRES, f"A local member's last {MAX_MENTIONS_KEPT} in each room.", (FLOOR,)),
 )
 
 

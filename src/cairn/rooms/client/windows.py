@@ -6,6 +6,7 @@ connection, since a reply may be lost, and a request that was given up may still
 
 import msgspec
 
+from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.shard.eras import era_of
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard, now_ms
@@ -32,7 +33,7 @@ WINDOWS = Records(
     78,
     "sliding sync windows",
     _Row,
-    Retention(Keep.EXPIRES, f"Seven days, for a user's last {MAX_PER_USER} connections."),
+    Retention(Keep.EXPIRES, f"Seven days, for a user's last {MAX_PER_USER} connections.", (FLOOR,)),
 )
 _decode = msgspec.msgpack.Decoder(Window).decode
 

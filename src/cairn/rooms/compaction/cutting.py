@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import chain
 
+from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.shard import now_ms
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.rooms.compaction import pins, relied_on
@@ -23,7 +24,9 @@ from cairn.rooms.store.record import KEPT, KIND, MARK, PLACED, UNSETTLED
 from cairn.rooms.store.schema import NUMBER_BYTES, unpack_numbers
 from cairn.rooms.store.timeline import MAX_PAGE
 
-UNSWEPT = Table(51, "unfinished cuts", Retention(Keep.QUEUE, "Until the cut's rows are deleted."))
+UNSWEPT = Table(
+    51, "unfinished cuts", Retention(Keep.QUEUE, "Until the cut's rows are deleted.", (WORKING,))
+)
 
 
 def choose_cut(room: Room, keep_newest: int | None, before_ms: int | None) -> int:

@@ -7,6 +7,7 @@ the reason to keep events that arrive before the room does.
 
 import msgspec
 
+from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -21,7 +22,7 @@ class Intent(msgspec.Struct, array_like=True, gc=False):
     expires_ms: int
 
 
-_BRIEF = Retention(Keep.EXPIRES, "For 20 seconds after a handshake was last worked on.")
+_BRIEF = Retention(Keep.EXPIRES, "For 20 seconds after a handshake was last worked on.", (WORKING,))
 INTENTS = Records(148, "handshake intents", Intent, _BRIEF)
 JOINS = Records(149, "joins under way", Intent, _BRIEF)
 

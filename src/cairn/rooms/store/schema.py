@@ -8,6 +8,7 @@ sealed into the vault. What follows the current state stays in the engine.
 from collections.abc import Iterable
 from itertools import repeat
 
+from cairn.cluster.budget.classes import FLOOR, WORKING
 from cairn.cluster.sealed import SealedTable
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.rooms.packs import EVENTS
@@ -58,7 +59,9 @@ CURRENT = Table(39, "current state", _MEMBER)
 SUPERSEDED = SealedTable(40, "superseded state", _STATE)
 CHANGES = SealedTable(41, "state changes", _STATE, group_bytes=PREFIX_BYTES)
 LINES = SealedTable(42, "state branches", _STATE, group_bytes=PREFIX_BYTES)
-STAGED = Table(43, "state being imported", Retention(Keep.QUEUE, "Until the join ends."))
+STAGED = Table(
+    43, "state being imported", Retention(Keep.QUEUE, "Until the join ends.", (WORKING,))
+)
 
 MEMBERS = Table(44, "members", _MEMBER)
 SERVERS = Table(45, "joined servers", _MEMBER)
@@ -67,8 +70,10 @@ KNOWN_SERVERS = Table(235, "known servers", Retention(Keep.FLOOR, "A row a serve
 REDACTED_BY = Table(46, "redactions", _HORIZON)
 WAITING_REDACTIONS = Table(47, "redactions of unseen events", _HORIZON)
 CHECKPOINTS = Table(48, "checkpoints", Retention(Keep.FLOOR, "A row for each cut."))
-PINS = Table(49, "pins", Retention(Keep.EXPIRES, "Until the first cut after its time is up."))
-ORIGINALS = Table(52, "redacted auth events", Retention(Keep.EXPIRES, "For five days."))
+PINS = Table(
+    49, "pins", Retention(Keep.EXPIRES, "Until the first cut after its time is up.", (FLOOR,))
+)
+ORIGINALS = Table(52, "redacted auth events", Retention(Keep.EXPIRES, "For five days.", (FLOOR,)))
 """When each was redacted, and its JSON until then."""
 MOVES = Table(53, "moves in the timeline", _HORIZON)
 """By event number: for each move, how many the room had had before it, and the cursor it left."""

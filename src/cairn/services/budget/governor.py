@@ -81,22 +81,34 @@ class Governor:
         # Apart, as a trickle of remote media must not put off a cut, nor stand in for one.
         if gauge.cache_excess():
             await evict_cache(self._front, gauge.cache_excess())
-        if not gauge.excess():
+        if not (wanted := gauge.excess() or await self._lasting_overrun(gauge)):
             self._throttle.is_shrinking = False
             return
         try:
-            if not await cut_history(self._front, self._meter, gauge.excess()):
+            if not await cut_history(self._front, self._meter, wanted):
                 self._throttle.is_shrinking = False
         finally:
             await self._settle()
+
+    async def _lasting_overrun(self, gauge: Gauge) -> int:
+        """Measured twice, as snapshots and garbage come and go."""
+        if not (self._meter.silent_nodes() and gauge.overrun()):
+            return 0
+        await self._settle()
+        if wanted := min(gauge.overrun(), (await self._survey()).overrun()):
+            names = ", ".join(self._meter.silent_nodes())
+            logger.warning("The space for an outage is used up. Start or replace %s.", names)
+        return wanted
 
     def _is_survey_due(self) -> bool:
         """Often while the disks change, and seldom at rest."""
         now, before = self._meter.gauge(), self._surveyed
         rests = (clock.monotonic_s() - self._surveyed_at) / self._meter.settling_s()
         change = abs(now.data - before.data) + abs(now.space - before.space)
-        is_changing = change > NOTICEABLE_SHARE * now.space or now.excess() or now.cache_excess()
-        return rests > (1 / 3 if is_changing else LONGEST_REST)
+        is_short = now.excess() or now.cache_excess() or now.overrun()
+        return rests > (
+            1 / 3 if is_short or change > NOTICEABLE_SHARE * now.space else LONGEST_REST
+        )
 
     async def _survey(self) -> Gauge:
         await self._meter.survey()

@@ -26,6 +26,7 @@ class Survey(Struct, array_like=True):
     blob_bytes: int
     """Of every live blob. Those being written or waiting to be deleted are left out."""
     snapshot_bytes: int
+    segment_bytes: int
     reserved: dict[str, int]
     """By class."""
 
@@ -53,6 +54,7 @@ def survey(shard: Shard, index: int) -> Survey:
         blobs=len(listed) + len(manifest.blobs()),
         blob_bytes=sum(listed.values()) + manifest.snapshot_bytes + manifest.segment_bytes(),
         snapshot_bytes=manifest.snapshot_bytes,
+        segment_bytes=manifest.segment_bytes(),
         reserved=held_by_class(shard),
     )
 

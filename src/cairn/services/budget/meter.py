@@ -4,6 +4,7 @@ The disks say how much is used. The shards say how much they would use at rest w
 up, which leaves out narrow stripes, dead nodes' engines, scratch space and garbage.
 """
 
+import math
 from collections import Counter, deque
 
 from cairn.accounts.media.files import MEDIA_CACHE
@@ -16,7 +17,7 @@ from cairn.cluster.site import Site
 from cairn.rooms.compaction.surveying import Ages, message_ages, stored_layers
 from cairn.runtime import clock
 from cairn.services.budget.holdings import Survey, survey
-from cairn.services.budget.policy import Gauge
+from cairn.services.budget.policy import OUTAGE_WRITES, Gauge
 from cairn.storage.log import Change, read_key
 from cairn.storage.vault.placement import DISK_BLOCK_BYTES, spares
 
@@ -42,9 +43,11 @@ class Meter:
         self._disks: Disks = {}
         """A node that is down still holds what it last reported."""
         self._up: set[str] = set()
-        self._surveys: list[Survey] = []
+        self.surveys: list[Survey] = []
         self._engines: deque[tuple[float, int]] = deque()
         """Readings that may yet be the smallest in the window. The first one is."""
+        self._disturbed_at = -math.inf
+        """When a node was last silent."""
 
     async def read(self) -> Gauge:
         """Asks only the nodes. What the shards hold is as of the last `survey`."""
@@ -61,30 +64,34 @@ class Meter:
         return self.gauge()
 
     async def survey(self) -> None:
-        self._surveys = await self._front.cluster.call_all(survey)
+        self.surveys = await self._front.cluster.call_all(survey)
 
     async def save(self) -> None:
         await self._access.log.commit([Change(put=[(DISKS_KEY, directory.encode(self._disks))])])
 
     def distrust_engines(self) -> None:
         """For a governor that has not been watching: shards may just have moved."""
-        self._engines = deque([(clock.monotonic_s(), 0)])
+        self._disturbed_at = clock.monotonic_s()
+        self._engines = deque([(self._disturbed_at, 0)])
 
     def gauge(self) -> Gauge:
         parts, space, parity = self.parts(), self._space(), self._parity_cost()
         nodes, reserved = self._nodes(), self.reserved()
-        snapshots = [each.snapshot_bytes for each in self._surveys]
-        # Each lost engine is made again, and each snapshot may be rewritten as a narrow stripe.
-        lost, engines = spares(nodes) / nodes, self._engines[0][1] if self._engines else 0
+        snapshots = [each.snapshot_bytes for each in self.surveys]
+        archived = sum(snapshots) + sum(each.segment_bytes for each in self.surveys)
+        # Lost engines are made again, and snapshots and segments are replaced by narrow stripes.
+        lost, (least, engines) = spares(nodes) / nodes, self._engine_sizes()
         narrowing = self._narrow_cost() - parity * (1 - lost)
         return Gauge(
             space=space,
             data=self.data(),
             normal=min(parts["vault"], self._listed()) + engines,
             reserved=reserved.total(),
+            unproven=engines - least,
             cached=reserved[MEDIA_CACHE.name],
             shares=self._shares(space),
-            outage=int(engines * lost + sum(snapshots) * narrowing),
+            outage=int(engines * lost + archived * narrowing + bool(lost) * OUTAGE_WRITES * space),
+            stranded=int(reserved[MEDIA_CACHE.name] * lost),
             largest_snapshot=int(max(snapshots, default=0) * parity),
         )
 
@@ -108,17 +115,12 @@ class Meter:
         return stripe, row, row
 
     def reserved(self) -> Counter[str]:
-        return self.disk_bytes_of(sum((Counter(s.reserved) for s in self._surveys), Counter[str]()))
-
-    def disk_bytes_of(self, reserved: dict[str, int]) -> Counter[str]:
-        """An estimate, by class."""
-        parity = self._parity_cost()
-        return Counter(
-            {
-                name: int(size * (parity if CLASSES[name].is_in_vault else ROW_COST))
-                for name, size in reserved.items()
-            }
-        )
+        """Estimated bytes on disk, by class."""
+        parity, sizes = self._parity_cost(), Counter[str]()
+        for each in self.surveys:
+            for name, size in each.reserved.items():
+                sizes[name] += int(size * (parity if CLASSES[name].is_in_vault else ROW_COST))
+        return sizes
 
     async def layers(self) -> dict[str, int]:
         """Estimated bytes on disk. They add up to the last reading."""
@@ -156,10 +158,10 @@ class Meter:
 
     def _listed(self) -> int:
         """A blob wastes about half a disk block on each node."""
-        if not self._surveys:
+        if not self.surveys:
             return self.parts()["vault"]
-        size = sum(each.blob_bytes for each in self._surveys) * self._parity_cost()
-        blocks = sum(each.blobs for each in self._surveys) * self._nodes()
+        size = sum(each.blob_bytes for each in self.surveys) * self._parity_cost()
+        blocks = sum(each.blobs for each in self.surveys) * self._nodes()
         return int(size) + blocks * DISK_BLOCK_BYTES // 2
 
     def _note_engines(self) -> None:
@@ -168,9 +170,19 @@ class Meter:
         while readings and readings[-1][1] >= size:
             readings.pop()
         readings.append((now, size))
+        if self.silent_nodes():
+            self._disturbed_at = now
         if self._front.cluster.view.is_settled():
             while readings[0][0] < now - ENGINE_WINDOW * self.settling_s():
                 readings.popleft()
+
+    def _engine_sizes(self) -> tuple[int, int]:
+        """Their least in the window, and their normal size: the present one, unless disturbed."""
+        if not self._engines:
+            return 0, 0
+        least, latest = self._engines[0][1], self._engines[-1][1]
+        calm_s = clock.monotonic_s() - self._disturbed_at
+        return least, latest if calm_s > ENGINE_WINDOW * self.settling_s() else least
 
     def _nodes(self) -> int:
         return len(self._access.charter.roster.storage())

@@ -12,6 +12,9 @@ snapshots, merges and repair."""
 EVICT_ABOVE, EVICT_DOWN_TO = 0.86, 0.83
 ALL_FULL = 0.90
 """The use with every class at its share, and lasting data at the point where it is cut."""
+OUTAGE_WRITES = 0.04
+"""Set aside for what is written, and cannot be deleted, while nodes are down."""
+OVERRUN_ABOVE, OVERRUN_DOWN_TO = 0.92, 0.89
 CUT_DOWN_TO = 0.93
 """Of the room for lasting data."""
 MARGIN_FOR_ONE_SNAPSHOT = 0.02
@@ -37,17 +40,21 @@ class Gauge:
     """What `data` would be with every node up, and nothing half written or awaiting deletion."""
     reserved: int = 0
     """The part of `normal` that is held in classes with a share."""
+    unproven: int = 0
+    """The part of `normal` that is recent growth of the engines, and may not last."""
     cached: int = 0
     """The part of `reserved` that can be fetched or made again."""
     shares: int = 0
     """Set aside for classes, used or not."""
     outage: int = 0
     """What losing the largest minority would add."""
+    stranded: int = 0
+    """The part of the cache that could then not be evicted."""
     largest_snapshot: int = 0
 
     def lasting(self) -> int:
         """History and the floor. Nothing else can cause a cut."""
-        return max(0, self.normal - self.reserved)
+        return max(0, self.normal - self.reserved - self.unproven)
 
     def room(self) -> int:
         """For lasting data."""
@@ -58,6 +65,14 @@ class Gauge:
         """How much history to cut now."""
         lasting, room = self.lasting(), self.room()
         return int(lasting - CUT_DOWN_TO * room) if lasting > room else 0
+
+    def overrun(self) -> int:
+        """How much to cut if an outage has lasted so long that new messages have no other room."""
+        use = self.data - self.cached
+        is_set_aside_spent = self.data - self.normal > self.outage > 0
+        if is_set_aside_spent and use > OVERRUN_ABOVE * self.space:
+            return int(use - OVERRUN_DOWN_TO * self.space)
+        return 0
 
     def cache_excess(self) -> int:
         """The cache lives in whatever the others leave unused."""
@@ -83,7 +98,7 @@ class Gauge:
 
     def _use(self) -> int:
         """With what is set aside for an outage, unless an outage is using it."""
-        return max(self.data, self.normal + self.outage) + self._snapshot_overhang()
+        return max(self.data, self.normal + self.outage + self.stranded) + self._snapshot_overhang()
 
     def _snapshot_overhang(self) -> int:
         return max(0, self.largest_snapshot - int(MARGIN_FOR_ONE_SNAPSHOT * self.space))

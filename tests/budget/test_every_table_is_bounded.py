@@ -1,0 +1,28 @@
+"""No table may be declared without a class of the budget and a rule that bounds it."""
+
+from cairn.cluster.budget.classes import FLOOR, HISTORY, WORKING, shared_classes
+from cairn.cluster.budget.reservations import DELETERS
+from cairn.cluster.shard.tables import TABLES, Keep
+from cairn.node.modules import import_everything
+
+import_everything()
+OURS = [table for number, table in TABLES.items() if not 16 <= number <= 19 and number < 253]
+"""The other numbers are those of tables that tests declare."""
+
+
+def test_every_table_has_a_class_and_a_bound():
+    assert [t.name for t in OURS if not (t.retention.classes() and t.retention.rule)] == []
+
+
+def test_no_queue_is_paid_for_with_history():
+    queues = [table for table in OURS if table.retention.keep is Keep.QUEUE]
+    assert [t.name for t in queues if {FLOOR, HISTORY} & set(t.retention.classes())] == []
+
+
+def test_every_class_that_a_table_names_has_a_share_or_is_measured():
+    named = {each for table in OURS for each in table.retention.classes()}
+    assert named <= {FLOOR, HISTORY, WORKING, *shared_classes()}
+
+
+def test_whatever_expires_can_be_deleted():
+    assert [c.name for c in shared_classes() if c.lifetime_ms and c not in DELETERS] == []
