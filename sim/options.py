@@ -139,7 +139,7 @@ class Options:
             else:
                 server = running.enter_context(launched(self._server, self.directory, self.cores))
                 names = tuple(f"127.0.0.1:{free_port()}" for _ in range(spec.census.servers))
-                site = Site(_spread(server), names, server.authority.issue(), "127.0.0.1")
+                site = Site(spread(server), names, server.authority.issue(), "127.0.0.1")
             fleet = running.enter_context(Fleet(spec, site, cells, self.processes))
             click.echo(f"Setting up {spec.census}", err=True)
             started = time.monotonic()
@@ -189,7 +189,7 @@ class Options:
         )
 
 
-def _spread(server: Homeserver) -> Target:
+def spread(server: Homeserver) -> Target:
     """Nodes that share a port race for its connections, so use each node's own."""
     target = Target.of(server)
     if isinstance(server, Cairn) and len(nodes := server.status()["nodes"]) > 1:

@@ -11,7 +11,7 @@ from typing import Any
 import click
 import uvloop
 
-from sim.scenarios import bounded, density, large_room, late, silence, stampede
+from sim.scenarios import abuse, bounded, density, large_room, late, silence, stampede
 from sim.scenarios.rig import ScenarioError, Setting
 from sim.workloads.fleet import allow_many_files
 
@@ -20,6 +20,7 @@ SCENARIOS = {
     "late": late,
     "stampede": stampede,
     "bounded": bounded,
+    "abuse": abuse,
     "silence": silence,
     "density": density,
 }
