@@ -196,7 +196,7 @@ class Operator:
 
     async def _shortage(self, size: Size) -> str | None:
         peer = self._peer(await pairing.stored_invitation(self._log))
-        return await peer.call(target.space_shortage, size)
+        return await peer.call(target.space_shortage, size, await space.capacity(self._access))
 
     async def _departure(self) -> Departure | None:
         return (await _persist(lambda: read_standing(self._log))).departure

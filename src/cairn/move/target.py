@@ -71,8 +71,8 @@ async def offer(target: Target, terms: pairing.Terms, size: pairing.Size) -> Non
 
 
 @remote
-async def space_shortage(target: Target, size: pairing.Size) -> str | None:
-    return await space.shortage(target.front, size) if target.front else None
+async def space_shortage(target: Target, size: pairing.Size, old_capacity: int) -> str | None:
+    return await space.shortage(target.front, size, old_capacity) if target.front else None
 
 
 @remote
