@@ -4,6 +4,8 @@ import asyncio
 import json
 import os
 import sys
+import tempfile
+from pathlib import Path
 
 from tests.simulation import world
 
@@ -11,11 +13,13 @@ from tests.simulation import world
 def main(seed, mutation=None):
     world.begin(int(seed))
     # Only now, as these keep the clocks that they find.
+    from cairn.cluster.commit import ledger_links, ledger_writer
     from cairn.cluster.ownership import load_report
     from cairn.cluster.sealed.packer import Packer
     from cairn.net.rpc.connection import Connection
     from cairn.node.modules import import_everything
     from cairn.runtime.randomness import chance
+    from cairn.storage import ledger
     from tests.simulation import mutations
     from tests.simulation.trial import Trial
 
@@ -26,8 +30,11 @@ def main(seed, mutation=None):
     load_report._machine_times = lambda: (0.0, 0.0)
     if mutation:
         getattr(mutations, mutation)()
-    trial = Trial()
-    trial.world.run(trial.run())
+    ledger_writer.COPYING_S, ledger_links.AVOID_S, ledger.FILE_BYTES = 3, 2, 2000
+    ledger.sync_directory = lambda _: None
+    with tempfile.TemporaryDirectory() as directory:
+        trial = Trial(Path(directory))
+        trial.world.run(trial.run())
     trace = trial.storage.trace.hexdigest()
     print(json.dumps({"wrong": trial.wrong, "checks": trial.counts, "trace": trace}), flush=True)
     os._exit(0)

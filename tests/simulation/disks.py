@@ -80,6 +80,8 @@ class Log:
         await self._storage.travel(0.003)
         return rows
 
+    glance = read
+
     def is_crowded(self):
         return False
 

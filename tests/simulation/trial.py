@@ -2,10 +2,12 @@
 
 import asyncio
 import logging
+import shutil
 from collections import Counter
 
 from cairn.cluster.client import Cluster
-from cairn.cluster.ownership.directory import BUDGET_KEY
+from cairn.cluster.commit.ensembles import Ensemble, serve_ledger
+from cairn.cluster.ownership.directory import BUDGET_KEY, COPYING_KEY, ENSEMBLE_SPAN, decode
 from cairn.cluster.ownership.viewing import POLL_INTERVAL_S, ViewFollower
 from cairn.cluster.settings import Settings
 from cairn.cluster.shard.operations import command, operation
@@ -16,12 +18,15 @@ from cairn.net.rpc.peers import Dialer, Server
 from cairn.rooms.actions.sending import send_message
 from cairn.rooms.registry import require_room
 from cairn.runtime.tasks import Tasks
+from cairn.storage.ledger import Ledger
 from tests.cluster import ledger
 from tests.rooms.room_rig import ADA, new_room, whole_timeline
 from tests.simulation import disks, world
 from tests.simulation.world import Process, rng
 
-WORKERS, FRONTS, SHARDS, SECONDS = ["w0", "w1", "w2"], ["f0", "f1"], 4, 90
+WORKERS, FRONTS, SHARDS, SECONDS = [f"w{n}" for n in range(5)], ["f0", "f1"], 4, 90
+LEDGERS = {name: f"unix:l{name[1]}" for name in WORKERS}
+"""A node is a worker and a ledger, which fail together or apart."""
 COUNTERS, ACCOUNTS = "abcd", "stuvwxyz"
 
 
@@ -44,13 +49,14 @@ def messages(shard: Shard, room_id: str) -> list[str]:
 
 
 class Trial(logging.Handler):
-    def __init__(self):
+    def __init__(self, directory):
         super().__init__(logging.WARNING)
+        self.directory = directory
         self.world = world.World()
         self.storage = disks.Storage(self.world)
         self.storage.log.write([(BUDGET_KEY, b"%d" % (1 << 26))])
         self.wrong, self.counts = {}, Counter()
-        self.clusters, self.engines, self.kept = {}, {}, []
+        self.clusters, self.engines, self.boots, self.kept = {}, {}, {}, []
         self.totals = {name: [(0.0, 0)] for name in COUNTERS}
         """When each was acknowledged."""
         self.balances = dict.fromkeys(ACCOUNTS, 0)
@@ -70,10 +76,12 @@ class Trial(logging.Handler):
     async def run(self):
         for name in WORKERS:
             self.start_worker(name)
+            self.start_ledger(name)
         tasks = [Process(self.world, name).create_task(self.front(name)) for name in FRONTS]
         while world.now < self.ends_at:
             await asyncio.sleep(rng.uniform(1, 4))
-            await rng.choice([self.crash, self.freeze, self.partition])(rng.choice(WORKERS))
+            faults = [self.crash, self.freeze, self.partition, self.lose_power, self.copy]
+            await rng.choice(faults)(rng.choice(WORKERS))
         while not all(task.done() for task in tasks):
             await asyncio.sleep(1)
         audit = self.world.processes[FRONTS[0]].create_task(self.audit())
@@ -88,12 +96,53 @@ class Trial(logging.Handler):
             identity = Identity("cairn.test", SHARDS, name, name, address, address)
             log, vault = disks.Log(self.storage), disks.Vault(self.storage)
             engine = self.engines.setdefault(name, disks.Rows())
-            worker = Worker(identity, Settings({}), log, vault, engine, Dialer(None))
+            worker = Worker(
+                identity, Settings({}), log, vault, engine, Dialer(None), LEDGERS.get, LEDGERS.copy
+            )
             await server.listen(address, None)
             worker.start(server)
             self.kept.append(worker)
 
         Process(self.world, name).create_task(start())
+
+    def start_ledger(self, node):
+        async def start():
+            server, ledger = Server(), Ledger(self.directory / node, 1 << 20)
+            self.boots[node] = ledger.boot
+            self.kept.append(tasks := Tasks())
+            serve_ledger(server, ledger, disks.Log(self.storage), tasks)
+            await server.listen(LEDGERS[node], None)
+
+        Process(self.world, f"l{node[1]}").create_task(start())
+
+    async def lose_power(self, _):
+        """Any number of nodes stop. A minority of them come back with old or empty disks."""
+        stopped = rng.sample(WORKERS, rng.choice([1, 2, 2, 3, 5]))
+        for node in stopped[:2]:
+            shutil.copytree(self.directory / node, self.directory / f"{node}.old")
+        await asyncio.sleep(rng.uniform(0, 2))
+        for node in stopped:
+            self.world.kill(node)
+            self.world.kill(f"l{node[1]}")
+        for node in stopped[:2]:
+            shutil.rmtree(self.directory / node)
+            (self.directory / f"{node}.old").rename(self.directory / node)
+        for node in rng.sample(stopped, len(stopped)):
+            await asyncio.sleep(rng.uniform(0, 3))
+            self.start_ledger(node)
+            self.start_worker(node)
+        # Until every shard has been recovered, those disks still count as bad.
+        while any(self.is_relied_on(node) for node in stopped[:2]):
+            await asyncio.sleep(0.5)
+
+    def is_relied_on(self, node):
+        boot = self.boots[node]
+        stored = self.storage.log.scan(ENSEMBLE_SPAN.start, ENSEMBLE_SPAN.end, 0)
+        return any(decode(v, type=Ensemble).members.get(node, boot) != boot for _, v in stored)
+
+    async def copy(self, _):
+        """As a backup does. Ensembles are dissolved, and formed again a few seconds later."""
+        self.storage.log.write([(COPYING_KEY, rng.randbytes(8))])
 
     async def crash(self, name):
         old = disks.Rows(self.engines[name].values)
@@ -104,13 +153,15 @@ class Trial(logging.Handler):
         self.start_worker(name)
 
     async def freeze(self, name):
-        process = self.world.processes[rng.choice([name, name, *FRONTS])]
+        process = self.world.processes[rng.choice([name, name, f"l{name[1]}", *FRONTS])]
         process.is_frozen = True
         await asyncio.sleep(rng.uniform(0.5, 6))
         process.is_frozen = False
 
     async def partition(self, name):
         self.world.cut_off = {name, *rng.sample(FRONTS[1:], rng.randint(0, 1))}
+        # With most ledgers on its side, only their fences stop a deposed owner.
+        self.world.cut_off |= {f"l{n}" for n in rng.sample(range(5), rng.choice([0, 1, 2, 4]))}
         await asyncio.sleep(rng.uniform(0.5, 8))
         self.world.cut_off = set()
 

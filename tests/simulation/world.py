@@ -58,7 +58,7 @@ class Process(asyncio.SelectorEventLoop):
     def __init__(self, world, name):
         self.world, self.name = world, name
         self.is_frozen = False
-        self.pipes = []
+        self.pipes, self._thread_free_at = [], 0.0
         super().__init__(_NoWaiting())
         world.processes[name] = self
 
@@ -72,10 +72,10 @@ class Process(asyncio.SelectorEventLoop):
         return _Task(coroutine, loop=self, **options)
 
     def run_in_executor(self, _, work, *args):
+        """In order, as on one thread."""
         result = self.create_future()
-        self.call_later(
-            rng.expovariate(200), lambda: result.done() or result.set_result(work(*args))
-        )
+        self._thread_free_at = max(self._thread_free_at, now) + 1e-6 + rng.expovariate(200)
+        self.call_at(self._thread_free_at, lambda: result.done() or result.set_result(work(*args)))
         return result
 
     async def create_unix_server(self, factory, path):

@@ -20,11 +20,12 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Head, Manifest, Tenure
+from cairn.cluster.ownership.directory import Head, Manifest, Tenure, ensemble_key
 from cairn.cluster.shard.blobs import catalogue_of
 from cairn.move import pairing, source
 from cairn.move.state import parse_head
 from cairn.runtime import clock
+from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 from cairn.storage.log import read_keys
 from cairn.storage.vault import BlobMissing
@@ -129,11 +130,14 @@ class _Backup:
     async def _capture(self) -> tuple[Point, list[list[bytes]]]:
         """An instant, and each shard's records that were still in the log."""
         access, count = self._access, len(self._indexes)
-        kinds = directory.head_key, directory.manifest_key, directory.tenure_key
+        await self._source.keep_records_in_log()
+        kinds = directory.head_key, directory.manifest_key, directory.tenure_key, ensemble_key
         keys = [key_of(index) for key_of in kinds for index in self._indexes]
         taken_ms = clock.now_ms()
         rotations, *stored = await read_keys(access.log, directory.ROTATIONS_KEY, *keys)
-        heads, manifests, tenures = stored[:count], stored[count:-count], stored[-count:]
+        heads, manifests, tenures, ensembles = (stored[n * count :][:count] for n in range(4))
+        if any(ensembles):
+            raise Unavailable("The newest records are not in the log yet")
         captured = await asyncio.gather(
             *[
                 self._capture_shard(index, parse_head(heads[index]), manifests[index])

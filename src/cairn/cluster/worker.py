@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -14,7 +14,10 @@ from msgspec import Raw
 
 from cairn.cluster.admission_queue import HELD, INGEST, READS, Lobby
 from cairn.cluster.client import Cluster
-from cairn.cluster.commit.committer import Committer, Holding
+from cairn.cluster.commit.committer import Committer
+from cairn.cluster.commit.holding import Holding
+from cairn.cluster.commit.ledger_links import REVIEW_INTERVAL_S
+from cairn.cluster.commit.ledger_writer import LedgerWriter
 from cairn.cluster.commit.proxy import ScribeRoute
 from cairn.cluster.ownership.controller import Keeper, read_recent
 from cairn.cluster.ownership.directory import WorkerInfo
@@ -81,6 +84,7 @@ class Worker:
         engine: Engine,
         dialer: Dialer,
         supervisor_of: Callable[[str], str] = lambda node: "",
+        ledgers: Callable[[], Mapping[str, str]] = dict,
     ) -> None:
         self.identity = identity
         self.server_name = identity.server_name
@@ -91,13 +95,23 @@ class Worker:
         self.cluster = Cluster(identity.node, identity.shard_count, dialer)
         self._engine = engine
         self._scribe = ScribeRoute(log, dialer, supervisor_of)
-        self._committer = Committer(log, self._scribe)
+        self._ledgers = LedgerWriter(log, self.cluster, ledgers, self._holdings)
+        self._committer = Committer(log, self._scribe, self._ledgers)
         self._heartbeat = Heartbeat(
             identity.name, log, self._scribe, identity.shard_count, self._note_absence
         )
         self._viewpoint = Viewpoint(self.cluster, self.has_lease)
         self.keepers = [
-            Keeper(index, identity.name, self, self.cluster, self._heartbeat, engine, log)
+            Keeper(
+                index,
+                identity.name,
+                self,
+                self.cluster,
+                self._heartbeat,
+                engine,
+                log,
+                supervisor_of,
+            )
             for index in range(identity.shard_count)
         ]
         self.on_view: list[Callable[[], None]] = []
@@ -120,6 +134,7 @@ class Worker:
         server.provide(self._viewpoint, current_view)
         server.provide(self.keepers, read_recent)
         self._tasks.repeat(self._committer.run, 0)
+        self._tasks.repeat(self._ledgers.review, REVIEW_INTERVAL_S)
         self._tasks.repeat(self._beat_in_step, TIMER_SLACK_S)
         self._tasks.repeat(self._tick, TICK_S)
         self._tasks.repeat(self._engine.reclaim, RECLAIM_INTERVAL_S)

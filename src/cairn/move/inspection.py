@@ -7,7 +7,7 @@ import msgspec
 from xxhash import xxh3_128_digest
 
 from cairn.cluster.commit.archiver import Archiver
-from cairn.cluster.commit.committer import Holding
+from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.replica import ROWS_PER_SLICE, Replica
 from cairn.cluster.shard.blobs import CATALOGUE, Staging
 from cairn.cluster.worker import Worker

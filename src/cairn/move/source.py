@@ -3,10 +3,13 @@
 import asyncio
 from collections import Counter
 from dataclasses import dataclass
+from math import inf
 
 import msgspec
 
 from cairn.cluster.client import Cluster
+from cairn.cluster.commit.ensembles import want_records_in_log
+from cairn.cluster.commit.ledger_writer import COPYING_S
 from cairn.cluster.commit.replica import RECORDS_PER_READ
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.ownership import directory
@@ -17,6 +20,7 @@ from cairn.move.inspection import Inventory, Page
 from cairn.move.pairing import Size
 from cairn.move.state import parse_head
 from cairn.net.rpc.peers import remote
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import MAX_COMMIT_BYTES, Change, single
 from cairn.storage.vault import BlobMissing
@@ -26,10 +30,17 @@ PIECE_BYTES = 4 << 20
 EXCERPT_BYTES = MAX_COMMIT_BYTES // 2
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Source:
     access: Access
     cluster: Cluster
+    _asked_at: float = -inf
+
+    async def keep_records_in_log(self) -> None:
+        """Call before each look at the log's heads, which are behind while ledgers are in use."""
+        if monotonic_s() > self._asked_at + COPYING_S / 4:
+            self._asked_at = monotonic_s()
+            await want_records_in_log(self.access.log)
 
 
 class Excerpt(msgspec.Struct, frozen=True):
@@ -50,13 +61,17 @@ def owner_address(cluster: Cluster, index: int) -> str:
 
 @remote
 async def read_log(source: Source, index: int, after: int) -> Excerpt:
-    head, stored, rows = await source.access.log.read(
+    await source.keep_records_in_log()
+    ensemble, head, stored, rows = await source.access.log.read(
         [
+            single(directory.ensemble_key(index)),
             single(directory.head_key(index)),
             single(directory.manifest_key(index)),
             directory.records_after(index, after, RECORDS_PER_READ),
         ]
     )
+    if ensemble:
+        raise Unavailable(f"The newest records of shard {index} are not in the log yet")
     manifest = directory.parse_manifest(stored)
     records: list[bytes] = []
     size = 0

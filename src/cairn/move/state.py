@@ -27,7 +27,6 @@ CALM_POLL_S, HURRIED_POLL_S = 0.1, 0.025
 HURRY_S = 20.0
 """How long the new cluster stays alert after it is told of a cutover."""
 
-_HEADS = Span(b"h/", prefix_end(b"h/"))
 TENURES = Span(b"o/", prefix_end(b"o/"))
 
 
@@ -63,7 +62,7 @@ def parse_head(value: bytes | None) -> Head:
 
 
 async def read_sighting(log: Log, shard_count: int) -> Sighting:
-    spans = [single(DEPARTURE_KEY), _HEADS, TENURES, directory.INCARNATION_SPAN]
+    spans = [single(DEPARTURE_KEY), directory.HEAD_SPAN, TENURES, directory.INCARNATION_SPAN]
     departure, stored, tenures, members = await log.read(spans)
     by_key = dict(stored)
     heads = [parse_head(by_key.get(directory.head_key(index))) for index in range(shard_count)]
@@ -85,6 +84,9 @@ async def carry_out(log: Log, swap: Swap[State], also: Sequence[Row] = ()) -> bo
         (key, None if swap.old is None else msgspec.msgpack.encode(swap.old)),
         (SEAL_KEY, seal if was_sealed else None),
     ]
+    if swap.new.is_sealed and not was_sealed:
+        # Ledgers know nothing of seals, and no shard can turn to them under one.
+        expect += [(directory.ensemble_key(index), None) for index in range(directory.MAX_SHARDS)]
     put: list[Row] = [(key, msgspec.msgpack.encode(swap.new)), *also]
     if swap.new.is_sealed:
         change = Change(expect, [*put, (SEAL_KEY, seal)])

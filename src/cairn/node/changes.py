@@ -1,12 +1,14 @@
 """Changing which nodes a running cluster has. Each supervisor follows the roster in the log."""
 
 import asyncio
+import contextlib
 import shutil
 from collections.abc import Callable
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from cairn.cluster.commit.ensembles import write_off
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.health import Health, examine
@@ -82,6 +84,8 @@ async def give_up_on(access: Access, names: list[str], progress: Progress) -> No
             return
         progress(" ".join(health.obstacles()))
         await ask_each(nodes, lambda at: access.dialer.call(at, declare_lost, names))
+        with contextlib.suppress(Unavailable):
+            await write_off(access.log, names)
         await asyncio.sleep(POLL_S)
 
 

@@ -64,6 +64,7 @@ class NodeDirectory:
         self.log = self.path / "log"
         self.etcd = self.log / "etcd"
         self.etcd_release = self.log / "etcd-release"
+        self.ledger = self.log / "ledger"
         self.engines = self.path / "engines"
         self.vault = self.path / "vault"
         self.process_logs = self.path / "process-logs"

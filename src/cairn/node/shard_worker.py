@@ -49,7 +49,14 @@ async def serve(assignment: Assignment) -> None:
     allowance_bytes = allowances(charter).engines // len(assignment.shard_sockets)
     engine = open_engine(charter.engine, path, allowance_bytes)
     worker = Worker(
-        identity, settings, access.log, access.vault, engine, access.dialer, access.supervisor_of
+        identity,
+        settings,
+        access.log,
+        access.vault,
+        engine,
+        access.dialer,
+        access.supervisor_of,
+        access.ledgers,
     )
     server, tasks = Server(), Tasks()
     follower = Follower(worker, server, access)

@@ -15,7 +15,14 @@ from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.profiles import Configuration, node_profile
 from cairn.cluster.deployment.reports import NodeReport, node_report
 from cairn.cluster.deployment.roster import ROSTER_KEY, Roster
-from cairn.cluster.ownership.directory import BUDGET_KEY, FORMAT_KEY, check_format, decode, encode
+from cairn.cluster.ownership.directory import (
+    BUDGET_KEY,
+    FORMAT_KEY,
+    FORMAT_VERSION,
+    check_format,
+    decode,
+    encode,
+)
 from cairn.cluster.ownership.links import ROUND_S, LinkWatch, echo, is_link_slow
 from cairn.cluster.settings import Settings
 from cairn.monitoring.activity import Board, add_activity, read_activity
@@ -178,7 +185,11 @@ class Supervisor:
         access = self._access
         await access.refresh()
         keys = (ROSTER_KEY, BUDGET_KEY, FORMAT_KEY)
-        rosters, budgets, stamps = await access.log.read([single(key) for key in keys])
+        spans, charter = [single(key) for key in keys], access.charter
+        known = [encode(charter.roster), b"%d" % charter.budget_bytes, b"%d" % FORMAT_VERSION]
+        if [value for rows in await access.log.glance(spans) for _, value in rows] == known:
+            return
+        rosters, budgets, stamps = await access.log.read(spans)
         try:
             check_format(stamps[0][1] if stamps else None)
         except UnknownFormat as error:

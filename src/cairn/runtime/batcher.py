@@ -60,9 +60,10 @@ class Cadence:
     def note_round(self, took_s: float) -> None:
         self._round_s += (min(took_s, LONGEST_ROUND_S) - self._round_s) / ROUNDS_REMEMBERED
 
-    def spacing_s(self, is_overlapping: bool) -> float:
-        """The least time between the starts of two rounds."""
-        return max(load.hold_s(self._round_s), self._round_s / 2 if is_overlapping else 0.0)
+    def spacing_s(self, is_overlapping: bool, longest_s: float = 0.0) -> float:
+        """The least time between two rounds' starts. `longest_s` is for quick but costly ones."""
+        held_s = load.hold_s(max(self._round_s, longest_s))
+        return max(held_s, self._round_s / 2 if is_overlapping else 0.0)
 
 
 _gatherers: WeakKeyDictionary[asyncio.AbstractEventLoop, Gatherer] = WeakKeyDictionary()

@@ -45,6 +45,9 @@ class Log(Protocol):
     async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
         """Read every span at one instant that lies within the call."""
 
+    async def glance(self, spans: Sequence[Span]) -> list[list[Row]]:
+        """Like `read`, but the instant may be an earlier one. It costs only one member anything."""
+
     def is_crowded(self) -> bool:
         """Whether data writes should wait, to leave room for the writes that trim the log."""
 

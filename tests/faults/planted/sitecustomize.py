@@ -23,7 +23,7 @@ def reply_before_commit():
 
     worker.Worker.wants_commit = reply_at_once
     # So that a kill is sure to fall before some commit.
-    committer.Cadence.spacing_s = lambda self, is_overlapping: 0.3
+    committer.Cadence.spacing_s = lambda self, *_: 0.3
 
 
 def late_news():
@@ -50,10 +50,17 @@ def late_news():
 def no_fencing():
     """A deposed owner answers, and commits, for as long as it has not heard of its successor."""
     from cairn.cluster import worker
-    from cairn.cluster.commit import committer
+    from cairn.cluster.commit import holding
+    from cairn.storage.ledger import Ledger
 
-    change = committer._Attempt.change
-    committer._Attempt.change = lambda self: committer.Change([], change(self).put)
+    def read_without_fencing(self, *args):
+        testimony = fence(self, *args)
+        self._least_epochs.clear()
+        return testimony
+
+    change = holding.Attempt.change
+    holding.Attempt.change = lambda self: holding.Change([], change(self).put)
+    fence, Ledger.fence = Ledger.fence, read_without_fencing
     worker.Worker.has_lease = lambda self: True
     worker.CUT_OFF_S = float("inf")
     # Else it often hears in time, and does no harm for the checker to find.

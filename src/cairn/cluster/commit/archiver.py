@@ -1,9 +1,8 @@
-"""Moves an owned shard's records from the log to the vault, and tends the shard's blobs.
+"""Moves an owned shard's records from the log or the ledgers to the vault, and tends its blobs.
 
-A record leaves the log in the same fenced commit that lists the segment holding it.
+A record leaves them by the same fenced commit that lists the segment holding it.
 """
 
-import asyncio
 import time
 from collections import deque
 from collections.abc import Iterator
@@ -12,7 +11,8 @@ from contextlib import contextmanager
 from msgspec.structs import replace
 
 from cairn.cluster.budget.reservations import scratch_space
-from cairn.cluster.commit.committer import Holding
+from cairn.cluster.commit.ensembles import head_at
+from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.records import LargeRecord, encode_segment
 from cairn.cluster.commit.replica import RECORDS_PER_READ
 from cairn.cluster.ownership import directory
@@ -58,7 +58,6 @@ class Archiver:
         self._vault = holding.shard.host.vault
         self._log = log
         self._stored_manifest = manifest
-        self._manifest_lock = asyncio.Lock()
         self._recent_heads = deque([holding.sequence], STANDBY_GRACE_TICKS + 1)
         self._segment_due = 0.0
         self._shard.local(Archived).manifest = self.manifest
@@ -78,15 +77,16 @@ class Archiver:
         host, holding = self._shard.host, self._holding
         self._recent_heads.append(holding.sequence)
         share = int(host.budget_bytes * LOG_SHARE_OF_BUDGET) // host.shard_count
+        is_urgent = holding.is_trim_urgent or self._log.is_crowded()
         is_due = (
             holding.logged_bytes > min(max(share, MIN_SEGMENT_BYTES), MAX_SEGMENT_BYTES)
             or holding.sequence - self.manifest.trimmed > SEGMENT_MAX_RECORDS
             or time.monotonic() > self._segment_due
             or self.manifest.trimmed < self.manifest.snapshot_sequence
-            or self._log.is_crowded()
+            or is_urgent
         )
         if is_due:
-            through = holding.sequence if self._log.is_crowded() else self._recent_heads[0]
+            through = holding.sequence if is_urgent else self._recent_heads[0]
             while self.manifest.trimmed < through:
                 await self._trim(through)
             self._segment_due = time.monotonic() + SEGMENT_MAX_AGE_S
@@ -105,7 +105,7 @@ class Archiver:
             if last > self.manifest.snapshot_sequence:
                 await self._put(names, encode_segment(records))
                 segments.append(Segment(names[0], first, last, size))
-            async with self._manifest_lock:
+            async with self._holding.changing:
                 # A snapshot may have overtaken this segment. Listing it then would leave a hole.
                 covered = self.manifest.snapshot_sequence
                 segments = [s for s in self.manifest.segments + segments if s.last > covered]
@@ -168,7 +168,7 @@ class Archiver:
                     record = LargeRecord()
             if record.size:
                 stored += await self._put(names, await record.finish())
-            async with self._manifest_lock:
+            async with self._holding.changing:
                 later = [segment for segment in self.manifest.segments if segment.last > sequence]
                 await self._publish(
                     Manifest(
@@ -184,11 +184,19 @@ class Archiver:
             directory.record_key(index, manifest.trimmed + 1),
         )
         guards = [(directory.tenure_key(index), self._holding.tenure), (key, self._stored_manifest)]
-        change = Change(guards, [(key, value)], [trimmed])
+        rows, holding, head = [(key, value)], self._holding, None
+        if holding.ensemble is not None and manifest.trimmed > holding.logged_sequence:
+            # The head frees the ledgers' copies.
+            head = head_at(next(holding.recent.entries_after(manifest.trimmed - 1)))
+            guards.append((directory.head_key(index), holding.logged_head))
+            rows.append((directory.head_key(index), head))
+        change = Change(guards, rows, [trimmed])
         if not await directory.commit_for_certain(self._log, change):
             deposed = Unavailable("The shard has a new owner")
             self._shard.host.give_up(self._shard, deposed)
             raise deposed
+        if head is not None:
+            holding.logged_head, holding.logged_sequence = head, manifest.trimmed
         self._shard.local(Condemned).names += self.manifest.blobs() - manifest.blobs()
         self.manifest, self._stored_manifest = manifest, value
         self._shard.local(Archived).manifest = manifest

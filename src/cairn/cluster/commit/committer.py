@@ -1,81 +1,41 @@
-"""Commits what all of a worker's shards have written, in one log transaction for each round.
+"""Commits what all of a worker's shards have written, in rounds, to the ledgers or to the log.
 
 Rounds overlap, as `Cadence` allows. A batch may then be sent before the one that it was built on
-has landed, but it is guarded by the head that this one writes. So the log takes a shard's batches
-in order or not at all, and rounds are settled here in the order in which they started.
+has landed. But the log guards it by the head that this one writes, and ledgers are read by the
+chain of digests. So batches count in order or not at all, and are settled here in that order.
 """
 
 import asyncio
-from collections import deque
-from dataclasses import dataclass, field
 from math import inf
 
+from cairn.cluster.commit.ensembles import head_at
+from cairn.cluster.commit.holding import Attempt, Holding
+from cairn.cluster.commit.ledger_writer import LedgerWriter
 from cairn.cluster.commit.proxy import ScribeRoute
-from cairn.cluster.commit.recent import RecentRecords
 from cairn.cluster.commit.records import encode_record
-from cairn.cluster.commit.replica import Replica, extend_digest
+from cairn.cluster.commit.replica import extend_digest
 from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Head
-from cairn.cluster.shard.shard import Batch, Shard
+from cairn.cluster.shard.shard import Batch
 from cairn.runtime.batcher import Cadence
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
-from cairn.storage.log import Change, Log, read_keys
+from cairn.storage.ledger import Entry
+from cairn.storage.log import Log, read_keys
 
 FULL_ROUND_BYTES = 512 << 10
 """Small, as etcd keeps its last 5,000 transactions in memory. One more batch of any size fits."""
 TIMER_GRAIN_S = 0.001
 MAX_ROUNDS_IN_FLIGHT = 2
+LEDGER_ROUND_S = 0.02
+"""The spacing at full load. Ledgers answer soon, but a round costs seven frames and seven syncs."""
 LINGER_S = 0.04
 """How long the writes of unfinished operations wait for a round that some reply needs."""
 
 
-@dataclass(slots=True)
-class Holding:
-    """An owned shard and its place in the log."""
-
-    shard: Shard
-    replica: Replica
-    tenure: bytes
-    head: bytes | None
-    sequence: int
-    logged_bytes: int = 0
-    """Written to the log since the archiver last emptied it."""
-    in_flight: deque["_Attempt"] = field(default_factory=deque)
-    recent: RecentRecords = field(init=False)
-
-    def __post_init__(self) -> None:
-        self.recent = RecentRecords(self.sequence)
-
-
-@dataclass(slots=True, eq=False)
-class _Attempt:
-    holding: Holding
-    batch: Batch
-    sequence: int
-    previous_head: bytes | None
-    head: bytes
-    record: bytes
-    digest: int
-
-    def change(self) -> Change:
-        holding, index = self.holding, self.holding.shard.index
-        return Change(
-            expect=[
-                (directory.tenure_key(index), holding.tenure),
-                (directory.head_key(index), self.previous_head),
-                (directory.SEAL_KEY, None),
-            ],
-            put=[
-                (directory.head_key(index), self.head),
-                (directory.record_key(index, self.sequence), self.record),
-            ],
-        )
-
-
 class Committer:
-    def __init__(self, log: Log, scribe: ScribeRoute) -> None:
+    def __init__(self, log: Log, scribe: ScribeRoute, ledgers: LedgerWriter) -> None:
+        self._ledgers = ledgers
         self._log = log
         self._scribe = scribe
         self._waiting: dict[int, Holding] = {}
@@ -117,17 +77,22 @@ class Committer:
             raise
 
     def _next_start(self) -> float:
-        if self._is_retrying or len(self._rounds) >= MAX_ROUNDS_IN_FLIGHT:
+        most = 1 if self._ledgers.is_starting else MAX_ROUNDS_IN_FLIGHT
+        if self._is_retrying or len(self._rounds) >= most:
             return inf
-        return max(self._wanted_at, self._last_start + self._cadence.spacing_s(bool(self._rounds)))
+        longest_s = LEDGER_ROUND_S if self._ledgers.crew else 0.0
+        spacing_s = self._cadence.spacing_s(bool(self._rounds), longest_s)
+        return max(self._wanted_at, self._last_start + spacing_s)
 
     def _start_round(self) -> None:
+        if not self._rounds:
+            self._ledgers.start()
         started = monotonic_s()
         if attempts := self._gather():
             self._last_start = started
             self._rounds.append(self._tasks.spawn(self._run_round(attempts, started)))
 
-    async def _run_round(self, attempts: list[_Attempt], started: float) -> None:
+    async def _run_round(self, attempts: list[Attempt], started: float) -> None:
         try:
             await self._commit(attempts)
             self._cadence.note_round(monotonic_s() - started)
@@ -136,8 +101,8 @@ class Committer:
             self._is_retrying &= bool(self._rounds)
             self._wake.set()
 
-    def _gather(self) -> list[_Attempt]:
-        attempts: list[_Attempt] = []
+    def _gather(self) -> list[Attempt]:
+        attempts: list[Attempt] = []
         size = 0
         waiting, self._waiting = self._waiting, {}
         self._wanted_at = inf
@@ -153,10 +118,10 @@ class Committer:
                 _land(holding, batch, None)
             elif attempt := _prepare(holding, batch):
                 attempts.append(attempt)
-                size += len(attempt.record)
+                size += len(attempt.entry.record)
         return attempts
 
-    async def _commit(self, attempts: list[_Attempt]) -> None:
+    async def _commit(self, attempts: list[Attempt]) -> None:
         """A batch lands or its shard closes, since later batches are built on what it wrote."""
         try:
             outcomes = await self._send(attempts)
@@ -170,20 +135,25 @@ class Committer:
             for attempt in attempts:
                 attempt.holding.shard.host.give_up(attempt.holding.shard, error)
 
-    async def _send(self, attempts: list[_Attempt]) -> dict[_Attempt, bool]:
+    async def _send(self, attempts: list[Attempt]) -> dict[Attempt, bool]:
         """Whether each was applied. One that is left out may yet be, or may have been."""
         attempts = [attempt for attempt in attempts if attempt.holding.shard.is_open]
-        if not attempts or self._log.is_crowded():
+        if not attempts or self._log.is_crowded() or self._ledgers.is_crowded:
             return {}
         try:
+            crew = await self._ledgers.align(attempts)
+            if not (attempts := [each for each in attempts if each.holding.shard.is_open]):
+                return {}
+            if crew is not None:
+                return await self._ledgers.commit(crew, attempts)
             outcomes = await self._scribe.commit([attempt.change() for attempt in attempts])
         except Unavailable:
             return {}
         return dict(zip(attempts, outcomes, strict=True))
 
     async def _settle(
-        self, attempts: list[_Attempt], outcomes: dict[_Attempt, bool]
-    ) -> list[_Attempt]:
+        self, attempts: list[Attempt], outcomes: dict[Attempt, bool]
+    ) -> list[Attempt]:
         """Land what was applied, and return the attempts whose outcome is still open."""
         refused = []
         for attempt, is_applied in outcomes.items():
@@ -194,7 +164,7 @@ class Committer:
         unknown = [each for each in attempts if each not in outcomes and each.holding.shard.is_open]
         return unknown + await self._explain(refused) if refused else unknown
 
-    async def _explain(self, refused: list[_Attempt]) -> list[_Attempt]:
+    async def _explain(self, refused: list[Attempt]) -> list[Attempt]:
         """A refusal means that an earlier try landed, that we are deposed, a seal, or that the
         batch overtook the one before it."""
         keys = (directory.tenure_key, directory.head_key)
@@ -217,7 +187,7 @@ class Committer:
         return held_back
 
 
-def _prepare(holding: Holding, batch: Batch) -> _Attempt | None:
+def _prepare(holding: Holding, batch: Batch) -> Attempt | None:
     try:
         record = encode_record(batch.writes)
     except Exception as error:
@@ -226,16 +196,14 @@ def _prepare(holding: Holding, batch: Batch) -> _Attempt | None:
     sequence, previous_head, digest = holding.sequence, holding.head, holding.replica.digest
     if holding.in_flight:
         last = holding.in_flight[-1]
-        sequence, previous_head, digest = last.sequence, last.head, last.digest
-    digest = extend_digest(digest, record)
-    head = directory.encode(Head(holding.shard.epoch, sequence + 1, digest))
-    holding.in_flight.append(
-        _Attempt(holding, batch, sequence + 1, previous_head, head, record, digest)
-    )
+        sequence, previous_head, digest = last.entry.sequence, last.head, last.entry.digest
+    shard = holding.shard
+    entry = Entry(shard.index, shard.epoch, sequence + 1, extend_digest(digest, record), record)
+    holding.in_flight.append(Attempt(holding, batch, entry, previous_head, head_at(entry)))
     return holding.in_flight[-1]
 
 
-def _land(holding: Holding, batch: Batch, attempt: _Attempt | None) -> None:
+def _land(holding: Holding, batch: Batch, attempt: Attempt | None) -> None:
     shard = holding.shard
     if not shard.is_open:
         return
@@ -243,10 +211,11 @@ def _land(holding: Holding, batch: Batch, attempt: _Attempt | None) -> None:
         if attempt is not None:
             if holding.in_flight.popleft() is not attempt:
                 raise RuntimeError("A record landed out of turn")
-            holding.head, holding.sequence = attempt.head, attempt.sequence
-            holding.logged_bytes += len(attempt.record)
-            holding.recent.add(attempt.record)
-            holding.replica.apply(holding.sequence, attempt.digest, batch.writes)
+            entry = attempt.entry
+            holding.head, holding.sequence = attempt.head, entry.sequence
+            holding.logged_bytes += len(entry.record)
+            holding.recent.add(entry, is_in_log=holding.ensemble is None)
+            holding.replica.apply(entry.sequence, entry.digest, batch.writes)
         shard.committed(batch)
     except Exception as error:
         shard.host.give_up(shard, error)

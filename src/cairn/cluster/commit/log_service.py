@@ -40,6 +40,9 @@ class RemoteLog:
     async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
         return await self._answer(self._dialer.call(self._address, read, spans))
 
+    async def glance(self, spans: Sequence[Span]) -> list[list[Row]]:
+        return await self.read(spans)
+
     def is_led_here(self) -> bool:
         return False
 

@@ -52,6 +52,11 @@ class Access:
         node = self.charter.roster.find(name)
         return self.address_of(node) if node else ""
 
+    def ledgers(self) -> dict[str, str]:
+        """Where to write records, by node. An embedded log is as quick, and needs none."""
+        nodes = self.charter.roster.storage() if self.charter.has_etcd else []
+        return {node.name: self.address_of(node) for node in nodes if not node.is_leaving}
+
     @cached_property
     def log(self) -> Log:
         if not self.charter.has_etcd:

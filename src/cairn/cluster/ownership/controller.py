@@ -2,13 +2,15 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from math import inf
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.commit.archiver import Archiver
-from cairn.cluster.commit.committer import Holding
+from cairn.cluster.commit.ensembles import recover
+from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.replica import Replica
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Head, Seat, Tenure
@@ -35,6 +37,7 @@ STANDBY_REST_S = 0.7
 WARM_LAG_S = 2.0
 """A standby that has been trying to catch up for longer is not given a shard that has an owner."""
 SLOW_OPENING_S = 1.0
+COMPLAINT_INTERVAL_S = 60.0
 
 
 class Keeper:
@@ -47,7 +50,9 @@ class Keeper:
         heartbeat: Heartbeat,
         engine: Engine,
         log: Log,
+        supervisor_of: Callable[[str], str],
     ) -> None:
+        self._supervisor_of = supervisor_of
         self.index = index
         self.replica = Replica(index, engine, log, host.vault)
         self.holding: Holding | None = None
@@ -62,6 +67,7 @@ class Keeper:
         """Our entry in the log, which outlasts the open shard until it is released."""
         self._dismissal: asyncio.Future[list[None]] | None = None
         self._needed_at = monotonic_s()
+        self._complain_at = 0.0
         self._behind_since = -inf
         """Infinite while the copy is as new as the last look at the log."""
 
@@ -200,7 +206,18 @@ class Keeper:
         self._claim = claim
         return claim
 
+    async def _recover(self, claim: Tenure) -> None:
+        dialer, tenure = self._cluster.dialer, directory.encode(claim)
+        try:
+            await recover(self._log, dialer, self._supervisor_of, self.index, tenure)
+        except Unavailable as error:
+            if monotonic_s() > self._complain_at:
+                self._complain_at = monotonic_s() + COMPLAINT_INTERVAL_S
+                logger.warning("Shard %d cannot open yet: %s", self.index, error)
+            raise
+
     async def _open(self, claim: Tenure) -> None:
+        await self._recover(claim)
         keys = (directory.head_key(self.index), directory.manifest_key(self.index))
         # The claim has fenced every other writer, so the two can share one call to the log.
         reading = asyncio.ensure_future(read_keys(self._log, *keys))

@@ -24,6 +24,10 @@ SEAL_KEY = b"c/seal"
 """While this key exists, no shard can commit or gain an owner, and owners let go of theirs."""
 DEPARTURE_KEY, ARRIVAL_KEY = b"c/departure", b"c/arrival"
 """The state of a move out of this cluster, and of the one into it."""
+COPYING_KEY = b"c/copying"
+"""Changes often while a move or a backup needs every record to go through the log."""
+HEAD_SPAN = Span(b"h/", prefix_end(b"h/"))
+ENSEMBLE_SPAN = Span(b"l/", prefix_end(b"l/"))
 WORKER_PREFIX = b"c/w/"
 INCARNATION_SPAN = Span(b"i/", prefix_end(b"i/"))
 VIEW_SPAN = Span(b"c/", prefix_end(b"c/"))
@@ -136,6 +140,7 @@ class View(msgspec.Struct, frozen=True):
     pace: tuple[int, ...] | None = None
     """The bytes a second that the budget has room for, by `Lane`. None until it is measured."""
     rotations: bytes | None = None
+    copying: bytes | None = None
 
     @property
     def pressure(self) -> Pressure:
@@ -174,6 +179,7 @@ def parse_view(rows: list[Row]) -> View:
         arrival=values.get(ARRIVAL_KEY),
         pace=decode(values[PACE_KEY], type=tuple[int, ...]) if PACE_KEY in values else None,
         rotations=values.get(ROTATIONS_KEY),
+        copying=values.get(COPYING_KEY),
     )
 
 
@@ -195,6 +201,14 @@ def tenure_key(shard: int) -> bytes:
 
 def head_key(shard: int) -> bytes:
     return b"h/%03d" % shard
+
+
+def ensemble_key(shard: int) -> bytes:
+    return b"l/%03d" % shard
+
+
+def shard_in(key: bytes) -> int:
+    return int(key[2:5])
 
 
 def manifest_key(shard: int) -> bytes:

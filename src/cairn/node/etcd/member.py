@@ -10,6 +10,7 @@ import logging
 import time
 from collections.abc import Callable
 
+from cairn.cluster.commit.ensembles import serve_ledger
 from cairn.cluster.commit.proxy import serve_as_scribe
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances
@@ -27,11 +28,13 @@ from cairn.node.etcd.upkeep import purge_released_files, shrink_database
 from cairn.node.etcd.warden import Warden
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
+from cairn.storage.ledger import Ledger
 from cairn.storage.logs.etcd import is_leader
 
 logger = logging.getLogger(__name__)
 
 RETRY_S = 0.2
+MOST_LEDGER_BYTES = 256 << 20
 UPKEEP_INTERVAL_S = 1.0
 TESTIMONY_TIMEOUT_S = 30.0
 FIRST_PATIENCE_S, LAST_PATIENCE_S = 15.0, 120.0
@@ -78,6 +81,9 @@ class Member:
         server.provide(self, calls.standing, calls.testimony, calls.endorse, calls.declare_lost)
         server.provide(self._warden, calls.admit, calls.promote)
         serve_as_scribe(server, self._access.log)
+        crowded_bytes = min(allowances(self._access.charter).log // 4, MOST_LEDGER_BYTES)
+        ledger = Ledger(self._directory.ledger, crowded_bytes)
+        serve_ledger(server, ledger, self._access.log, self._tasks)
         self._tasks.repeat(self._live_once, RETRY_S)
         self._tasks.repeat(self._keep_small, UPKEEP_INTERVAL_S)
         self._tasks.repeat(self._warden.tend, UPKEEP_INTERVAL_S)

@@ -55,6 +55,9 @@ class EmbeddedLog:
     async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
         return await self._submit(partial(self._read, spans), 0)
 
+    async def glance(self, spans: Sequence[Span]) -> list[list[Row]]:
+        return await self.read(spans)
+
     def is_led_here(self) -> bool:
         return False
 

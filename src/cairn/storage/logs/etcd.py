@@ -17,7 +17,7 @@ from aetcd import rpc
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Row
 from cairn.storage.log import Change, Span
-from cairn.storage.logs.etcd_requests import commit_request, read_request
+from cairn.storage.logs.etcd_requests import commit_request, read_request, rows_of
 from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
 
 REQUIRED_FLAGS = ("--max-txn-ops=16384", f"--max-request-bytes={10 << 20}")
@@ -118,7 +118,10 @@ class EtcdLog:
         first = len(self._spans)
         self._spans += spans
         responses = (await asyncio.shield(self._reading))[first : first + len(spans)]
-        return [[(kv.key, kv.value) for kv in each.response_range.kvs] for each in responses]
+        return rows_of(responses)
+
+    async def glance(self, spans: Sequence[Span]) -> list[list[Row]]:
+        return rows_of((await self._transact(read_request(spans, is_local=True))).responses)
 
     async def _read_together(self, spans: list[Span]) -> Any:
         self._reading = None

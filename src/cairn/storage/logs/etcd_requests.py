@@ -5,6 +5,7 @@ from typing import Any
 
 from aetcd import rpc
 
+from cairn.storage.engine import Row
 from cairn.storage.log import Change, Span
 
 _LEAST_KEY = b"\0"
@@ -31,15 +32,20 @@ def commit_request(changes: Sequence[Change]) -> Any:
     return request
 
 
-def read_request(spans: Sequence[Span]) -> Any:
+def read_request(spans: Sequence[Span], is_local: bool = False) -> Any:
     request = rpc.TxnRequest()
     for span in spans:
         wanted = request.success.add().request_range
+        wanted.serializable = is_local
         wanted.key, wanted.limit = span.start or _LEAST_KEY, span.limit
         wanted.range_end = span.end if span.end > wanted.key else wanted.key
         if wanted.range_end == _LEAST_KEY:
             wanted.key = wanted.range_end = b"\1"
     return request
+
+
+def rows_of(responses: Any) -> list[list[Row]]:
+    return [[(kv.key, kv.value) for kv in each.response_range.kvs] for each in responses]
 
 
 def _deletions(change: Change) -> Iterator[tuple[bytes, bytes]]:

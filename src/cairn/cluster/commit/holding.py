@@ -1,0 +1,70 @@
+"""An owned shard's place in the log and the ledgers, and its batches on their way there."""
+
+import asyncio
+from collections import deque
+from dataclasses import dataclass, field
+
+from cairn.cluster.commit.ledger_links import Crew
+from cairn.cluster.commit.recent import RecentRecords
+from cairn.cluster.commit.replica import Replica
+from cairn.cluster.ownership import directory
+from cairn.cluster.shard.shard import Batch, Shard
+from cairn.storage.ledger import Entry
+from cairn.storage.log import Change
+
+
+@dataclass(slots=True, eq=False)
+class Holding:
+    shard: Shard
+    replica: Replica
+    tenure: bytes
+    head: bytes | None
+    sequence: int
+    """Of the last record that has landed."""
+    logged_bytes: int = 0
+    """Committed since the archiver last moved records to the vault."""
+    is_trim_urgent: bool = False
+    in_flight: deque["Attempt"] = field(default_factory=deque)
+    recent: RecentRecords = field(init=False)
+    ensemble: bytes | None = None
+    """As the log has it. While there is one, the log's head is `logged_head`, and may be behind."""
+    crew: Crew | None = None
+    """The links behind that ensemble."""
+    aligning: asyncio.Task[None] | None = None
+    logged_head: bytes | None = None
+    logged_sequence: int = 0
+    changing: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """Held to change the ensemble, the log's head beside one, or the manifest."""
+
+    def __post_init__(self) -> None:
+        self.recent = RecentRecords(self.sequence)
+
+    def unlogged(self) -> list[Entry]:
+        """With an ensemble: all that follows the log's head, whether or not it has landed."""
+        return [
+            *self.recent.entries_after(self.logged_sequence),
+            *(a.entry for a in self.in_flight),
+        ]
+
+
+@dataclass(slots=True, eq=False)
+class Attempt:
+    holding: Holding
+    batch: Batch
+    entry: Entry
+    previous_head: bytes | None
+    head: bytes
+
+    def change(self) -> Change:
+        holding, index = self.holding, self.holding.shard.index
+        return Change(
+            expect=[
+                (directory.tenure_key(index), holding.tenure),
+                (directory.head_key(index), self.previous_head),
+                (directory.SEAL_KEY, None),
+            ],
+            put=[
+                (directory.head_key(index), self.head),
+                (directory.record_key(index, self.entry.sequence), self.entry.record),
+            ],
+        )

@@ -1,0 +1,137 @@
+"""A worker's connections to ledgers: choosing them, and waiting for enough of their answers."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+
+from msgspec import Raw
+
+from cairn.cluster.commit.ensembles import append, boot_of
+from cairn.net.rpc.connection import Connection, pack
+from cairn.net.rpc.peers import Dialer
+from cairn.protocol.errors import MatrixError
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.errors import Unavailable
+from cairn.storage.vault.placement import spares
+
+REVIEW_INTERVAL_S = 0.25
+LATE_REVIEWS = 3
+"""A ledger that leaves a call open through more is replaced. Counted, so our stall blames none."""
+PATIENCE_S = LATE_REVIEWS * REVIEW_INTERVAL_S
+AVOID_S = 10.0
+QUIET_S = 2.0
+"""After this a ledger is called anyway. One that has restarted unnoticed would be of no use."""
+
+
+class Link:
+    """Ends at its first failure, as nobody then knows what the ledger has."""
+
+    def __init__(self, node: str, boot: str, connection: Connection) -> None:
+        self.node = node
+        self.boot = boot
+        self.is_crowded = False
+        self.used_at = monotonic_s()
+        self._connection = connection
+        self._has_failed = False
+        self._reviews = 0
+        self._asked_at: deque[int] = deque()
+
+    def passes_review(self) -> bool:
+        self._reviews += 1
+        is_late = bool(self._asked_at) and self._reviews > self._asked_at[0] + LATE_REVIEWS
+        self._has_failed |= is_late or not self._connection.is_open
+        return not self._has_failed
+
+    def send(self, entries: Raw, heard: Callable[[list[int] | None], None]) -> None:
+        """`heard` gets the shards that were refused as fenced, or None for no answer."""
+
+        def note(reply: asyncio.Future[Raw]) -> None:
+            self._asked_at.popleft()
+            if reply.exception() is not None:
+                self._has_failed = True
+                heard(None)
+                return
+            receipt = append.decode_result(reply.result())
+            self.is_crowded = receipt.is_crowded
+            heard(None if self._has_failed else receipt.fenced)
+
+        if self._has_failed:
+            heard(None)
+            return
+        self.used_at = monotonic_s()
+        self._asked_at.append(self._reviews)
+        self._connection.call(append.name, pack((self.boot, entries))).add_done_callback(note)
+
+
+@dataclass(frozen=True, slots=True)
+class Crew:
+    """The links behind an ensemble."""
+
+    links: tuple[Link, ...]
+    needed: int
+
+    async def write(self, entries: Callable[[Link], Raw]) -> set[int]:
+        """Return once enough have synced their entries. Gives the shards that any has fenced."""
+        done: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        fenced: set[int] = set()
+        answers = [0, 0]
+
+        def heard(refused: list[int] | None) -> None:
+            answers[refused is None] += 1
+            fenced.update(refused or ())
+            is_enough = answers[0] >= self.needed
+            if is_enough or len(self.links) - answers[1] < self.needed:
+                end(is_enough)
+
+        def end(is_enough: bool) -> None:
+            if not done.done():
+                done.set_result(is_enough)
+
+        for link in self.links:
+            link.send(entries(link), heard)
+        timer = asyncio.get_running_loop().call_later(PATIENCE_S, end, False)
+        try:
+            if not await done:
+                raise Unavailable("Too few ledgers answered")
+        finally:
+            timer.cancel()
+        return fenced
+
+
+class Recruiter:
+    def __init__(self, node: str, dialer: Dialer) -> None:
+        self._node = node
+        self._dialer = dialer
+        self._links: dict[str, Link] = {}
+        self._avoid_until: dict[str, float] = {}
+
+    async def crew(self, addresses: Mapping[str, str], alive: set[str]) -> Crew | None:
+        """One link more than is needed, so that the slowest holds nothing up. None if too few."""
+        needed, now = spares(len(addresses)) + 1, monotonic_s()
+        for node, link in list(self._links.items()):
+            if node not in addresses or not link.passes_review():
+                self._avoid_until[node] = now + AVOID_S
+                del self._links[node]
+            elif link.is_crowded or now > link.used_at + QUIET_S:
+                link.send(pack([]), lambda _: None)
+        if len(self._links) <= needed:
+            # Each worker starts at its own node, so that every ledger has as many writers.
+            ring = sorted(addresses, key=lambda node: (node < self._node, node))
+            free = (node for node in ring if node in alive and node not in self._links)
+            wanted = [node for node in free if self._avoid_until.get(node, 0) < now]
+            found = await asyncio.gather(*(self._call_on(n, addresses[n]) for n in wanted))
+            links = [link for link in found if link]
+            self._links |= {link.node: link for link in links}
+        links = list(self._links.values())[: needed + 1]
+        self._links = {link.node: link for link in links}
+        return Crew(tuple(links), needed) if len(links) >= needed else None
+
+    async def _call_on(self, node: str, address: str) -> Link | None:
+        with suppress(Unavailable, MatrixError, TimeoutError):
+            async with asyncio.timeout(PATIENCE_S / 2):
+                connection = await self._dialer.connect(address)
+                reply = await connection.call(boot_of.name, pack(()))
+            return Link(node, boot_of.decode_result(reply), connection)
+        return None

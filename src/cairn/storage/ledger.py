@@ -1,0 +1,197 @@
+"""A node's ledger: the newest records of the shards that write to it, synced before each reply.
+
+A ledger orders nothing and talks to no other. It draws a new *boot* name whenever it starts, and
+takes records only from writers that know the name. So a restart fences every writer, and whoever
+reads a ledger can tell whether it may have forgotten something: its disk may be old.
+
+A file is a version byte and then frames: a 4-byte length, a CRC-32C and a MessagePack list of
+entries. Reading stops at the first frame that is damaged, as the last one is after a power cut.
+"""
+
+import asyncio
+import logging
+import os
+import secrets
+import struct
+from collections import deque
+from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+import google_crc32c
+import msgspec
+
+from cairn.runtime.errors import Unavailable
+from cairn.storage.errors import UnknownFormat
+from cairn.storage.files import sync_directory
+
+logger = logging.getLogger(__name__)
+
+FORMAT_VERSION = 1
+FILE_BYTES = 4 << 20
+_HEADER = struct.Struct(">II")
+
+
+class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    shard: int
+    epoch: int
+    sequence: int
+    digest: int
+    record: bytes
+
+
+class Receipt(msgspec.Struct, array_like=True, frozen=True):
+    fenced: list[int]
+    """Shards whose entries were refused, as they have a newer owner."""
+    is_crowded: bool
+    """Writers should wait, and move their records to the vault."""
+
+
+class Testimony(msgspec.Struct, array_like=True, frozen=True):
+    boot: str
+    entries: list[Entry]
+
+
+_Key = tuple[int, int, int]
+_decode_entries = msgspec.msgpack.Decoder(list[Entry]).decode
+
+
+@dataclass(slots=True)
+class _File:
+    number: int
+    size: int = 0
+    live: dict[_Key, Entry] = field(default_factory=dict)
+
+
+class Ledger:
+    def __init__(self, directory: Path, crowded_bytes: int) -> None:
+        """Its files take up to about twice `crowded_bytes`, and its memory once."""
+        self.boot = secrets.token_hex(8)
+        self._directory = directory
+        self._crowded_bytes = crowded_bytes
+        self._least_epochs: dict[int, int] = {}
+        self._live_bytes = 0
+        self._files: deque[_File] = deque()
+        """What is in memory is in these or on its way there. Only the last is written to."""
+        self._unwritten: list[Entry] = []
+        self._waiting: list[asyncio.Future[None]] = []
+        self._writing: asyncio.Task[None] | None = None
+        self._thread = ThreadPoolExecutor(1, "ledger")
+        self._open: tuple[int, int] | None = None
+        directory.mkdir(parents=True, exist_ok=True)
+        for number in sorted(int(path.stem) for path in directory.glob("*.ledger")):
+            data = self._path(number).read_bytes()
+            self._files.append(_File(number, len(data)))
+            for entry in _entries_in(data):
+                self._keep(entry)
+        self._start_file()
+
+    async def append(self, boot: str, entries: list[Entry]) -> Receipt:
+        """Return once these, and all that came before them, are on disk."""
+        if boot != self.boot:
+            raise Unavailable("The ledger has restarted")
+        least = self._least_epochs
+        fenced = [entry.shard for entry in entries if entry.epoch < least.get(entry.shard, 0)]
+        if entries or self._writing:
+            await self._store([entry for entry in entries if entry.shard not in fenced])
+        return Receipt(fenced, self._live_bytes > self._crowded_bytes)
+
+    def fence(self, shard: int, epoch: int, after: int) -> Testimony:
+        """Take no more from this epoch or earlier ones, and give its entries after a number."""
+        self._least_epochs[shard] = max(epoch + 1, self._least_epochs.get(shard, 0))
+        held = (entry for file in self._files for entry in file.live.values())
+        wanted = [e for e in held if (e.shard, e.epoch) == (shard, epoch) and e.sequence > after]
+        return Testimony(self.boot, wanted)
+
+    async def release(self, heads: Mapping[int, int]) -> None:
+        """Forget each shard's records through this number, which the log or the vault now has."""
+        for file in self._files:
+            for key in [key for key in file.live if key[2] <= heads.get(key[0], 0)]:
+                self._live_bytes -= len(file.live.pop(key).record)
+        if self._files[-1].size and not (self._files[-1].live or self._writing):
+            self._start_file()
+        while len(self._files) > 1 and (not self._files[0].live or self._is_wasteful()):
+            oldest = self._files[0]
+            # A quiet shard's few records would keep a whole file, so they are written again.
+            if entries := list(oldest.live.values()):
+                await self._store(entries)
+                self._live_bytes -= sum(len(entry.record) for entry in entries)
+            self._files.popleft()
+            remove = partial(self._path(oldest.number).unlink, missing_ok=True)
+            await asyncio.get_running_loop().run_in_executor(self._thread, remove)
+
+    def _is_wasteful(self) -> bool:
+        return sum(file.size for file in self._files) > 2 * (self._live_bytes + FILE_BYTES)
+
+    def _keep(self, entry: Entry) -> None:
+        key, live = (entry.shard, entry.epoch, entry.sequence), self._files[-1].live
+        if key not in live:
+            live[key] = entry
+            self._live_bytes += len(entry.record)
+
+    def _start_file(self) -> None:
+        self._files.append(_File(self._files[-1].number + 1 if self._files else 0))
+
+    def _store(self, entries: list[Entry]) -> asyncio.Future[None]:
+        for entry in entries:
+            self._keep(entry)
+        self._unwritten += entries
+        self._waiting.append(synced := asyncio.get_running_loop().create_future())
+        self._writing = self._writing or asyncio.create_task(self._write_all())
+        return synced
+
+    async def _write_all(self) -> None:
+        loop = asyncio.get_running_loop()
+        while self._waiting:
+            waiting, entries, file = self._waiting, self._unwritten, self._files[-1]
+            self._waiting, self._unwritten, failure = [], [], None
+            body = msgspec.msgpack.encode(entries)
+            file.size += len(body)
+            if file.size > FILE_BYTES:
+                self._start_file()
+            try:
+                if entries:
+                    await loop.run_in_executor(self._thread, self._write, file.number, body)
+            except OSError as error:
+                failure = Unavailable(f"The ledger cannot be written: {error}")
+                logger.warning("%s", failure)
+                # As after a restart. Those who wait for the next write rely on this one too.
+                self.boot = secrets.token_hex(8)
+                waiting, self._waiting, self._unwritten = waiting + self._waiting, [], []
+                self._start_file()
+            for synced in waiting:
+                if not synced.done():
+                    synced.set_exception(failure) if failure else synced.set_result(None)
+        self._writing = None
+
+    def _write(self, number: int, body: bytes) -> None:
+        frame = _HEADER.pack(len(body), google_crc32c.value(body)) + body
+        if self._open is None or self._open[0] != number:
+            if self._open is not None:
+                os.close(self._open[1])
+                self._open = None
+            flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_DSYNC
+            self._open = number, os.open(self._path(number), flags, 0o600)
+            frame = bytes([FORMAT_VERSION]) + frame
+            for directory in (self._directory, self._directory.parent):
+                sync_directory(directory)
+        while frame:
+            frame = frame[os.write(self._open[1], frame) :]
+
+    def _path(self, number: int) -> Path:
+        return self._directory / f"{number}.ledger"
+
+
+def _entries_in(data: bytes) -> Iterator[Entry]:
+    if data and data[0] > FORMAT_VERSION:
+        raise UnknownFormat("A ledger", data[0], FORMAT_VERSION)
+    at = 1
+    while at + _HEADER.size < len(data):
+        size, checksum = _HEADER.unpack_from(data, at)
+        at += _HEADER.size + size
+        body = data[at - size : at]
+        if not body or len(body) < size or google_crc32c.value(body) != checksum:
+            return
+        yield from _decode_entries(body)
