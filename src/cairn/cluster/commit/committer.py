@@ -28,7 +28,7 @@ FULL_ROUND_BYTES = 512 << 10
 TIMER_GRAIN_S = 0.001
 MAX_ROUNDS_IN_FLIGHT = 2
 LEDGER_ROUND_S = 0.02
-"""The spacing at full load. Ledgers answer soon, but a round costs seven frames and seven syncs."""
+"""The spacing at full load. Ledgers answer soon, but a round costs a frame and a sync at each."""
 LINGER_S = 0.04
 """How long the writes of unfinished operations wait for a round that some reply needs."""
 

@@ -1,7 +1,7 @@
 """The ledgers that hold a shard's newest records, and bringing those records back into the log.
 
 While the log names an ensemble for a shard, records beyond the shard's head may exist. One is
-committed once `needed` of the ensemble's ledgers have it: one more than the nodes that may be lost.
+committed once `needed` of the ensemble's ledgers have it, which is a majority of the nodes.
 With no ensemble named, the log's head is the shard's last record.
 """
 

@@ -14,7 +14,6 @@ from cairn.net.rpc.peers import Dialer
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
-from cairn.storage.vault.placement import spares
 
 REVIEW_INTERVAL_S = 0.25
 LATE_REVIEWS = 3
@@ -109,7 +108,7 @@ class Recruiter:
 
     async def crew(self, addresses: Mapping[str, str], alive: set[str]) -> Crew | None:
         """One link more than is needed, so that the slowest holds nothing up. None if too few."""
-        needed, now = spares(len(addresses)) + 1, monotonic_s()
+        needed, now = len(addresses) // 2 + 1, monotonic_s()
         for node, link in list(self._links.items()):
             if node not in addresses or not link.passes_review():
                 self._avoid_until[node] = now + AVOID_S

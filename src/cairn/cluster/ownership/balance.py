@@ -10,8 +10,8 @@ from statistics import median
 
 from cairn.cluster.ownership.directory import WorkerInfo
 
-LEAST_CORES = 0.01
-"""What any shard counts for, so that an idle cluster has equal numbers of them."""
+LEAST_CORES = 0.03
+"""What any shard counts for, so that a quiet cluster has equal numbers of them."""
 NOISE = 0.15
 """Of a worker's measured cost."""
 LEAST_GAIN_TO_REHOUSE = 0.22
@@ -58,7 +58,8 @@ class Layout:
     def _next_step(self) -> list[Move]:
         costs = {name: self.cost(name) for name in self.held}
         for name in sorted(costs, key=costs.__getitem__, reverse=True):
-            measured = costs[name] - LEAST_CORES * len(self.held[name])
+            each = (self.cost_of(index, name) for index in self.held[name])
+            measured = sum(cost for cost in each if cost > LEAST_CORES)
             bar = costs[name] - max(NOISE * measured, _GRAIN)
             if moves := self._shed(name, costs, bar):
                 return moves

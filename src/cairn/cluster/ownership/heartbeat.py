@@ -149,6 +149,9 @@ class Heartbeat:
         key = directory.PLAN_KEY
         change = Change([(key, stored_plan)], [(key, directory.encode(plan))])
         if (await self._log.commit([change]))[0]:
+            for index, (old, new) in enumerate(zip(view.plan, plan, strict=False)):
+                if new.is_moving and new != old and index in self.work:
+                    logger.info("Shard %d is moving from %s to %s", index, new.owner, new.standby)
             return replace(view, plan=plan)
         return view
 

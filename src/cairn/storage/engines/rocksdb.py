@@ -45,7 +45,10 @@ class RocksEngine:
         self._unlogged = rocksdict.WriteOptions()
         self._unlogged.disable_wal = True  # type: ignore[method-assign,assignment]
         try:
-            self._db: Any = rocksdict.Rdict(str(home.data), _options(disk_allowance_bytes))
+            options = _options(disk_allowance_bytes)
+            # Or a database that exists gets its options from its own file, less filters and cache.
+            families = {"default": options}
+            self._db: Any = rocksdict.Rdict(str(home.data), options, families)
         except Exception as error:  # rocksdict raises nothing more specific.
             raise home.condemn(error) from error
 
