@@ -76,3 +76,12 @@ def test_merging_keeps_the_last_word_on_each_subject():
     )
     assert pack_signals(signals, 2)[1] == 3
     assert pack_signals(signals, 0) == ([], 0)
+
+
+def test_senders_have_equal_shares_and_only_lose_lanes_to_a_further_one():
+    fronts, before = [f"node{n}/front0" for n in range(12)], {}
+    for senders in range(1, 13):
+        after = share_lanes(fronts, senders)
+        assert {mask.bit_count() - LANES // senders for mask in after.values()} <= {0, 1}
+        assert all(after[front] & ~mask == 0 for front, mask in before.items())
+        before = after

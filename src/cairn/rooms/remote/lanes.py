@@ -26,26 +26,28 @@ def fewest_senders(fronts: int) -> int:
 def share_lanes(fronts: Sequence[str], senders: int) -> dict[str, int]:
     """Each sender's lanes. Senders are on different nodes, where there are enough.
 
-    Lanes go to seats, and seats to fronts, by rendezvous hashing. So the front that replaces a
-    dead sender takes just its lanes, and a further sender takes some from each of the others.
+    Lanes go to seats, and seats to fronts by rendezvous hashing. So the front that replaces a dead
+    sender takes just its lanes.
     """
-    seats = range(senders)
-    masks = [0 for _ in seats]
-    for lane in range(LANES if senders else 0):
-        masks[max((xxh3_64_intdigest(b"%d" % seat, seed=lane), seat) for seat in seats)[1]] |= (
-            1 << lane
-        )
     shares: dict[str, int] = {}
     on_node: Counter[str] = Counter()
-    for seat in seats:
+    for seat, lanes in enumerate(_seats(senders)):
         *_, chosen = min(
             (on_node[_node_of(front)], xxh3_64_intdigest(front.encode(), seed=seat), front)
             for front in fronts
             if front not in shares
         )
-        shares[chosen] = masks[seat]
+        shares[chosen] = sum(1 << lane for lane in lanes)
         on_node[_node_of(chosen)] += 1
     return shares
+
+
+def _seats(count: int) -> list[list[int]]:
+    """Equal parts. A further seat takes some lanes from each of the others, and no more move."""
+    seats = [list(range(LANES))]
+    while len(seats) < min(count, LANES):
+        seats.append([max(seats, key=len).pop() for _ in range(LANES // (len(seats) + 1))])
+    return seats[:count]
 
 
 def _node_of(front: str) -> str:
