@@ -66,7 +66,7 @@ class Owner:
     server_name, shard_count, budget_bytes = "cairn.test", 1, 50 << 30
 
     def __init__(self, directory):
-        self.settings = Settings({})
+        self.settings, self.vault = Settings({}), self
         self.engine = open_engine("rocksdb", Path(directory), self.budget_bytes)
         self.shard = Shard(self, 0, 1, Overlay(self.engine, b"\0"))
         self.shard.local(Courier).resume(self)
@@ -74,6 +74,9 @@ class Owner:
 
     def has_lease(self):
         return True
+
+    def parity_cost(self):
+        return 1.0
 
     def wants_commit(self, shard):
         pass

@@ -1,9 +1,12 @@
 """A speaker's last message spares the next its authorisation, and must never change a verdict."""
 
 from copy import deepcopy
+from types import SimpleNamespace
 
 import pytest
 
+from cairn.protocol.auth import named_users
+from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.model import ACCEPTED, REJECTED, SOFT_FAILED
 from cairn.rooms.write import arrival
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
@@ -77,3 +80,32 @@ def test_a_message_from_before_the_join_is_rejected(on_shard):
         assert verdict(room, branch.say(GUEST)) is REJECTED
 
     on_shard(work)
+
+
+def test_one_strangers_verdict_serves_other_strangers_only(on_shard, monkeypatch):
+    def work(shard):
+        muted, other = "@muted:other.test", "@other:other.test"
+        room, branch = with_a_speaker(shard, users={muted: -1})
+        receive(room, branch.member(muted), branch.member(other), branch.member(GUEST, "leave"))
+        assert verdict(room, copy_of(branch).say(muted)) is REJECTED
+        assert verdict(room, copy_of(branch).say(GUEST)) is REJECTED
+        assert verdict(room, copy_of(branch).member("@new:other.test", "leave")) is REJECTED
+        assert verdict(room, copy_of(branch).member("@new:other.test", sender=other)) is REJECTED
+        receive(room, branch.member(GUEST, "ban", ADA))
+        assert verdict(room, copy_of(branch).member(GUEST)) is REJECTED
+        monkeypatch.setattr(arrival, "check_against_selection", lambda *_: "asked")
+        assert verdict(room, branch.say(other)) is ACCEPTED
+        assert verdict(room, branch.member("@new:other.test")) is ACCEPTED
+        assert verdict(room, branch.member(other, "leave")) is ACCEPTED
+
+    on_shard(work)
+
+
+def test_a_closed_room_has_no_strangers():
+    def create(**content):
+        return SimpleNamespace(sender=ADA, content=content)
+
+    version = ROOM_VERSIONS["12"]
+    assert GUEST in named_users(version, create(**{"m.federate": False}), None)
+    assert GUEST in named_users(version, create(additional_creators=[GUEST]), None)
+    assert GUEST not in named_users(version, create(), None)

@@ -4,7 +4,7 @@ Each check returns the reason for rejecting the event, or None to allow it. A ch
 the few state entries that `auth_keys` names. Signatures are checked earlier, in `parsing`.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject
@@ -12,7 +12,13 @@ from cairn.protocol.events import Event, EventLookup, StateLookup
 from cairn.protocol.identifiers import fits_identifier, is_user_id, server_of
 from cairn.protocol.membership import check_membership, is_federated_with, third_party_token
 from cairn.protocol.names import CREATE_KEY, MEMBER, POWER_LEVELS_KEY, StateKey
-from cairn.protocol.power import MalformedLevelsError, PowerLevels, check_new_levels
+from cairn.protocol.power import (
+    MalformedLevelsError,
+    PowerLevels,
+    check_new_levels,
+    creator_of,
+    privileged_creators,
+)
 from cairn.protocol.versions import ROOM_VERSIONS, EventIds, RoomVersion
 
 _NO_CONTENT: JsonObject = {}
@@ -50,13 +56,26 @@ def auth_keys(event: Event, version: RoomVersion) -> list[StateKey]:
     return select_auth_keys(version, event.type, event.state_key, event.sender, content)
 
 
-def is_judged_by_sender(event: Event, version: RoomVersion) -> bool:
-    """Whether a state that allows this event allows any other such of its sender and type."""
-    return (
-        event.state_key is None
-        and event.type not in _READ_FURTHER
-        and version.event_ids is not _CHOSEN
-    )
+def is_judged_by_kind(event: Event, version: RoomVersion, is_plain: bool) -> bool:
+    """Whether the rules read no more of it than its type, its membership and its sender.
+
+    `is_plain`: it is its sender's own join or leave, with no authoriser, and not a room's first.
+    """
+    is_message = event.state_key is None and event.type not in _READ_FURTHER
+    return (is_plain or is_message) and version.event_ids is not _CHOSEN
+
+
+class _Everyone:
+    def __contains__(self, user_id: object) -> bool:
+        return True
+
+
+def named_users(version: RoomVersion, create: Event, levels: Event | None) -> Container[object]:
+    """The rules treat all other senders alike, if their IDs are ASCII and have a server name."""
+    users = _NO_CONTENT if levels is None else levels.content.get("users", _NO_CONTENT)
+    if create.content.get("m.federate", True) is not True or not isinstance(users, dict):
+        return _Everyone()
+    return {*users, str(creator_of(create, version)), *privileged_creators(create, version)}
 
 
 def check_against_auth_events(

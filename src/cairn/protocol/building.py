@@ -8,11 +8,17 @@ from cairn.protocol import names
 from cairn.protocol.auth import select_auth_keys
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject, encode_checked
 from cairn.protocol.errors import bad_json, too_large
-from cairn.protocol.events import Event
-from cairn.protocol.hashes import content_hash, without_uncovered
+from cairn.protocol.events import Event, Fields, assemble_event
+from cairn.protocol.hashes import (
+    content_hash,
+    derive_event_id,
+    encode_pdu,
+    reference_bytes,
+    without_uncovered,
+)
 from cairn.protocol.identifiers import is_user_id, server_of
 from cairn.protocol.names import StateKey
-from cairn.protocol.parsing import MAX_EVENT_BYTES, check_pdu
+from cairn.protocol.parsing import MAX_EVENT_BYTES, check_limits, check_pdu
 from cairn.protocol.signing import encode_base64
 from cairn.protocol.versions import EventIds, RoomVersion
 
@@ -46,10 +52,11 @@ def build_event(
     create event that names its room. A redaction's target goes in `content["redacts"]` in every
     room version. The event's `pdu()` also serves as the template for a remote join or leave.
     """
-    keys = select_auth_keys(version, type, state_key, sender, content)
-    if version.hashed_room_ids:
-        keys = [key for key in keys if key != names.CREATE_KEY]
-    auth_events = [event_id for key in keys if (event_id := state_id(key)) is not None]
+    auth_events = []
+    for key in select_auth_keys(version, type, state_key, sender, content):
+        is_implicit = version.hashed_room_ids and key == names.CREATE_KEY
+        if not is_implicit and (event_id := state_id(key)) is not None:
+            auth_events.append(event_id)
     pdu: JsonObject = {
         "auth_events": _references(auth_events, version),
         "content": content,
@@ -66,7 +73,25 @@ def build_event(
     if type == names.REDACTION and not version.revised_redaction and "redacts" in content:
         pdu["content"] = content.copy()
         pdu["redacts"] = pdu["content"].pop("redacts")
-    return _finish(pdu, version)
+    if version.event_ids is EventIds.CHOSEN or type == names.CREATE or room_id is None:
+        return _finish(pdu, version)
+    # The arguments' types give it its shape, so only the content and the sizes need checking.
+    fields = Fields(
+        type,
+        sender,
+        pdu["depth"],
+        origin_server_ts,
+        tuple(prev_events),
+        tuple(auth_events),
+        pdu["content"],
+        room_id,
+        state_key,
+        pdu.get("redacts"),
+    )
+    _add_hashes(pdu, version)
+    check_limits(fields, version)
+    event_id = derive_event_id(pdu, reference_bytes(pdu, version), version)
+    return _fitting(assemble_event(fields, event_id, encode_pdu(pdu, version), version))
 
 
 def finish_event(template: JsonObject, version: RoomVersion) -> Event:
@@ -82,6 +107,11 @@ def finish_event(template: JsonObject, version: RoomVersion) -> Event:
 
 def _finish(pdu: JsonObject, version: RoomVersion) -> Event:
     """Takes over an event that has just the fields which its content hash covers."""
+    _add_hashes(pdu, version)
+    return _fitting(check_pdu(pdu, version)[0])
+
+
+def _add_hashes(pdu: JsonObject, version: RoomVersion) -> None:
     sender = pdu.get("sender")
     if not is_user_id(sender):
         raise bad_json("The sender is not a user ID")
@@ -90,12 +120,14 @@ def _finish(pdu: JsonObject, version: RoomVersion) -> Event:
         pdu["event_id"] = f"${encode_base64(digest[:18], url_safe=True)}:{server_of(sender)}"
         digest = content_hash(pdu, version)
     pdu["hashes"], pdu["signatures"] = {"sha256": encode_base64(digest)}, {}
-    event, _ = check_pdu(pdu, version)
+
+
+def _fitting(event: Event) -> Event:
     if len(event.prev_events) > MAX_PREV_EVENTS:
         raise bad_json(TOO_MANY_PARENTS)
     # A member event may be signed by a second server too.
     signers = 2 if event.membership else 1
-    allowance = signers * _SIGNATURE_ALLOWANCE_BYTES + len(sender) + (signers - 1) * 255
+    allowance = signers * _SIGNATURE_ALLOWANCE_BYTES + len(event.sender) + (signers - 1) * 255
     if len(event.json) + allowance > MAX_EVENT_BYTES:
         raise too_large(f"An event may be at most {MAX_EVENT_BYTES} bytes once it is signed")
     return event

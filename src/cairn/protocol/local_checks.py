@@ -27,18 +27,24 @@ class _Mentions(msgspec.Struct, gc=False):
     room: bool = False
 
 
-def check_local_event(event: Event, version: RoomVersion, create: Event | None = None) -> None:
+def check_local_event(
+    event: Event,
+    version: RoomVersion,
+    create: Event | None = None,
+    content: JsonObject | None = None,
+) -> None:
     """Raise a 400 for an event that the auth rules might allow but that would only do harm.
 
     With the room's `create` event, it also refuses power levels that list a creator.
+    `content` is the event's own, if the caller has it parsed.
     """
     if event.type in _STATE_ONLY and event.state_key is None:
         raise bad_json(f"{event.type} must be a state event")
-    if not version.strict_json and _has_huge_integer(event.content):
+    content = event.content if content is None else content
+    if not version.strict_json and _has_huge_integer(content):
         raise bad_json("An integer may have at most 64 bits. Other servers fail on larger ones")
     if event.type == "m.room.encrypted":
         return
-    content = event.content
     for field in _TEXT_FIELDS.get(event.type, ()):
         if not isinstance(content.get(field), str):
             raise bad_json(f"{event.type} needs a string `{field}`")

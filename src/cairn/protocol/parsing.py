@@ -150,7 +150,7 @@ def check_pdu(pdu: JsonObject, version: RoomVersion) -> tuple[Event, bytes]:
     if fields.state_key is None and "state_key" in pdu:
         raise bad_json("state_key must be a string")
     _check_room(fields, "room_id" in pdu, version)
-    _check_limits(fields, version)
+    check_limits(fields, version)
     reference = reference_bytes(pdu, version)
     event_id = derive_event_id(pdu, reference, version)
     if not event_id.startswith("$") or not fields.sender.startswith("@"):
@@ -175,7 +175,7 @@ def _check_room(fields: Fields, has_room_id: bool, version: RoomVersion) -> None
         raise bad_json("auth_events must not list the create event in this room version")
 
 
-def _check_limits(fields: Fields, version: RoomVersion) -> None:
+def check_limits(fields: Fields, version: RoomVersion) -> None:
     if len(fields.auth_events) > MAX_AUTH_EVENTS:
         raise bad_json(f"An event may have at most {MAX_AUTH_EVENTS} auth_events")
     for text in (fields.type, fields.sender, fields.room_id, fields.state_key):

@@ -21,8 +21,9 @@ def redact(pdu: JsonObject, version: RoomVersion) -> JsonObject:
     """The redacted copy of an event whose `type` is a string and `content` an object."""
     kept = _KEPT if version.revised_redaction else _KEPT_BEFORE_REVISION
     redacted = pdu.copy()
-    for key in pdu.keys() - kept:
-        del redacted[key]
+    for key in pdu:
+        if key not in kept:
+            del redacted[key]
     redacted["content"] = _redact_content(pdu["type"], pdu["content"], version)
     return redacted
 

@@ -7,7 +7,7 @@ from cairn.cluster.sealed.blocks import COLUMNS, Codec, Decode
 from cairn.cluster.sealed.packing import RowTest
 from cairn.cluster.sealed.reading import Reading, Window
 from cairn.cluster.sealed.rewriting import merge, seal
-from cairn.cluster.sealed.tree import DELETED, PRESENT, Shape, Tree
+from cairn.cluster.sealed.tree import Shape, Tree
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS, Retention, Table
 from cairn.storage.engine import Row
@@ -52,11 +52,10 @@ class SealedTable(Table):
         return Reading(tree).get(key) if tree.manifest.runs else None
 
     def put(self, shard: Shard, key: bytes, value: bytes) -> None:
-        shard.local(self._open_tree).write(key, PRESENT + value)
+        shard.local(self._open_tree).put(key, value)
 
     def delete(self, shard: Shard, key: bytes) -> None:
-        tree = self.tree(shard)
-        tree.write(key, DELETED if tree.has_sealed_rows() else None)
+        self.tree(shard).delete(key)
 
     def scan(
         self, shard: Shard, start: bytes, end: bytes | None, limit: int, reverse: bool = False
@@ -85,7 +84,7 @@ class SealedTable(Table):
         """Like `put`, and the bytes of earlier values leave the vault in about a day."""
         tree = self.tree(shard)
         tree.hide_sealed_rows(key, key + b"\0")
-        tree.write(key, PRESENT + value)
+        tree.put(key, value)
 
     def drop(self, shard: Shard, start: bytes, end: bytes) -> None:
         """Delete every row with `start <= key < end`, at a cost that follows only the hot ones.

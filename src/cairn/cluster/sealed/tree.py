@@ -72,11 +72,18 @@ class Tree:
         """Parts from before this owner, whose filters nobody has asked for yet."""
         self._filters: list[tuple[bytes, Run]] = []
         self._filtered_runs: list[Run] | None = None
+        self._set, self._prefix = shard.store.set, shape.prefix
         self._number = next(_tree_numbers)
         self._loading: dict[tuple[object, str, int], asyncio.Task[Any]] = {}
 
-    def write(self, key: bytes, stored: bytes | None) -> None:
-        self.hot_bytes += self.shard.store.set(self.shape.prefix + key, stored)
+    def put(self, key: bytes, value: bytes) -> None:
+        self.hot_bytes += self._set(self._prefix + key, PRESENT + value)
+        self.write_count += 1
+        if self.sealing is not None:
+            self.sealing.rewritten.add(key)
+
+    def delete(self, key: bytes) -> None:
+        self.hot_bytes += self._set(self._prefix + key, DELETED if self.has_sealed_rows() else None)
         self.write_count += 1
         if self.sealing is not None:
             self.sealing.rewritten.add(key)

@@ -152,7 +152,7 @@ def _extremities_at(room: Room, cut: int, previous: Checkpoint | None) -> list[i
     if noted and int.from_bytes(noted[0][0][-8:]) >= slot:
         return unpack_numbers(noted[0][1])
     if slot or previous is None:
-        return [slot]
+        return room.order.tips_at(slot)
     return list(map(room.events.require, previous.extremities))
 
 

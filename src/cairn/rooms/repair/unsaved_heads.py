@@ -114,6 +114,7 @@ def forget_overwritten(room: Room, number: int, fingerprint: bytes) -> None:
         schema.NODES.delete(shard, key)
         schema.CITATIONS.delete(shard, key)
     schema.ANCHORS.delete(shard, fingerprint)
+    room.events.forget_numbers()
 
 
 def _tip(room: Room, number: int) -> Tip:

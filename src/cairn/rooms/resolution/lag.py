@@ -18,6 +18,7 @@ the resolution is the union of the steps. That holds for resolution 2 and 2.1.
 from collections.abc import Iterable
 
 from cairn.cluster.shard.shard import Shard
+from cairn.protocol.events import Event
 from cairn.protocol.names import CREATE_KEY, JOIN_RULES_KEY, POWER_LEVELS_KEY, StateKey
 from cairn.protocol.versions import Resolution, RoomVersion
 from cairn.rooms.model import StateVersion
@@ -47,7 +48,7 @@ def has_step(lag: Lag, version: StateVersion) -> bool:
 
 
 class Lags:
-    """Everything here but `get` needs the room's lock. Only it and `after_step` never pause."""
+    """All but `get` need the room's lock. `get`, `may_step` and `after_step` never pause."""
 
     def __init__(
         self, shard: Shard, version: RoomVersion, graph: AuthGraph, history: StateHistory
@@ -69,6 +70,20 @@ class Lags:
             if has_step(lag, newest.previous_since):
                 return newest.previous
         return self._history.get(state, key)
+
+    def of(self, state: StateVersion) -> Lag | None:
+        """Like `union`, for one state."""
+        lag = _lags.get(self._owner + state) if state > LAST_TRUNK_VERSION else (state, 0)
+        is_known = lag and self._high == self._history.current and self._low <= lag[0]
+        if (
+            lag
+            and is_known
+            and self._applies
+            and not lag[1] & 1
+            and self._high - lag[0] <= MAX_STEPS
+        ):
+            return lag
+        return self.union((state,))
 
     def union(self, states: Iterable[StateVersion], start: Lag | None = None) -> Lag | None:
         """The resolution of the states and `start`, or None if one of them does not just lag."""
@@ -111,14 +126,21 @@ class Lags:
         _lags[self._owner + version] = lag
         return version
 
+    def may_step(self, lag: Lag, event: Event) -> bool:
+        """Whether a plain event that cites just the current state can be the trunk's next step."""
+        old = self._history.newest(key := event.key)
+        return (
+            self._applies
+            and has_step(lag, old.since)
+            and self._follows_alone(key, old.number, event.origin_server_ts)
+        )
+
     def after_step(
         self, before: StateVersion, lag: Lag, key: StateKey, number: int
-    ) -> StateVersion | None:
-        """The state after an event, if it can be the trunk's next step. The caller makes it so."""
+    ) -> StateVersion:
+        """The state after an event that `may_step`. The caller makes it the trunk's next step."""
         history, (floor, steps) = self._history, lag
         old, current = history.newest(key), history.current
-        if not has_step(lag, old.since) or not self._is_step(old.number, number):
-            return None
         if self._high == current:
             self._high += 1
         if floor == current:
@@ -161,11 +183,13 @@ class Lags:
             return False
         rules = newest(JOIN_RULES_KEY).number if node.membership == "join" else 0
         wanted = {0, newest(CREATE_KEY).number, newest(POWER_LEVELS_KEY).number, rules, old}
-        return (
-            wanted == {0, *node.auth}
-            and not graph.is_cited_across(node.key)
-            and (not old or graph.node(old).origin_server_ts < node.origin_server_ts)
-        )
+        is_cited = wanted == {0, *node.auth}
+        return is_cited and self._follows_alone(node.key, old, node.origin_server_ts)
+
+    def _follows_alone(self, key: StateKey, old: int, origin_server_ts: int) -> bool:
+        graph = self._graph
+        is_younger = not old or graph.node(old).origin_server_ts < origin_server_ts
+        return is_younger and not graph.is_cited_across(key)
 
     def _recognise(self, state: StateVersion) -> Lag:
         """For a state made elsewhere. A miss costs only time, so it is remembered for good."""

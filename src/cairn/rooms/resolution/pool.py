@@ -71,8 +71,16 @@ class Resolvers:
         # It yields only between events: while it has the lock, live ones wait for all its reads.
         call.is_background = False
         try:
-            return self._until_not_overtaken(attempt)
+            restarts = 0
+            while True:
+                self._patient = call if restarts < MAX_RESTARTS else None
+                try:
+                    return attempt()
+                except _Overtaken:
+                    restarts += 1
         finally:
+            if self._patient is call:
+                self._patient = None
             call.is_background = was_background or self._late is call
             self._late = None
 
@@ -128,18 +136,6 @@ class Resolvers:
     def forget(self) -> None:
         self._resolvers, self._owner = [], new_owner()
         self._aside = dict.fromkeys(self._aside, False)
-
-    def _until_not_overtaken(self, attempt: Callable[[], T]) -> T:
-        for _ in range(MAX_RESTARTS):
-            call = self._patient = self._shard.call
-            try:
-                return attempt()
-            except _Overtaken:
-                pass
-            finally:
-                if self._patient is call:
-                    self._patient = None
-        return attempt()
 
     def _name_result(self, resolver: Resolver) -> StateVersion:
         """As changes from whatever is closest."""

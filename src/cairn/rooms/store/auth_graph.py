@@ -6,12 +6,11 @@ exactly when its count is not zero. Any other state's counts differ from these o
 difference of the two states, which is what makes an auth difference cheap.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from copy import copy
 from functools import cache
 
 import msgspec
-from lru import LRU
 from msgspec import Struct
 
 from cairn.cluster.shard.shard import Shard
@@ -22,6 +21,8 @@ from cairn.protocol.resolution import is_power_event
 from cairn.rooms.store.cache import Cache, new_owner
 from cairn.rooms.store.event_store import MissingEventError
 from cairn.rooms.store.schema import CITATIONS, CITED_ACROSS, NODES
+from cairn.runtime.cache import FixedCache, fixed_cache
+from cairn.runtime.memory import MIB, MemoryClass
 from cairn.storage.engine import prefix_end
 
 USUAL_COUNT = 1
@@ -48,8 +49,10 @@ _decode_key = msgspec.msgpack.Decoder(_Keyed).decode
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Node).decode
 _nodes: Cache[int, Node] = Cache(12 << 20, lambda node: 400 + len(node.key[0]) + len(node.key[1]))
-_counts: "LRU[int, int]" = LRU(30_000)
-_cited_keys: "LRU[tuple[int, StateKey], bool]" = LRU(15_000)
+_counts: "FixedCache[int, int]" = fixed_cache(MemoryClass("auth chain counts", 8 * MIB), 80)
+_cited_keys: "FixedCache[tuple[int, StateKey], bool]" = fixed_cache(
+    MemoryClass("cited keys", 14 * MIB), 800
+)
 
 
 class AuthGraph:
@@ -128,9 +131,17 @@ class AuthGraph:
         return sorted(seen)
 
     def add(
-        self, number: int, event: Event, auth: dict[StateKey, int], is_plain: bool
+        self,
+        number: int,
+        event: Event,
+        auth: Mapping[StateKey, int],
+        is_plain: bool,
+        is_counted: bool,
     ) -> list[StateKey]:
-        """Add an event that no state has yet. Gives the keys that are newly cited across."""
+        """Add an event that no state has yet. Gives the keys that are newly cited across.
+
+        `is_counted`: the caller goes on to `follow_successor` in the same step.
+        """
         key, newly_cited = event.key, []
         for cited_key in auth:
             if cited_key != key and not self.is_cited_across(cited_key):
@@ -148,7 +159,8 @@ class AuthGraph:
         )
         NODES.put(self._shard, self._prefix + number.to_bytes(8), _encode(node))
         _nodes.put(self._owner + number, node)
-        self._set_count(number, 0)
+        if not is_counted:
+            self._set_count(number, 0)
         return newly_cited
 
     def recount(
@@ -180,6 +192,21 @@ class AuthGraph:
         changed = self.recount(swaps, self.count)
         for number, (_, count) in changed.items():
             self._set_count(number, count)
+        return changed
+
+    def follow_successor(
+        self, old: int, new: int, cited: Iterable[int]
+    ) -> dict[int, tuple[int, int]]:
+        """Like `follow_current`, for a new event that cites only the current state, `old` too.
+
+        That one leaves the state as it gains a citation, so nothing is walked.
+        """
+        changed = {new: (0, USUAL_COUNT)}
+        for number in cited:
+            if number != old:
+                count = self.count(number)
+                changed[number] = count, count + 1
+                self._set_count(number, count + 1)
         return changed
 
     def count_afresh(self, current: Iterable[int]) -> None:

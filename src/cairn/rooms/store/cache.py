@@ -42,9 +42,10 @@ class Cache(Generic[K, V]):
             self.put(key, value)
         return value
 
-    def put(self, key: K, value: V) -> None:
+    def put(self, key: K, value: V, weight: int = 0) -> None:
+        """`weight` stands in for `weigh`, where the caller knows it."""
         self._young[key] = value
-        self._room_left -= 1 if self._weigh is None else self._weigh(value)
+        self._room_left -= weight or (1 if self._weigh is None else self._weigh(value))
         if self._evicted:
             for _ in range(min(FREED_AT_ONCE, len(self._evicted))):
                 self._evicted.popitem()

@@ -1,19 +1,16 @@
 """A room's events by ID and by number: anchors, records and bodies."""
 
 import secrets
-import time
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator
 from hashlib import blake2b
-
-from lru import LRU
 
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS
 from cairn.protocol.events import Event, compute_event_id, load_event
 from cairn.protocol.names import AUTH_TYPES, HISTORY_VISIBILITY
 from cairn.protocol.versions import ROOM_VERSIONS
-from cairn.rooms.model import REJECTED, Cursor, Entry, StateVersion, Verdict
+from cairn.rooms.model import Cursor, Entry, StateVersion
 from cairn.rooms.packs.abridging import abridge
 from cairn.rooms.store import schema
 from cairn.rooms.store.cache import Cache, new_owner
@@ -33,6 +30,9 @@ from cairn.rooms.store.record import (
     decode_record,
 )
 from cairn.rooms.store.schema import NUMBER_BYTES, PREFIX_BYTES
+from cairn.runtime import clock
+from cairn.runtime.cache import FixedCache, fixed_cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 FINGERPRINT_BYTES = 10
 MAX_ID_BYTES = 255
@@ -41,12 +41,16 @@ LIVE = b"\xff"
 """Ends the cursor of an event that joined the end of the timeline. Gap fillers sort before it."""
 
 _BODIES = {MESSAGE: schema.MESSAGES, AUTH: schema.AUTH_EVENTS, OTHER: schema.OTHER_STATE}
+_EVENT_BYTES = 900
+"""What an event takes in memory beside its JSON."""
 _AUTH_TYPES = AUTH_TYPES | {HISTORY_VISIBILITY}
 
 
-_events: Cache[int, Event] = Cache(24 << 20, lambda event: len(event.json) + 900)
-_records: "LRU[int, Record]" = LRU(30_000)
-_numbers: "LRU[tuple[int, str], int]" = LRU(22_000)
+_events: Cache[int, Event] = Cache(24 << 20, lambda event: len(event.json) + _EVENT_BYTES)
+_records: "FixedCache[int, Record]" = fixed_cache(MemoryClass("event records", 16 * MIB), 350)
+_numbers: "FixedCache[tuple[int, str], int]" = fixed_cache(
+    MemoryClass("event numbers", 14 * MIB), 450
+)
 
 
 class MissingEventError(RuntimeError):
@@ -80,9 +84,8 @@ class Anchors:
         return bool(HORIZONS.scan(self._shard, b"", None, 1))
 
 
-def kind_of(event: Event, verdict: Verdict) -> int:
-    if event.state_key is None or verdict is REJECTED:
-        return MESSAGE
+def kind_of(event: Event) -> int:
+    """For a state event that is not rejected."""
     return AUTH if event.type in _AUTH_TYPES else OTHER
 
 
@@ -104,6 +107,8 @@ class EventStore:
         self._prefix = prefix
         self._head = head
         self._owner = new_owner()
+        self._put_anchor = schema.ANCHORS.tree(shard).put
+        self._put_record = schema.RECORDS.tree(shard).put
         self._version_number = int(head.version)
 
     def key(self, number: int) -> bytes:
@@ -157,7 +162,8 @@ class EventStore:
         return None if SPARED.get(self._shard, self.key(number)) is None else record
 
     def kept_record(self, number: int) -> Record:
-        if (record := self.record(number)) is None:
+        record = _records.get(self._owner + number) if number > self._head.horizon else None
+        if record is None and (record := self.record(number)) is None:
             raise MissingEventError(f"{self._head.room_id} lacks record {number}")
         return record
 
@@ -285,29 +291,31 @@ class EventStore:
 
     def add(self, event: Event, fingerprint: bytes, flags: int, keeps_body: bool = True) -> Record:
         """Store a body and its anchor. The caller fills in the record and saves it."""
-        shard, head, record = self._shard, self._head, self.new_record(flags)
-        number, is_kept = record.number, flags & KEPT
-        place = self._prefix + number.to_bytes(NUMBER_BYTES)
-        schema.ANCHORS.put(shard, fingerprint, place + (b"\1" if is_kept else b"\0"))
+        head, record = self._head, self.new_record(flags)
+        number, is_kept, size = record.number, flags & KEPT, len(event.json)
+        # An event number takes five bytes, and the last one says whether the anchor stays.
+        self._put_anchor(fingerprint, self._prefix + (number << 8 | is_kept >> 7).to_bytes(6))
         _numbers[self._owner, event.event_id] = number
         if not keeps_body:
             return record
-        _BODIES[flags & KIND].put(shard, self._prefix + number.to_bytes(8), self._body(event))
-        _events.put(self._owner + number, event)
+        key = self._prefix + number.to_bytes(8)
+        _BODIES[flags & KIND].put(self._shard, key, self._body(event))
+        _events.put(self._owner + number, event, size + _EVENT_BYTES)
         if is_kept:
-            head.state_bytes += len(event.json)
+            head.state_bytes += size
         else:
-            head.message_bytes += len(event.json)
+            head.message_bytes += size
         return record
 
     def new_record(self, flags: int) -> Record:
         head = self._head
         head.last += 1
-        head.received_s = max(head.received_s, int(time.time()))
+        if (now_s := clock.wall_s()) >= head.received_s + 1:
+            head.received_s = int(now_s)
         return Record(head.last, flags, 0, 0, head.current, head.position, head.received_s)
 
     def save(self, record: Record) -> None:
-        schema.RECORDS.put(self._shard, self._prefix + record.number.to_bytes(8), record.encode())
+        self._put_record(self._prefix + record.number.to_bytes(8), record.encode())
         _records[self._owner + record.number] = record
 
     def replace_body(self, record: Record, event: Event) -> None:
@@ -319,6 +327,10 @@ class EventStore:
         if not is_in_table or schema.PINNED.get(self._shard, key) is not None:
             schema.PINNED.put(self._shard, key, self._body(event))
         _events.put(self._owner + record.number, event)
+
+    def forget_numbers(self) -> None:
+        """For repairs, after an anchor is deleted."""
+        _numbers.clear()
 
     def keep_lapsed(self, number: int, redacted: Event) -> None:
         schema.LAPSED.put(self._shard, self.key(number), self._body(redacted))

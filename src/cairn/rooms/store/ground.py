@@ -1,5 +1,6 @@
 """The few current state events that every event in a room is judged and shown by."""
 
+from collections.abc import Container
 from typing import Final
 
 from msgspec import Struct
@@ -41,9 +42,11 @@ class Ground(dict[StateKey, Held]):
         self._history = history
         self.era = new_owner()
         """Stands for these events, as they are now, in the process's caches."""
+        self.named: Container[object] | None = None
+        """The users whom these events single out. Kept by `write.precedents`."""
 
     def forget(self) -> None:
-        self.era = new_owner()
+        self.era, self.named = new_owner(), None
         self._events.held.clear()
         self.clear()
 

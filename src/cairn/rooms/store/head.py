@@ -112,7 +112,8 @@ class Head(Struct, array_like=True):
 
     def tip_states(self) -> set[StateVersion]:
         """The states whose resolution is the current one."""
-        return {tip.state for tip in self.tips} | {group.state for group in self.parked}
+        states = {tip.state for tip in self.tips}
+        return states.union(group.state for group in self.parked) if self.parked else states
 
 
 _encode = msgspec.msgpack.Encoder().encode

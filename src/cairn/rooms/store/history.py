@@ -13,7 +13,6 @@ from collections.abc import Callable, Collection, Iterator, Mapping
 from itertools import chain, groupby, islice
 from operator import itemgetter
 
-from lru import LRU
 from msgspec import Struct
 
 from cairn.cluster.shard.shard import Shard
@@ -31,6 +30,8 @@ from cairn.rooms.store.schema import (
     pack_numbers,
     unpack_numbers,
 )
+from cairn.runtime.cache import FixedCache, fixed_cache
+from cairn.runtime.memory import MIB, MemoryClass
 from cairn.storage.engine import prefix_end
 
 LINE_SHIFT = 32
@@ -42,7 +43,7 @@ LAST_TRUNK_VERSION = _PLACE = (1 << LINE_SHIFT) - 1
 _VALUE = struct.Struct(">QI")
 """An event number, and the trunk version since which the key has had it."""
 _ABSENT = (0, 0)
-_FEW_NUMBERS = 64
+_FEW_NUMBERS = 8
 _LINE_BYTES, _VALUE_BYTES = 600, 300
 
 Difference = dict[StateKey, tuple[int, int]]
@@ -81,8 +82,12 @@ class _Line:
 
 
 _lines: Cache[int, _Line] = Cache(8 << 20, _Line.weight)
-_recent_changes: "LRU[int, list[int]]" = LRU(15_000)
-_newest: "LRU[tuple[int, StateKey], Newest]" = LRU(45_000)
+_recent_changes: "FixedCache[int, list[int]]" = fixed_cache(
+    MemoryClass("state changes", 10 * MIB), 500
+)
+_newest: "FixedCache[tuple[int, StateKey], Newest]" = fixed_cache(
+    MemoryClass("current state", 60 * MIB), 1200
+)
 
 
 class StateHistory:
@@ -286,24 +291,34 @@ class StateHistory:
         self, changes: Mapping[StateKey, int], event_id: Callable[[int], str]
     ) -> list[StateChange]:
         """Add a version to the trunk, which makes it current. The caller saves the head."""
-        shard, version = self._shard, self._head.current + 1
-        applied = []
-        for key, number in changes.items():
-            old, membership = self.newest(key), self.membership(key, number)
-            name = event_id(number) if number else ""
-            new = Newest(number, version, membership, name, old.number, old.since)
-            row_key = self._prefix + key_of_texts(*key)
-            if old.number:
-                value = _VALUE.pack(old.number, old.since)
-                SUPERSEDED.put(shard, row_key + version.to_bytes(4), value)
-            summary = b"%c%b" % (_MEMBERSHIPS.index(membership), new.event_id.encode())
-            CURRENT.put(shard, row_key, _VALUE.pack(number, version) + summary)
-            _newest[self.owner, key] = new
-            applied.append(StateChange(key, old.number, number, old.membership, membership))
+        applied = [
+            self._set(key, number, self.membership(key, number), event_id(number) if number else "")
+            for key, number in changes.items()
+        ]
         numbers = [number for change in applied for number in (change.old, change.new)]
-        self._save_changes(version, numbers)
-        self._head.current = version
+        self._save_changes(self._head.current + 1, numbers)
+        self._head.current += 1
         return applied
+
+    def advance_one(
+        self, key: StateKey, number: int, membership: str | None, event_id: str
+    ) -> StateChange:
+        """Like `advance`, for one event that is at hand."""
+        change = self._set(key, number, membership, event_id)
+        self._save_changes(self._head.current + 1, [change.old, number])
+        self._head.current += 1
+        return change
+
+    def _set(self, key: StateKey, number: int, membership: str | None, name: str) -> StateChange:
+        """Give a key its value in the trunk's next version."""
+        shard, version, old = self._shard, self._head.current + 1, self.newest(key)
+        row_key = self._prefix + key_of_texts(*key)
+        if old.number:
+            SUPERSEDED.put(shard, row_key + version.to_bytes(4), _VALUE.pack(old.number, old.since))
+        summary = b"%c%b" % (_MEMBERSHIPS.index(membership), name.encode())
+        CURRENT.put(shard, row_key, _VALUE.pack(number, version) + summary)
+        _newest[self.owner, key] = Newest(number, version, membership, name, old.number, old.since)
+        return StateChange(key, old.number, number, old.membership, membership)
 
     def retract(self, key: StateKey, event_id: Callable[[int], str]) -> StateChange:
         """For repairs: remove a key's newest value, which no version's changes record."""

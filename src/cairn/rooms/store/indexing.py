@@ -25,6 +25,7 @@ class _OnShard(Protocol):
 
 
 R = TypeVar("R", bound=_OnShard)
+T = TypeVar("T")
 P = ParamSpec("P")
 
 
@@ -37,27 +38,46 @@ class Change(Generic[R, P]):
         self.indexers: list[Callable[Concatenate[R, P], None]] = []
 
     def run(self, room: R, /, *args: P.args, **kwargs: P.kwargs) -> None:
-        """An indexer that fails before it writes has left nothing half done, so the rest go on."""
         store = room.shard.store
         for indexer in self.indexers:
             writes = store.write_count
             try:
                 indexer(room, *args, **kwargs)
             except Exception as failure:
-                if isinstance(failure, PASSING_FAULTS) or store.write_count != writes:
-                    raise
-                logger.exception("%s could not index a change in %s", indexer, room.room_id)
+                _contain(failure, room, indexer, writes)
+
+
+class FrequentChange(Change[R, [T]]):
+    """The same for the path of every event, on which unpacking arguments would show."""
+
+    __slots__ = ()
+
+    def run(self, room: R, change: T, /) -> None:
+        store = room.shard.store
+        for indexer in self.indexers:
+            writes = store.write_count
+            try:
+                indexer(room, change)
+            except Exception as failure:
+                _contain(failure, room, indexer, writes)
+
+
+def _contain(failure: Exception, room: _OnShard, indexer: object, writes_before: int) -> None:
+    """An indexer that fails before it writes has left nothing half done, so the rest go on."""
+    if isinstance(failure, PASSING_FAULTS) or room.shard.store.write_count != writes_before:
+        raise failure
+    logger.error("%s could not index a change in %s", indexer, room.room_id, exc_info=failure)
 
 
 class Indexers(Generic[R]):
     def __init__(self) -> None:
-        self.state_changed: Change[R, [list[StateChange]]] = Change()
+        self.state_changed: FrequentChange[R, list[StateChange]] = FrequentChange()
         """The current state changed, at `room.position`. Comes before `event_added`.
 
         Resolution alone and imports call it too, with no event to follow. A large change comes in
         several calls, and `room.is_settled` is true in the last.
         """
-        self.event_added: Change[R, [Entry]] = Change()
+        self.event_added: FrequentChange[R, Entry] = FrequentChange()
         """An accepted event joined the end of the timeline. `entry.position` is new."""
         self.gap_filled: Change[R, [Entry]] = Change()
         """An accepted event went into a gap, or before the oldest event we had."""

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from cairn.rooms.model import StateVersion, Verdict
 
-# The low two bits of the flags are the verdict.
+VERDICT: Final = 0x03
 PLACED: Final = 0x04
 """It has a state and a place in the timeline, so it is not an outlier."""
 DISPLACED: Final = 0x08

@@ -5,7 +5,7 @@ later goes into the slot of its earliest child, ahead of that child, under a lon
 """
 
 from bisect import bisect_left, insort
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -19,6 +19,7 @@ from cairn.rooms.store.schema import (
     GAPS,
     MOVES,
     NUMBER_BYTES,
+    PAST_TIPS,
     PLACES,
     TIMELINE,
     WANTED,
@@ -31,6 +32,8 @@ MAX_DEPTH_AHEAD = 10_000
 """Of the extremities. A refused event that claims more must not make every later one suspect."""
 _VACATED = bytes(NUMBER_BYTES)
 _DIGIT = 4
+_DISTANCE_BYTES = 3
+"""No list of these is as long as an event number."""
 _LONG_AGO = bytes(NUMBER_BYTES) + LIVE
 _decode_moves = msgspec.msgpack.Decoder(list[tuple[int, bytes]]).decode
 _decode_ids = msgspec.msgpack.Decoder(list[str]).decode
@@ -55,6 +58,7 @@ class Timeline:
         self._prefix = prefix
         self._head = head
         self._events = events
+        self._put = TIMELINE.tree(shard).put
         self.insertions = 0
         """Rises whenever an event is placed anywhere but at the end."""
 
@@ -76,7 +80,10 @@ class Timeline:
         prefix = self._prefix
         rows = TIMELINE.scan(self._shard, prefix + low, prefix + high, limit, backwards)
         return [
-            (cursor := key[len(prefix) :], int.from_bytes(value or cursor[:NUMBER_BYTES]))
+            (
+                cursor := key[len(prefix) :],
+                int.from_bytes(value if len(value) == NUMBER_BYTES else cursor[:NUMBER_BYTES]),
+            )
             for key, value in rows
         ]
 
@@ -145,7 +152,35 @@ class Timeline:
         data = MOVES.get(self._shard, self._events.key(number))
         return _decode_moves(data) if data else []
 
+    def tips_at(self, slot: int) -> list[int]:
+        """The extremities once an event had taken this slot, if `PAST_TIPS` has no row for it."""
+        row = TIMELINE.get(self._shard, self._prefix + slot.to_bytes(NUMBER_BYTES) + LIVE) or b""
+        starts = range(0, 0 if len(row) == NUMBER_BYTES else len(row), _DISTANCE_BYTES)
+        return [*(slot - int.from_bytes(row[at : at + _DISTANCE_BYTES]) for at in starts), slot]
+
     # Writing.
+
+    def append(self, record: Record, slot: int) -> Cursor:
+        """Place an event at the end, once the extremities have moved. The caller saves both."""
+        head, cursor = self._head, slot.to_bytes(NUMBER_BYTES) + LIVE
+        head.last_slot, tips = slot, head.tips
+        if record.number == slot and tips and tips[-1].number == slot:
+            try:
+                others = b""
+                for tip in tips[:-1]:
+                    others += (slot - tip.number).to_bytes(_DISTANCE_BYTES)
+            except OverflowError:
+                pass
+            else:
+                self._put(self._prefix + cursor, others)
+                return cursor
+        self.place(record, cursor)
+        self.note_tips(slot)
+        return cursor
+
+    def note_tips(self, slot: int) -> None:
+        numbers = pack_numbers(tip.number for tip in self._head.tips)
+        PAST_TIPS.put(self._shard, self._events.key(slot), numbers)
 
     def place(self, record: Record, cursor: Cursor) -> None:
         """The caller saves the record."""
@@ -159,7 +194,7 @@ class Timeline:
                 return
         TIMELINE.put(self._shard, self._prefix + cursor, value)
 
-    def open_gap(self, number: int, depth: int, cursor: Cursor, missing: list[str]) -> None:
+    def open_gap(self, number: int, depth: int, cursor: Cursor, missing: Sequence[str]) -> None:
         deepest = max((tip.depth for tip in self._head.tips), default=0)
         self._head.gap_depth = max(self._head.gap_depth, min(depth, deepest + MAX_DEPTH_AHEAD))
         for event_id in missing:
@@ -178,7 +213,7 @@ class Timeline:
             self._head.gaps += 1
             save_head(self._shard, self._prefix, self._head)
 
-    def close_gap(self, event_id: str, fingerprint: bytes, children: list[int]) -> None:
+    def close_gap(self, event_id: str, fingerprint: bytes, children: Sequence[int]) -> None:
         WANTED.delete(self._shard, self._prefix + fingerprint)
         self._head.gaps -= 1
         for child in children:
@@ -192,6 +227,8 @@ class Timeline:
 
     def move(self, number: int, cursor: Cursor) -> None:
         record, old = self._events.kept_record(number), self._prefix + self.cursor_of(number)
+        if len(TIMELINE.get(self._shard, old) or b"") not in (0, NUMBER_BYTES):
+            PAST_TIPS.put(self._shard, self._events.key(number), pack_numbers(self.tips_at(number)))
         TIMELINE.put(self._shard, old, _VACATED)
         if (missing := GAPS.get(self._shard, old)) is not None:
             GAPS.delete(self._shard, old)

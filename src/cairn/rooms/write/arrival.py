@@ -1,8 +1,8 @@
-"""An event on its way into a room: what is known of it, and how it is judged."""
+"""The first stage of a write: what is known of an arriving event, and how it is judged."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from types import MappingProxyType
 
-from lru import LRU
 from msgspec import Struct
 
 from cairn.protocol.auth import (
@@ -10,19 +10,19 @@ from cairn.protocol.auth import (
     check_against_auth_events,
     check_against_selection,
     check_against_state,
-    is_judged_by_sender,
 )
 from cairn.protocol.events import Event, StateLookup
 from cairn.protocol.names import CREATE, MEMBER, StateKey
 from cairn.rooms.model import ACCEPTED, REJECTED, Cursor, StateVersion, Verdict
 from cairn.rooms.resolution.lag import Lag, has_step
 from cairn.rooms.store.ground import GROUND_KEYS
-from cairn.rooms.store.outline import outline
+from cairn.rooms.store.outline import is_plain, outline
 from cairn.rooms.store.record import AUTH, KIND, PLACED, Record
 from cairn.rooms.store.schema import ANCHORS, PREFIX_BYTES
 from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import precedents
 
-MAX_PRECEDENTS = 8192
+_NO_AUTH: Mapping[StateKey, int] = MappingProxyType({})
 
 
 class Arrival(Struct, gc=False):
@@ -32,15 +32,17 @@ class Arrival(Struct, gc=False):
     """Set once the event is stored, if only as an outlier."""
     verdict: Verdict = ACCEPTED
     reason: str | None = None
-    auth: dict[StateKey, int] = {}
+    auth: Mapping[StateKey, int] = _NO_AUTH
+    is_plain: bool = False
+    """A join or leave that any state judges as it would judge its outline."""
     cites_current: bool = False
     """Its auth events are just those that the current state would give it."""
     cited_since: StateVersion = 0
     """If so, the trunk has had the member events among them since this version."""
-    parents: list[Record] = []
-    absent_parents: list[str] = []
+    parents: Sequence[Record] = ()
+    absent_parents: Sequence[str] = ()
     """Those that have no place here."""
-    children: list[int] = []
+    children: Sequence[int] = ()
     """Events that were placed without this one."""
     before: StateVersion = 0
     lag: Lag | None = None
@@ -52,19 +54,6 @@ class Arrival(Struct, gc=False):
     def refuse(self, verdict: Verdict, reason: str | None) -> None:
         if reason is not None:
             self.verdict, self.reason = verdict, reason
-
-
-class _Precedent(Struct, gc=False):
-    """A sender's last message, which cited the current state and was allowed by it."""
-
-    type: str
-    auth_events: tuple[str, ...]
-    auth: dict[StateKey, int]
-    since: StateVersion
-    """When the sender's member event became current."""
-
-
-_precedents: "LRU[tuple[int, str], _Precedent]" = LRU(MAX_PRECEDENTS)
 
 
 def identify(room: StoredRoom, event: Event) -> Arrival | None:
@@ -80,19 +69,22 @@ def find_parents(
     room: StoredRoom, arrival: Arrival, supplied: Mapping[str, StateVersion]
 ) -> set[StateVersion] | None:
     """The parents' states, or None if one of them is neither known nor supplied."""
-    states, is_complete, event_ids = set(), True, arrival.event.prev_events
-    for event_id in event_ids if len(event_ids) == 1 else dict.fromkeys(event_ids):
+    event_ids, tips = arrival.event.prev_events, room.head.tips
+    if len(event_ids) == 1 and tips and (tip := tips[-1]).event_id == event_ids[0]:
+        arrival.parents = (room.events.kept_record(tip.number),)
+        return {tip.state}
+    parents, absent, states = [], [], set()
+    for event_id in dict.fromkeys(event_ids):
         record = room.events.find(event_id)
         if record is not None and record.flags & PLACED:
-            arrival.parents.append(record)
+            parents.append(record)
             states.add(_state_after(room, record))
         else:
-            arrival.absent_parents.append(event_id)
+            absent.append(event_id)
             if event_id in supplied:
                 states.add(supplied[event_id])
-            else:
-                is_complete = False
-    return states if is_complete else None
+    arrival.parents, arrival.absent_parents = parents, absent
+    return None if absent and not all(each in supplied for each in absent) else states
 
 
 def _state_after(room: StoredRoom, record: Record) -> StateVersion:
@@ -102,20 +94,35 @@ def _state_after(room: StoredRoom, record: Record) -> StateVersion:
     return record.after
 
 
-def check_auth_events(room: StoredRoom, arrival: Arrival) -> list[str]:
+def check_auth_events(room: StoredRoom, arrival: Arrival) -> Sequence[str]:
     """Judge the event by what it cites. Gives the auth events that are missing, if any are."""
-    event = arrival.event
-    is_usual = arrival.record is None and is_judged_by_sender(event, room.version)
-    speaker = room.ground.era, event.sender
-    if is_usual and _follows(room, arrival, _precedents.get(speaker)):
-        return []
-    cited = _cited_from_current(room, arrival)
+    event, kind = arrival.event, None
+    if event.membership is not None:
+        arrival.is_plain = is_plain(event, room.head.create_id)
+    if arrival.record is None:
+        member = room.history.newest(key := (MEMBER, event.sender))
+        kind = precedents.kind_of(room, event, member, arrival.is_plain)
+        if kind is not None and (precedent := precedents.allowed.get(kind)) is not None:
+            others = set(event.auth_events) ^ precedent.event_ids
+            wanted = {member.event_id} if member.number else set()
+            if others == wanted and len(event.auth_events) == len(precedent.numbers) + len(wanted):
+                arrival.cites_current, arrival.auth = True, precedent.numbers
+                if member.number:
+                    arrival.auth = precedent.numbers | {key: member.number}
+                    arrival.cited_since = member.since
+                return ()
+    return _check_afresh(room, arrival, kind)
+
+
+def _check_afresh(room: StoredRoom, arrival: Arrival, kind: precedents.Kind | None) -> list[str]:
+    event, auth = arrival.event, dict[StateKey, int]()
+    arrival.auth = auth
+    cited = _cited_from_current(room, arrival, auth)
     if arrival.cites_current:
         reason = check_against_selection(event, room.version, cited.get)
-        if is_usual and reason is None:
-            precedent = _Precedent(event.type, event.auth_events, arrival.auth, arrival.cited_since)
-            _precedents[speaker] = precedent
-    elif isinstance(outcome := _check_other_citations(room, arrival, cited), list):
+        if kind is not None and reason is None:
+            precedents.remember(kind, cited, auth)
+    elif isinstance(outcome := _check_other_citations(room, event, cited, auth), list):
         return outcome
     else:
         reason = outcome
@@ -129,24 +136,11 @@ def check_auth_events(room: StoredRoom, arrival: Arrival) -> list[str]:
     return []
 
 
-def _follows(room: StoredRoom, arrival: Arrival, precedent: _Precedent | None) -> bool:
-    event = arrival.event
-    if (
-        precedent is None
-        or precedent.auth_events != event.auth_events
-        or precedent.type != event.type
-        or precedent.since != room.history.newest((MEMBER, event.sender)).since
-    ):
-        return False
-    arrival.auth, arrival.cites_current, arrival.cited_since = precedent.auth, True, precedent.since
-    return True
-
-
 def _check_other_citations(
-    room: StoredRoom, arrival: Arrival, current: dict[StateKey, Event]
+    room: StoredRoom, event: Event, current: dict[StateKey, Event], auth: dict[StateKey, int]
 ) -> list[str] | str | None:
     """The auth events that are missing, or else the reason for rejecting the event."""
-    event, cited = arrival.event, {each.event_id: each for each in current.values()}
+    cited = {each.event_id: each for each in current.values()}
     missing, unfit = [], None
     for event_id in event.auth_events:
         if event_id in cited:
@@ -155,7 +149,7 @@ def _check_other_citations(
             missing.append(event_id)
         elif record.flags & KIND == AUTH:
             key = room.graph.node(record.number).key
-            arrival.auth[key], cited[event_id] = record.number, _authority(room, key, record.number)
+            auth[key], cited[event_id] = record.number, _authority(room, key, record.number)
         else:
             # Decided by the record, so that the verdict is the same once the body is compacted.
             unfit = f"Auth event {event_id} was rejected, or can authorise nothing"
@@ -164,9 +158,11 @@ def _check_other_citations(
     return check_against_auth_events(event, room.version, cited.__getitem__, _never)
 
 
-def _cited_from_current(room: StoredRoom, arrival: Arrival) -> dict[StateKey, Event]:
+def _cited_from_current(
+    room: StoredRoom, arrival: Arrival, auth: dict[StateKey, int]
+) -> dict[StateKey, Event]:
     """Nearly every event cites the current state, which takes no anchor or record to recognise."""
-    event, auth, cited, is_all = arrival.event, arrival.auth, {}, True
+    event, cited, is_all = arrival.event, {}, True
     for key in auth_keys(event, room.version):
         if key in GROUND_KEYS:
             held = room.ground[key]

@@ -2,10 +2,10 @@
 
 from collections.abc import Callable, Iterable, Mapping
 
+from cairn.protocol.events import Event
 from cairn.protocol.names import StateKey
 from cairn.rooms.model import StateChange, StateVersion
 from cairn.rooms.store.ground import GROUND_KEYS
-from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.stored_room import StoredRoom
 
 MAX_STEP_CHANGES = 128
@@ -15,7 +15,7 @@ MAX_STEP_CHANGES = 128
 def apply(
     room: StoredRoom, changes: Mapping[StateKey, int], event_id: Callable[[int], str]
 ) -> list[StateChange]:
-    """Move the trunk and its indexes. The caller saves the head, and then calls `announce`."""
+    """Move the trunk and its indexes. The caller saves the head, and runs the indexers."""
     applied = room.history.advance(changes, event_id)
     if not GROUND_KEYS.isdisjoint(changes):
         room.ground.forget()
@@ -28,8 +28,17 @@ def apply(
     return applied
 
 
-def announce(room: StoredRoom, changes: list[StateChange]) -> None:
-    INDEXERS.state_changed.run(room, changes)
+def succeed(
+    room: StoredRoom, event: Event, number: int, auth: Mapping[StateKey, int]
+) -> list[StateChange]:
+    """Like `apply`, for a new member event that cites just the current state."""
+    change = room.history.advance_one(event.key, number, event.membership, event.event_id)
+    counts = room.graph.follow_successor(change.old, number, auth.values())
+    difference = {change.key: (change.old, number)}
+    room.resolvers.follow_current(difference, counts)
+    room.chains.follow_current(difference, counts)
+    room.roster.apply(change)
+    return [change]
 
 
 def repoint_tips(room: StoredRoom, equal: Iterable[StateVersion]) -> None:

@@ -6,11 +6,11 @@ Only a bug gets an event here. The record is the process's own, as the shard's w
 import logging
 from collections.abc import Hashable
 
-from lru import LRU
-
 from cairn.protocol.canonical import encode_canonical
 from cairn.protocol.events import Event
 from cairn.rooms.store.indexing import PASSING_FAULTS
+from cairn.runtime.cache import FixedCache, fixed_cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 logger = logging.getLogger(__name__)
 
@@ -18,7 +18,7 @@ ATTEMPTS = 2
 """The first failure may have had another cause than the event."""
 REASON = "This server could not store the event. Its log has the cause"
 
-failures: "LRU[Hashable, int]" = LRU(1024)
+failures: "FixedCache[Hashable, int]" = fixed_cache(MemoryClass("failed writes", 2 * MIB), 1800)
 
 
 def note(write: Hashable, failure: BaseException) -> None:

@@ -15,11 +15,11 @@ from cairn.rooms.model import (
     Received,
     StateVersion,
 )
+from cairn.rooms.resolution.lag import Lag
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import expired, failures, precautions
-from cairn.rooms.write.admission import admit, store_outlier
 from cairn.rooms.write.arrival import (
     Arrival,
     check_auth_events,
@@ -27,6 +27,7 @@ from cairn.rooms.write.arrival import (
     find_parents,
     identify,
 )
+from cairn.rooms.write.placing import admit, admit_outlier
 from cairn.rooms.write.restored import reconsider
 from cairn.rooms.write.settling import settle
 
@@ -65,7 +66,7 @@ def receive(
         return Received(arrival.verdict, 0, arrival.reason, state_after=after)
     if arrival.children:
         _take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
-    record = admit(room, arrival, is_own=is_own)
+    record = admit(room, arrival, True, is_own)
     if room.head.precautions and arrival.verdict is ACCEPTED:
         precautions.note_accepted(room, event)
     return Received(arrival.verdict, record.number, arrival.reason)
@@ -140,8 +141,8 @@ def _add_outlier(room: StoredRoom, event: Event) -> Received | Missing:
     if failures.failures and failures.is_hopeless(failures.write_of(event)):
         return Received(REJECTED, 0, failures.REASON)
     if missing := check_auth_events(room, arrival):
-        return Missing([], missing)
-    return Received(arrival.verdict, store_outlier(room, arrival).number, arrival.reason)
+        return Missing([], list(missing))
+    return Received(arrival.verdict, admit_outlier(room, arrival).number, arrival.reason)
 
 
 def _judge(room: StoredRoom, event: Event, supplied: States) -> Arrival | Received | Missing:
@@ -157,10 +158,16 @@ def _judge(room: StoredRoom, event: Event, supplied: States) -> Arrival | Receiv
     missing_auth = check_auth_events(room, arrival)
     if states is None or missing_auth:
         return Missing(
-            [each for each in arrival.absent_parents if each not in supplied], missing_auth
+            [each for each in arrival.absent_parents if each not in supplied], list(missing_auth)
         )
-    _find_state_before(room, arrival, states)
-    if arrival.verdict is ACCEPTED:
+    if len(states) == 1:
+        (before,) = states
+        arrival.before = before
+        arrival.lag = lag = (before, 0) if before == room.head.current else room.lags.of(before)
+    else:
+        lag = _resolve_parents(room, arrival, states)
+    is_as_cited = arrival.cites_current and lag is not None and arrival.cited_since <= lag[0]
+    if arrival.verdict is ACCEPTED and not is_as_cited:
         check_state(room, arrival, arrival.before, REJECTED)
         if arrival.reason is not None:
             reconsider(room, arrival)
@@ -169,17 +176,14 @@ def _judge(room: StoredRoom, event: Event, supplied: States) -> Arrival | Receiv
     return arrival
 
 
-def _find_state_before(room: StoredRoom, arrival: Arrival, states: set[StateVersion]) -> None:
-    if len(states) == 1:
-        (before,) = states
-        arrival.lag = (before, 0) if before == room.head.current else room.lags.union(states)
-    elif states and (lag := room.lags.union(states)):
-        arrival.lag, before = lag, room.lags.name(lag)
+def _resolve_parents(room: StoredRoom, arrival: Arrival, states: set[StateVersion]) -> Lag | None:
+    if states and (lag := room.lags.union(states)):
+        arrival.lag, arrival.before = lag, room.lags.name(lag)
     else:
         parents = (parent.number for parent in arrival.parents)
         recalled = None if arrival.absent_parents else room.resolvers.recall(parents)
-        before = state_before(room, states) if recalled is None else recalled
-    arrival.before = before
+        arrival.before = state_before(room, states) if recalled is None else recalled
+    return arrival.lag
 
 
 def state_before(room: StoredRoom, states: set[StateVersion]) -> StateVersion:

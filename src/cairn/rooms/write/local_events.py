@@ -7,7 +7,7 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, bad_json, forbidden
 from cairn.protocol.events import Event
 from cairn.protocol.names import CREATE, StateKey
-from cairn.rooms.model import Entry, Received, StateVersion, Verdict
+from cairn.rooms.model import ACCEPTED, Entry, Received, StateVersion
 from cairn.rooms.store.head import Head, Tip
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import failures, ingest, local_policy, parking, precautions
@@ -53,7 +53,12 @@ def _draft(
     if room.head.parked:
         parked = parking.citable(room, MAX_CITED_PARENTS - len(parents))
         parents = list({tip.number: tip for tip in (*parked, *parents)}.values())
-    before = ingest.state_before(room, {tip.state for tip in parents})
+    states, event_ids, depth = set(), [], 0
+    for tip in parents:
+        states.add(tip.state)
+        event_ids.append(tip.event_id)
+        depth = max(depth, tip.depth)
+    before = ingest.state_before(room, states)
 
     def state_id(key: StateKey) -> str | None:
         newest = room.history.newest(key)
@@ -69,12 +74,12 @@ def _draft(
         type=type,
         content=content,
         state_key=state_key,
-        prev_events=[tip.event_id for tip in parents],
-        depth=1 + max(tip.depth for tip in parents),
+        prev_events=event_ids,
+        depth=depth + 1,
         origin_server_ts=now_ms() if origin_server_ts is None else origin_server_ts,
         state_id=state_id,
     )
-    local_policy.check(room, event)
+    local_policy.check(room, event, content)
     if room.head.precautions and (reason := precautions.objection_to_own(room, event)):
         raise forbidden(reason)
     return event, before
@@ -92,7 +97,7 @@ def send(
     outcome = ingest.receive(room, event, {}, is_own=True)
     if not isinstance(outcome, Received):
         raise RuntimeError(f"Our own event in {room.room_id} lacks {outcome}")
-    entry = room.entry(outcome.number) if outcome.verdict is Verdict.ACCEPTED else None
+    entry = room.events.entry(outcome.number) if outcome.verdict is ACCEPTED else None
     if entry is None:
         if outcome.reason == failures.REASON:
             raise MatrixError(500, "M_UNKNOWN", failures.REASON)
@@ -103,7 +108,7 @@ def send(
 def choose_parents(head: Head) -> list[Tip]:
     """Our own line first, so that we never fork ourselves. Then the newest and the oldest."""
     tips, own = head.tips, head.own_tip
-    if own is not None:
+    if own is not None and (len(tips) > 1 or tips[0].number != own.number):
         own = next((tip for tip in tips if tip.number == own.number), own)
         tips = [own, *(tip for tip in tips if tip is not own)]
     if len(tips) <= MAX_CITED_PARENTS:

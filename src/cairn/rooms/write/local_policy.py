@@ -3,6 +3,7 @@
 Every local event passes here, whichever endpoint it came by.
 """
 
+from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden
 from cairn.protocol.events import Event
 from cairn.protocol.local_checks import check_local_event
@@ -10,9 +11,9 @@ from cairn.protocol.names import CREATE_KEY
 from cairn.rooms.stored_room import StoredRoom
 
 
-def check(room: StoredRoom, event: Event) -> None:
+def check(room: StoredRoom, event: Event, content: JsonObject) -> None:
     """Raises a 400 or a 403."""
-    check_local_event(event, room.version, room.state_event(CREATE_KEY))
+    check_local_event(event, room.version, room.ground[CREATE_KEY].event, content)
     if event.redacts is not None:
         _check_redaction(room, event.sender, event.redacts)
 

@@ -12,12 +12,13 @@ from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import StateKey
 from cairn.rooms.model import StateVersion
 from cairn.rooms.store.head import IMPORTED, save_head
+from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import MARK
 from cairn.rooms.store.schema import NUMBER_BYTES, STAGED
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import current, failures, parking
-from cairn.rooms.write.admission import Outcome, commit, store
 from cairn.rooms.write.arrival import check_auth_events, find_parents, identify
+from cairn.rooms.write.storing import Outcome, commit
 from cairn.runtime.errors import Unavailable
 
 _Change = tuple[StateKey, int, str]
@@ -88,7 +89,7 @@ def _arrive(room: StoredRoom, target: StateVersion) -> None:
     current.repoint_tips(room, [target])
     room.events.save(room.events.new_record(MARK))
     save_head(room.shard, room.prefix, head)
-    current.announce(room, [])
+    INDEXERS.state_changed.run(room, [])
 
 
 def _apply_in_slices(room: StoredRoom, remaining: Iterator[_Change]) -> None:
@@ -102,7 +103,7 @@ def _apply_slice(room: StoredRoom, batch: list[_Change]) -> None:
     ids = {number: event_id for _, number, event_id in batch}
     changes = current.apply(room, {key: number for key, number, _ in batch}, ids.__getitem__)
     save_head(room.shard, room.prefix, room.head)
-    current.announce(room, changes)
+    INDEXERS.state_changed.run(room, changes)
 
 
 def towards_import(room: StoredRoom) -> Iterator[_Change]:
@@ -131,7 +132,6 @@ def _place_join(room: StoredRoom) -> None:
     find_parents(room, arrival, {})
     arrival.before = room.current
     arrival.children = room.order.waiting_children(arrival.fingerprint)
-    record = store(room, arrival)
     room.head.join = room.head.importing = None
-    outcome = Outcome(room.current + 1, tips=[], is_tip=True, changes={join.key: record.number})
-    commit(room, arrival, outcome, is_own=True)
+    outcome = Outcome(room.current, set(), is_own=True, tips=[], is_tip=True, sets_state=True)
+    commit(room, arrival, outcome)

@@ -1,0 +1,93 @@
+"""The end of the first stage: what a judged event does to the extremities and the current state.
+
+Working that out may pause, and leaves nothing behind but an outlier and unused state versions.
+Most events need no resolver, since they follow the only extremity or all forks merely lag.
+"""
+
+from cairn.rooms.model import ACCEPTED, REJECTED
+from cairn.rooms.store.record import VERDICT, Record
+from cairn.rooms.store.schema import COVERED, unpack_numbers
+from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import current, failures, parking
+from cairn.rooms.write.arrival import Arrival
+from cairn.rooms.write.storing import Outcome, commit, commit_outlier
+from cairn.runtime.errors import Unavailable
+
+
+def admit(
+    room: StoredRoom, arrival: Arrival, moves_tips: bool = True, is_own: bool = False
+) -> Record:
+    """Give a judged event its place, in the timeline or in the gap that `arrival` names."""
+    event, head, covered = arrival.event, room.head, set()
+    for parent in arrival.parents:
+        covered.add(parent.number)
+        if parent.flags & VERDICT:
+            # A refused event is no extremity, so those behind it still are.
+            covered.update(unpack_numbers(COVERED.get(room.shard, room.events.key(parent.number))))
+    outcome = Outcome(arrival.before, covered, is_own)
+    if moves_tips and arrival.verdict is ACCEPTED:
+        outcome.tips = staying = []
+        for tip in head.tips:
+            if tip.number not in covered:
+                staying.append(tip)
+        if head.parked:
+            outcome.parked = parking.states_without(room, covered)
+        outcome.is_tip = not (staying and arrival.children and _has_heir(room, arrival))
+    if outcome.is_tip and not (outcome.tips or outcome.parked) and arrival.before == head.current:
+        outcome.sets_state = event.state_key is not None
+    elif outcome.is_tip and _only_lags(room, arrival, outcome):
+        outcome.sets_state, outcome.only_lags = event.state_key is not None, True
+    else:
+        _resolve(room, arrival, outcome)
+    try:
+        return room.shard.atomically(commit, room, arrival, outcome)
+    except Unavailable as failure:
+        failures.note(failures.write_of(event), failure)
+        raise
+
+
+def admit_outlier(room: StoredRoom, arrival: Arrival) -> Record:
+    try:
+        return room.shard.atomically(commit_outlier, room, arrival)
+    except Unavailable as failure:
+        failures.note(failures.write_of(arrival.event), failure)
+        raise
+
+
+def _has_heir(room: StoredRoom, arrival: Arrival) -> bool:
+    records = map(room.events.record, arrival.children)
+    return any(child is None or child.verdict is ACCEPTED for child in records)
+
+
+def _only_lags(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> bool:
+    """Whether the event's state and the other extremities' only lag, and will after it too."""
+    event, lag = arrival.event, arrival.lag
+    if lag is None:
+        return False
+    # If it replaces only its own parents, it has every step that the extremities lose with them.
+    if not (room.tips_only_lag and len(outcome.covered) == len(arrival.parents)):
+        states = [*(tip.state for tip in outcome.tips or ()), *outcome.parked]
+        if room.lags.union(states, lag) != (room.head.current, 0):
+            return False
+    return event.state_key is None or (
+        arrival.is_plain and arrival.cites_current and room.lags.may_step(lag, event)
+    )
+
+
+def _resolve(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> None:
+    event = arrival.event
+    if event.state_key is not None and arrival.verdict is not REJECTED:
+        number = admit_outlier(room, arrival).number
+        outcome.after = room.history.derive(arrival.before, {event.key: number})
+    if outcome.tips is None:
+        return
+    states = {tip.state for tip in outcome.tips}.union(outcome.parked)
+    if outcome.is_tip:
+        states.add(outcome.after)
+    if states == room.head.tip_states():
+        return
+    changes, equal = room.resolvers.changes_to_current(states)
+    if len(changes) <= current.MAX_STEP_CHANGES:
+        outcome.changes, outcome.equal = changes, equal
+    else:
+        outcome.target = equal[0] if equal else room.history.derive(room.current, changes)

@@ -1,0 +1,234 @@
+"""The second and third stages of a write: storing a judged event, and indexing it.
+
+Nothing here decides anything, pauses or refuses. Each `commit` is run by `Shard.atomically`.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from msgspec import Struct
+
+from cairn.protocol.building import MAX_CITED_PARENTS
+from cairn.protocol.names import CREATE, MEMBER, StateKey
+from cairn.rooms.model import (
+    ACCEPTED,
+    REJECTED,
+    SOFT_FAILED,
+    Cursor,
+    Entry,
+    StateChange,
+    StateVersion,
+)
+from cairn.rooms.store.event_store import kind_of
+from cairn.rooms.store.head import Tip
+from cairn.rooms.store.indexing import INDEXERS
+from cairn.rooms.store.record import (
+    DISPLACED,
+    KEPT,
+    MARK,
+    MESSAGE,
+    PLACED,
+    REDACTED,
+    UNSETTLED,
+    VERDICT,
+    Record,
+)
+from cairn.rooms.store.schema import COVERED, FAR_CHILDREN, pack_numbers
+from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import current, parking, redactions
+from cairn.rooms.write.arrival import Arrival
+
+NEAR = 64
+"""A cut finds children this close to their parents by reading on. Farther ones are noted."""
+
+
+class Outcome(Struct, gc=False):
+    """What an event does to the room."""
+
+    after: StateVersion
+    """With `sets_state`, it is known only once the event has its number."""
+    covered: set[int]
+    """The extremities that it descends from."""
+    is_own: bool
+    tips: list[Tip] | None = None
+    """The extremities that stay. None if they do not change."""
+    parked: Sequence[StateVersion] = ()
+    """The states of the parked extremities that stay."""
+    is_tip: bool = False
+    sets_state: bool = False
+    """The current state gains this event, and changes in no other way."""
+    only_lags: bool = False
+    """The new extremities' states only lag. See `resolution.lag`."""
+    changes: Mapping[StateKey, int] | None = None
+    """From a resolver."""
+    target: StateVersion | None = None
+    """Instead of `changes`, if they are too many for one step."""
+    equal: Sequence[StateVersion] = ()
+    """Versions that hold the same state as the new current one."""
+
+
+def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
+    """Store an event, give it its place, and index it."""
+    head, events, is_shown = room.head, room.events, arrival.verdict is ACCEPTED
+    is_news = arrival.cursor is None and (is_shown or bool(arrival.absent_parents))
+    if is_news or outcome.sets_state or outcome.changes or outcome.target is not None:
+        head.position = room.shard.next_position()
+    changes = None
+    if outcome.sets_state:
+        record, changes = _store_as_current(room, arrival, outcome)
+    else:
+        record = _store(room, arrival)
+        if outcome.changes:
+            changes = current.apply(room, outcome.changes, room.event_id)
+    if outcome.tips is None:
+        _note_covered(room, arrival, record.number, outcome)
+    else:
+        _move_tips(room, arrival, record.number, outcome, outcome.tips)
+    slot = record
+    if record.number != head.last or record.number <= head.cut:
+        slot = events.new_record(MARK)
+    slot.current, slot.position = head.current, head.position
+    if outcome.target is not None:
+        slot.flags |= UNSETTLED
+    record.flags = record.flags & ~VERDICT | PLACED
+    if not is_shown:
+        # States and auth chains may already rest on an outlier, so it is too late to reject it.
+        record.flags |= SOFT_FAILED if record.flags & KEPT else arrival.verdict
+    record.before, record.after = arrival.before, outcome.after
+    cursor = _place(room, arrival, record, slot.number, outcome)
+    events.save(record)
+    if slot is not record:
+        events.save(slot)
+    if changes:
+        INDEXERS.state_changed.run(room, changes)
+    if is_shown:
+        _index(room, arrival, record, cursor)
+    elif is_news:
+        INDEXERS.gap_hidden.run(room)
+    room.save_head()
+    return record
+
+
+def commit_outlier(room: StoredRoom, arrival: Arrival) -> Record:
+    record = _store(room, arrival)
+    room.events.save(record)
+    room.save_head()
+    return record
+
+
+def _store(room: StoredRoom, arrival: Arrival, is_counted: bool = False) -> Record:
+    """Store the body, with an outlier's record that the caller saves."""
+    event, events, old = arrival.event, room.events, arrival.record
+    redacted_by = 0
+    if old is not None:
+        if old.flags & KEPT:
+            return old
+        # A message needs a number as new as its place, or a cut could take its body too soon.
+        redacted_by = events.redacted_by(old.number)
+        events.discard_message(old)
+    if arrival.verdict is REJECTED:
+        flags = MESSAGE | REJECTED
+    else:
+        flags = MESSAGE if event.state_key is None else kind_of(event)
+    record = arrival.record = events.add(event, arrival.fingerprint, flags, arrival.keeps_body)
+    if flags & KEPT:
+        cited = room.graph.add(record.number, event, arrival.auth, arrival.is_plain, is_counted)
+        if cited:
+            room.resolvers.note_cited(cited)
+        if event.type == CREATE:
+            room.head.create_id = event.event_id
+    else:
+        record.author = arrival.auth.get((MEMBER, event.sender), 0)
+    if room.head.waiting_redactions and not redacted_by:
+        redacted_by = redactions.take_waiting(room, event, arrival.fingerprint)
+    if redacted_by and arrival.keeps_body:
+        redactions.redact(room, record, event, redacted_by)
+    return record
+
+
+def _store_as_current(
+    room: StoredRoom, arrival: Arrival, outcome: Outcome
+) -> tuple[Record, list[StateChange]]:
+    event = arrival.event
+    # A new member event that cites the current state cites the one that it replaces.
+    is_successor = arrival.cites_current and event.type == MEMBER and arrival.record is None
+    record = _store(room, arrival, is_successor)
+    if outcome.only_lags and arrival.lag is not None:
+        outcome.after = room.lags.after_step(arrival.before, arrival.lag, event.key, record.number)
+    else:
+        outcome.after = room.head.current + 1
+    if is_successor:
+        return record, current.succeed(room, event, record.number, arrival.auth)
+    return record, current.apply(room, {event.key: record.number}, room.event_id)
+
+
+def _note_covered(room: StoredRoom, arrival: Arrival, number: int, outcome: Outcome) -> None:
+    """A refused event leaves the extremities as they are, until one that is accepted follows it."""
+    head = room.head
+    if arrival.verdict is not ACCEPTED:
+        watched = {tip.number for tip in (*head.tips, head.own_tip) if tip is not None}
+        if head.parked:
+            watched.update(parking.parked_among(room, outcome.covered))
+        if behind := watched & outcome.covered:
+            COVERED.put(room.shard, room.events.key(number), pack_numbers(sorted(behind)))
+
+
+def _move_tips(
+    room: StoredRoom, arrival: Arrival, number: int, outcome: Outcome, tips: list[Tip]
+) -> None:
+    head, event = room.head, arrival.event
+    head.tips, head.target = tips, outcome.target
+    if head.parked:
+        parking.remove(room, outcome.covered)
+    if outcome.equal:
+        current.repoint_tips(room, outcome.equal)
+        if outcome.after in outcome.equal:
+            outcome.after = head.current
+    tip = Tip(number, event.event_id, event.depth, outcome.after)
+    if outcome.is_tip:
+        tips.append(tip)
+    if outcome.is_own or (head.own_tip is not None and head.own_tip.number in outcome.covered):
+        head.own_tip = tip
+    if len(tips) > parking.MAX_TIPS and head.target is None:
+        parking.park_oldest(room)
+    elif outcome.only_lags:
+        room.lagging = tips, head.current
+    elif 1 < len(tips) <= MAX_CITED_PARENTS and head.target is None and not head.parked:
+        room.resolvers.remember_tips(each.number for each in tips)
+
+
+def _place(
+    room: StoredRoom, arrival: Arrival, record: Record, slot: int, outcome: Outcome
+) -> Cursor:
+    order, cursor = room.order, arrival.cursor
+    if cursor is None:
+        cursor = order.append(record, slot)
+    else:
+        order.place(record, cursor)
+        if outcome.tips is not None:
+            order.note_tips(slot)
+    if arrival.children:
+        order.close_gap(arrival.event.event_id, arrival.fingerprint, arrival.children)
+    if arrival.absent_parents:
+        order.open_gap(record.number, arrival.event.depth, cursor, arrival.absent_parents)
+    for parent in arrival.parents:
+        if slot - parent.number > NEAR and not parent.flags & KEPT:
+            FAR_CHILDREN.put(room.shard, room.events.key(parent.number), pack_numbers([slot]))
+    return cursor
+
+
+def _index(room: StoredRoom, arrival: Arrival, record: Record, cursor: Cursor) -> None:
+    event = arrival.event
+    entry: Entry | None
+    if record.flags & (DISPLACED | REDACTED):
+        entry = room.events.entry(record.number)
+    else:
+        number, position = record.number, record.position
+        entry = Entry(event, number, ACCEPTED, cursor, position, record.before, record.after)
+    if entry is None:
+        return
+    if event.redacts is not None:
+        redactions.on_redaction_accepted(room, entry, event.redacts)
+    if arrival.cursor is None:
+        INDEXERS.event_added.run(room, entry)
+    elif not room.order.is_behind_cut(cursor):
+        INDEXERS.gap_filled.run(room, entry)
