@@ -16,7 +16,7 @@ from collections import deque
 from contextlib import contextmanager
 from itertools import count
 
-from cairn.cluster.subscriptions.topics import Audience
+from cairn.cluster.subscriptions.audience import Audience
 from cairn.federation.inbound.backlog import FIRST_STRIDE
 from cairn.federation.inbound.gaps import Step, stash
 from cairn.federation.inbound.receiving import receive_events

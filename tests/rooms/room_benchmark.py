@@ -25,7 +25,7 @@ import msgspec
 import psutil
 
 from cairn.cluster.sealed import settle, usage
-from cairn.cluster.subscriptions.topics import Audience
+from cairn.cluster.subscriptions.audience import Audience
 from cairn.federation.inbound.receiving import receive_events
 from cairn.node.assignment import GC_THRESHOLDS
 from cairn.node.garbage import collect_garbage

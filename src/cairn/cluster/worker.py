@@ -30,7 +30,8 @@ from cairn.cluster.shard.operations import OPERATIONS, Operation
 from cairn.cluster.shard.receipts import run_once
 from cairn.cluster.shard.shard import Call, Shard
 from cairn.cluster.shard.timetable import TICK_S, Timetable
-from cairn.cluster.subscriptions.topics import FRONT_LEASE_S, RENEW, grant_lease
+from cairn.cluster.subscriptions.hints import SENDERS, HintSender
+from cairn.cluster.subscriptions.serving import subscription_handlers
 from cairn.net.rpc.connection import Connection, pack
 from cairn.net.rpc.peers import RELAY, Dialer, Server
 from cairn.runtime.clock import elapsed_s, monotonic_s, wall_s
@@ -129,7 +130,8 @@ class Worker:
         for name, operation in OPERATIONS.items():
             handler = self._on_held_call if name in HELD else self._on_call
             server.handlers[name] = partial(handler, operation)
-        server.handlers[RENEW] = self._on_renew
+        server.handlers |= subscription_handlers(lambda: self._heartbeat.lease_end, self._shard_at)
+        SENDERS[self] = HintSender(self.cluster, self._tasks)
         server.handlers[RELAY] = Relay(self.cluster, self._tasks).handle
         server.provide(self._viewpoint, current_view)
         server.provide(self.keepers, read_recent)
@@ -252,10 +254,9 @@ class Worker:
             load=self._meter.report,
         )
 
-    def _on_renew(self, front: Connection, number: int, body: Raw) -> None:
-        seconds = max(0.0, min(FRONT_LEASE_S, self._heartbeat.lease_end - elapsed_s()))
-        grant_lease(front, seconds)
-        front.reply(number, pack(seconds))
+    def _shard_at(self, index: int) -> Shard | None:
+        holding = self.keepers[index].holding
+        return holding.shard if holding else None
 
     def _on_held_call(
         self, operation: Operation[Any, Any], caller: Connection, number: int, body: Raw

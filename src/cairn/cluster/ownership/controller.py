@@ -21,7 +21,7 @@ from cairn.cluster.shard.outbox import Courier
 from cairn.cluster.shard.overlay import Overlay
 from cairn.cluster.shard.shard import Host, Shard
 from cairn.cluster.shard.timetable import Timetable
-from cairn.cluster.subscriptions.topics import Audience
+from cairn.cluster.subscriptions.audience import Audience
 from cairn.net.rpc.peers import remote
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable

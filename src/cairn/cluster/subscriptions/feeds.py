@@ -2,45 +2,61 @@
 
 import asyncio
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from functools import partial
 from typing import Any, Generic, TypeVar
 
 import msgspec
 from msgspec import Raw
 
 from cairn.cluster.client import CALL_PATIENCE_S, Cluster
-from cairn.cluster.subscriptions.topics import (
-    FRONT_LEASE_S,
-    LOST,
-    PUSH,
-    RENEW,
-    PagedTopic,
-    Topic,
-    Update,
-    follow,
-    unfollow,
-)
+from cairn.cluster.subscriptions.audience import LOST, PUSH, Subject, Update
+from cairn.cluster.subscriptions.hints import HintSender
+from cairn.cluster.subscriptions.serving import FLUSH, FRONT_LEASE_S, RENEW
+from cairn.cluster.subscriptions.topics import PagedTopic, Topic, follow, unfollow
 from cairn.net.rpc.connection import NOTHING, Connection, pack
+from cairn.runtime.batcher import LONGEST_BEAT_S
 from cairn.runtime.clock import elapsed_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 
 T = TypeVar("T")
 
-AMPLE_LEASE_S = 0.6 * FRONT_LEASE_S
-"""With this much left, a renewal and its reply can each wait for a frame to share."""
-LEASE_POLL_S = 0.05
+REFUSED_REST_S = 0.05
+"""Before a worker that had no lease to give is asked again."""
+KEEP_ALIVE_S = 2 * FRONT_LEASE_S
+"""An unused link is tried this often, or its failure would look like a lack of news."""
 
-_decode_push = msgspec.msgpack.Decoder(tuple[int, int, int, list[Update]]).decode
+_decode_push = msgspec.msgpack.Decoder(tuple[int, int, list[Update]]).decode
 _decode_lost = msgspec.msgpack.Decoder(tuple[int, int]).decode
 
 
-@dataclass(slots=True)
 class _Source:
-    """A worker that pushes to this front."""
+    """A worker that pushes to this front. Its lease is renewed only while it is being used."""
 
-    connection: Connection
-    lease_end: float = 0.0
+    __slots__ = ("connection", "lease_end", "renew_after", "renewal")
+
+    def __init__(self, connection: Connection) -> None:
+        self.connection = connection
+        self.lease_end = self.renew_after = 0.0
+        self.renewal: asyncio.Future[Raw] | None = None
+
+    def renew(self, now: float) -> None:
+        if self.renewal is None:
+            # With enough left, the call and its reply can each wait for a frame to share.
+            self.renewal = self.ask(RENEW, can_wait=self.lease_end - now > 3 * LONGEST_BEAT_S)
+
+    def ask(self, name: str, can_wait: bool = False) -> asyncio.Future[Raw]:
+        asked, answer = elapsed_s(), self.connection.call(name, NOTHING, can_wait)
+        answer.add_done_callback(partial(self._on_answer, asked))
+        return answer
+
+    def _on_answer(self, asked: float, answer: asyncio.Future[Raw]) -> None:
+        if answer is self.renewal:
+            self.renewal = None
+        if not answer.cancelled() and answer.exception() is None:
+            seconds = msgspec.msgpack.decode(answer.result())
+            self.lease_end = max(self.lease_end, asked + seconds)
+            self.renew_after = max(self.renew_after, asked + max(seconds / 2, REFUSED_REST_S))
 
 
 class Feeds:
@@ -48,9 +64,9 @@ class Feeds:
 
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
-        self.positions = [0] * cluster.shard_count
-        """For each shard, a position up to which every followed key's updates have arrived."""
         self.tasks = Tasks()
+        self.hints = HintSender(cluster, self.tasks)
+        self._unasked: dict[int, tuple[list[Subject], asyncio.Task[None]]] = {}
         self._feeds: dict[str, Feed[Any]] = {}
         self._epochs = [0] * cluster.shard_count
         self._source_of: list[_Source | None] = [None] * cluster.shard_count
@@ -65,8 +81,8 @@ class Feeds:
     ) -> "Feed[T]":
         """Open a topic's one feed. `on_update` takes the key, the value and whether it is first.
 
-        One commit's updates arrive together, and then `positions` moves. After `on_lost` a key is
-        no longer followed, and updates may have been missed.
+        A shard's updates arrive together for one or more commits. After `on_lost` a key is no
+        longer followed, and updates may have been missed.
         """
         if topic.name in self._feeds:
             raise RuntimeError(f"Topic {topic.name} already has a feed")
@@ -75,15 +91,47 @@ class Feeds:
 
     def is_leased(self, shard: int) -> bool:
         """Whether every acknowledged urgent update from this shard is known to have arrived."""
-        source = self._source_of[shard]
-        return source is not None and source.lease_end > elapsed_s()
+        if (source := self._source_of[shard]) is None:
+            return False
+        if (now := elapsed_s()) > source.renew_after:
+            source.renew(now)
+        return now < source.lease_end
+
+    async def wait_for_leases(self, shards: Iterable[int]) -> None:
+        """Return when a renewal has been answered, or after a moment."""
+        sources = filter(None, {self._source_of[shard] for shard in shards})
+        if renewals := [source.renewal for source in sources if source.renewal is not None]:
+            await asyncio.wait(renewals, timeout=REFUSED_REST_S)
+        else:
+            await asyncio.sleep(REFUSED_REST_S)
+
+    async def flush(self, shards: Iterable[int]) -> None:
+        """Return once each shard has pushed all that it had acknowledged, or lost its lease."""
+        sources = filter(None, {self._source_of[shard] for shard in shards})
+        if answers := [source.ask(FLUSH) for source in sources]:
+            await asyncio.wait(answers, timeout=FRONT_LEASE_S)
+
+    def start_following(self, shard: int, subjects: list[Subject]) -> asyncio.Task[None]:
+        """All that is asked for in one turn of the loop shares a call."""
+        if shard not in self._unasked:
+            self._unasked[shard] = [], self.tasks.spawn(self._ask(shard))
+        self._unasked[shard][0].extend(subjects)
+        return self._unasked[shard][1]
+
+    async def _ask(self, shard: int) -> None:
+        subjects = self._unasked.pop(shard)[0]
+        try:
+            await self.cluster.call(follow, shard, subjects)
+        finally:
+            for topic, key in subjects:
+                self._feeds[topic].end_starting(shard, key)
 
     def connection_to(self, shard: int) -> Connection | None:
         source = self._source_of[shard]
         return source.connection if source else None
 
     def _on_push(self, connection: Connection, number: int, body: Raw) -> None:
-        shard, epoch, position, updates = _decode_push(body)
+        shard, epoch, updates = _decode_push(body)
         if epoch >= self._epochs[shard]:
             source = self._sources.get(connection) or self._add_source(connection)
             if epoch > self._epochs[shard] or source is not self._source_of[shard]:
@@ -95,7 +143,6 @@ class Feeds:
             except Exception:
                 self._lose(shard)
                 raise
-            self.positions[shard] = position
         if number:
             connection.reply(number, NOTHING)
 
@@ -113,7 +160,7 @@ class Feeds:
     def _add_source(self, connection: Connection) -> _Source:
         source = self._sources[connection] = _Source(connection)
         connection.on_close.append(self._remove_source)
-        self.tasks.spawn(self._keep_lease(source))
+        self.tasks.spawn(self._keep_alive(source))
         return source
 
     def _remove_source(self, connection: Connection) -> None:
@@ -121,14 +168,13 @@ class Feeds:
         for shard, serving in enumerate(self._source_of):
             if serving is source:
                 self._lose(shard)
+                self._epochs[shard] = 0  # The data may come back from an older copy.
 
-    async def _keep_lease(self, source: _Source) -> None:
-        while True:
-            asked = elapsed_s()
-            can_wait = source.lease_end - asked > AMPLE_LEASE_S
-            seconds = msgspec.msgpack.decode(await source.connection.call(RENEW, NOTHING, can_wait))
-            source.lease_end = asked + seconds
-            await asyncio.sleep(max(LEASE_POLL_S, asked + seconds / 3 - elapsed_s()))
+    async def _keep_alive(self, source: _Source) -> None:
+        while source.connection.is_open:
+            if (rest_s := source.renew_after + KEEP_ALIVE_S - elapsed_s()) <= 0:
+                source.renew(elapsed_s())
+            await asyncio.sleep(rest_s if rest_s > 0 else KEEP_ALIVE_S)
 
 
 class Feed(Generic[T]):
@@ -157,16 +203,15 @@ class Feed(Generic[T]):
         """Return at a moment when all of these keys are current. Free if they already are."""
         keys = list(keys)
         deadline = elapsed_s() + CALL_PATIENCE_S
-        rest_s = 0.001
-        while not all(map(self.is_current, keys)):
+        # A list, so that every lease that is needed is asked for at once.
+        while not all([self.is_current(key) for key in keys]):  # noqa: C419
             if elapsed_s() > deadline:
                 raise Unavailable(f"No owner is serving {self._topic.name}")
             if starting := self._start([key for key in keys if key not in self._shard_of]):
                 for task in (await asyncio.wait(starting))[0]:
                     task.result()
             else:
-                await asyncio.sleep(rest_s)
-                rest_s = min(rest_s * 2, LEASE_POLL_S)
+                await self._feeds.wait_for_leases(map(self._shard_of.__getitem__, keys))
 
     def drop(self, key: str) -> None:
         shard = self._shard_of.pop(key, None)
@@ -195,19 +240,15 @@ class Feed(Generic[T]):
     def _start(self, keys: list[str]) -> set[asyncio.Task[None]]:
         by_shard = self._feeds.cluster.by_shard(set(keys) - self._starting.keys())
         for shard, batch in by_shard.items():
-            task = self._feeds.tasks.spawn(self._ask(shard, batch))
+            task = self._feeds.start_following(shard, [(self._topic.name, key) for key in batch])
             self._starting |= dict.fromkeys(batch, task)
         return {self._starting[key] for key in keys}
 
-    async def _ask(self, shard: int, keys: list[str]) -> None:
-        try:
-            await self._feeds.cluster.call(follow, shard, self._topic.name, keys)
-        finally:
-            for key in keys:
-                del self._starting[key]
-                self._pages.pop(key, None)
-                if key not in self._shard_of:
-                    self._unfollow(shard, key)
+    def end_starting(self, shard: int, key: str) -> None:
+        del self._starting[key]
+        self._pages.pop(key, None)
+        if key not in self._shard_of:
+            self._unfollow(shard, key)
 
     def _unfollow(self, shard: int, key: str) -> None:
         if connection := self._feeds.connection_to(shard):

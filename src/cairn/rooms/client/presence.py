@@ -8,19 +8,20 @@ from dataclasses import dataclass
 from typing import ClassVar
 
 import msgspec
-from lru import LRU
 
 from cairn.cluster.settings import Section
-from cairn.cluster.shard.operations import job, operation, postable, unhurried
-from cairn.cluster.shard.outbox import post
+from cairn.cluster.shard.operations import job, operation, postable
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.subscriptions.hints import Hint
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.companions import on_shared, shared_rooms
 from cairn.rooms.client.updates import ROOM, Presence
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote.outbound import broadcast_edu
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 ONLINE, UNAVAILABLE, OFFLINE = "online", "unavailable", "offline"
 REPORT_INTERVAL_S = 120.0
@@ -29,7 +30,9 @@ SILENCE_MS = 300_000
 REPEAT_MS = 20 * 60_000
 """Other servers take half an hour of silence to mean offline."""
 MAX_STATUS_CHARS = 1024
-MAX_USERS, MAX_ROOMS, MAX_PER_ROOM = 20_000, 2048, 200
+MAX_PER_ROOM = 200
+OF_USERS = MemoryClass("presence of users", 48 * MIB)
+IN_ROOMS = MemoryClass("presence in rooms", 48 * MIB)
 
 STATUS = Records(80, "status messages", str, Retention(Keep.FLOOR, "At most a row a local user."))
 
@@ -49,9 +52,13 @@ class _Known:
 
 class _Memory:
     def __init__(self, shard: Shard) -> None:
-        self.users: LRU[str, _Known] = LRU(MAX_USERS)
-        self.rooms: LRU[str, dict[str, Presence]] = LRU(MAX_ROOMS)
+        self.users: Cache[str, _Known] = Cache(OF_USERS, lambda _, known: _size(known.presence))
+        self.rooms: Cache[str, dict[str, Presence]] = Cache(IN_ROOMS)
         """The newest of each member, in the order of their positions."""
+
+
+def _size(presence: Presence | None) -> int:
+    return 0 if presence is None else 400 + len(presence.user_id) + 4 * len(presence.status or "")
 
 
 def presence_content(presence: Presence) -> JsonObject:
@@ -88,23 +95,22 @@ def set_presence(shard: Shard, user_id: str, state: str, status: str | None) -> 
     _learn(shard, Presence(0, user_id, state, status, now_ms()))
 
 
-@operation
-def note_syncing(shard: Shard, user_id: str, state: str) -> None:
-    old = read_presence(shard, user_id)
-    active_ms = now_ms() if state == ONLINE else old.active_ms
-    _learn(shard, Presence(0, user_id, state, old.status, active_ms))
+def _note_syncing(shard: Shard, users: list[tuple[str, str]]) -> None:
+    for user_id, state in users:
+        old = read_presence(shard, user_id)
+        active_ms = now_ms() if state == ONLINE else old.active_ms
+        _learn(shard, Presence(0, user_id, state, old.status, active_ms))
+        shard.pause()
 
 
 @on_shared
 def _introduce(shard: Shard, user_id: str, room_id: str) -> None:
     is_known = server_of(user_id) == shard.server_name or user_id in shard.local(_Memory).users
     if is_known and shard.settings.of(PresenceSettings).enabled:
-        post(shard, note_presence, room_id, read_presence(shard, user_id))
+        _ROOM_PRESENCE.post(shard, [(room_id, (room_id, read_presence(shard, user_id)))])
 
 
-@unhurried
-@operation
-def receive_presence(shard: Shard, index: int, updates: list[Presence]) -> None:
+def _receive_presence(shard: Shard, updates: list[Presence]) -> None:
     for presence in updates:
         if shared_rooms(shard, presence.user_id):
             _learn(shard, presence)
@@ -114,16 +120,19 @@ def receive_presence(shard: Shard, index: int, updates: list[Presence]) -> None:
 @postable("rooms.client.presence.note_presence")
 @operation
 def note_presence(shard: Shard, room_id: str, presence: Presence) -> None:
+    """Outboxes of format 3 may hold calls of this."""
     room, user_id = open_room(shard, room_id), presence.user_id
     if room is None or room.membership(user_id) != "join":
         return
     presence = msgspec.structs.replace(presence, position=shard.next_position())
     rooms = shard.local(_Memory).rooms
-    known = rooms[room_id] = rooms.get(room_id) or {}
-    known.pop(user_id, None)
+    if (known := rooms.get(room_id)) is None:
+        known = rooms[room_id] = {}
+    dropped = known.pop(user_id, None)
     known[user_id] = presence
     if len(known) > MAX_PER_ROOM:
-        del known[next(iter(known))]
+        dropped = known.pop(next(iter(known)))
+    rooms.charge(room_id, _size(presence) - _size(dropped))
     ROOM.publish(shard, room_id, presence)
     if server_of(user_id) == shard.server_name and presence.active_ms:
         update = {"user_id": user_id, "last_active_ago": 0, **presence_content(presence)}
@@ -152,5 +161,17 @@ def _learn(shard: Shard, presence: Presence) -> None:
         old.presence, old.heard_ms = presence, now
         return
     users[presence.user_id] = _Known(presence, now, now)
-    for room_id in shared_rooms(shard, presence.user_id):
-        post(shard, note_presence, room_id, presence)
+    if rooms := shared_rooms(shard, presence.user_id):
+        _ROOM_PRESENCE.post(shard, [(room_id, (room_id, presence)) for room_id in rooms])
+
+
+def _note_in_rooms(shard: Shard, updates: list[tuple[str, Presence]]) -> None:
+    for room_id, presence in updates:
+        note_presence(shard, room_id, presence)
+        shard.pause()
+
+
+SYNCING = Hint("syncing", tuple[str, str], _note_syncing)
+"""A local user, and the state that their sync asked for."""
+REMOTE_PRESENCE = Hint("presence", Presence, _receive_presence)
+_ROOM_PRESENCE = Hint("presence in rooms", tuple[str, Presence], _note_in_rooms)

@@ -1,14 +1,15 @@
 """Who is typing. It lives in the owner's memory only, and a new owner tells everyone it ended."""
 
-import time
 from dataclasses import dataclass, field
 
-from cairn.cluster.shard.operations import job, operation, unhurried
+from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.subscriptions.hints import Hint
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.speakers import require_speaker, room_of_speaker
 from cairn.rooms.client.updates import ROOM, Typing
 from cairn.rooms.remote.outbound import broadcast_edu
+from cairn.runtime.clock import monotonic_s
 
 MAX_TIMEOUT_MS = 120_000
 REMOTE_TIMEOUT_MS = 60_000
@@ -48,7 +49,7 @@ class Typists:
         if not timeout_ms:
             room.deadlines.pop(user_id, None)
         elif was_typing or len(room.deadlines) < MAX_TYPISTS:
-            room.deadlines[user_id] = time.monotonic() + min(timeout_ms, MAX_TIMEOUT_MS) / 1000
+            room.deadlines[user_id] = monotonic_s() + min(timeout_ms, MAX_TIMEOUT_MS) / 1000
         if was_typing != (user_id in room.deadlines):
             self._rooms[room_id] = room
             self._active.add(room_id)
@@ -62,7 +63,7 @@ class Typists:
         self._changed.clear()
 
     def expire(self) -> list[tuple[str, str]]:
-        now = time.monotonic()
+        now = monotonic_s()
         expired: list[tuple[str, str]] = []
         for room_id in list(self._active):
             room = self._rooms[room_id]
@@ -91,9 +92,7 @@ def set_typing(shard: Shard, room_id: str, user_id: str, timeout_ms: int) -> Non
         _tell_servers(shard, room_id, user_id, is_typing=bool(timeout_ms))
 
 
-@unhurried
-@operation
-def receive_typing(shard: Shard, index: int, notices: list[tuple[str, str, bool]]) -> None:
+def _receive_typing(shard: Shard, notices: list[tuple[str, str, bool]]) -> None:
     allowed = []
     for notice in notices:
         if room_of_speaker(shard, notice[0], notice[1]):
@@ -103,6 +102,10 @@ def receive_typing(shard: Shard, index: int, notices: list[tuple[str, str, bool]
     for room_id, user_id, is_typing in allowed:
         typists.set(room_id, user_id, REMOTE_TIMEOUT_MS if is_typing else 0)
     typists.publish()
+
+
+REMOTE_TYPING = Hint("typing", tuple[str, str, bool], _receive_typing)
+"""A room, a user, and whether they are typing."""
 
 
 @job(1.0)

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from cairn.accounts.memberships import ROOMS_OF_USER, Membership
@@ -10,8 +9,6 @@ from cairn.accounts.stream import ACCOUNT, EVERY_DEVICE, Announcement
 from cairn.cluster.front import Front
 from cairn.cluster.shard.eras import is_in_history
 from cairn.cluster.site import Site
-from cairn.cluster.subscriptions.topics import FRONT_LEASE_S, RENEW
-from cairn.net.rpc.connection import NOTHING
 from cairn.rooms.client.updates import ROOM, Line, Update
 from cairn.services.history.viewers import read_preferences
 from cairn.services.sync.pacer import Pacer, SyncSettings
@@ -139,17 +136,6 @@ class Hub:
         tails = [reader.tails[room_id] for room_id in room_ids]
         await self._rooms.follow(room_ids)
         return tails
-
-    async def flush(self, shards: Iterable[int]) -> None:
-        """Return once each shard has either pushed all that it had acknowledged, or lost its lease.
-
-        A worker pushes before it replies to anyone, so one round trip to each worker is enough.
-        """
-        connections = filter(None, set(map(self.front.feeds.connection_to, shards)))
-        if echoes := [connection.call(RENEW, NOTHING) for connection in connections]:
-            await asyncio.wait(
-                [asyncio.gather(*echoes, return_exceptions=True)], timeout=FRONT_LEASE_S
-            )
 
     def _release(self, reader: Reader, room_id: str) -> None:
         if tail := reader.tails.pop(room_id, None):

@@ -1,7 +1,5 @@
 """Presence as one syncing device takes part in it."""
 
-import time
-
 import msgspec
 
 from cairn.cluster.front import Front
@@ -9,11 +7,12 @@ from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.presence import (
     OFFLINE,
     REPORT_INTERVAL_S,
+    SYNCING,
     PresenceSettings,
-    note_syncing,
     presence_content,
 )
 from cairn.rooms.client.updates import Presence
+from cairn.runtime.clock import monotonic_s
 
 LINGER_S = 2.0
 """Presence alone ends a long-poll only after this long. It usually leaves with other news."""
@@ -31,12 +30,10 @@ class Attendance:
 
     def report(self, state: str) -> None:
         """Say that the device is syncing. Nothing waits for this."""
-        if state != self._state or time.monotonic() > self._report_at:
-            self._state, self._report_at = state, time.monotonic() + REPORT_INTERVAL_S
+        if state != self._state or monotonic_s() > self._report_at:
+            self._state, self._report_at = state, monotonic_s() + REPORT_INTERVAL_S
             if state != OFFLINE and self._is_enabled:
-                self._front.tasks.spawn(
-                    self._front.cluster.call(note_syncing, self._user_id, state)
-                )
+                self._front.feeds.hints.send(SYNCING, self._user_id, (self._user_id, state))
 
     def add(self, updates: list[Presence], ignored: frozenset[str]) -> None:
         """One change comes through each shared room, and those need not keep in step."""

@@ -39,7 +39,7 @@ async def recent_page(
     newest, after = int(start[1]), int(stop[1])
     if newest > after and _has_seen_all(hub, reader, room_id, after):
         # A redaction or a ban that has been acknowledged may still be on its way here.
-        await hub.flush([front.cluster.shard_of(room_id)])
+        await hub.front.feeds.flush([front.cluster.shard_of(room_id)])
     if (lines := _lines_after(hub, reader, room_id, after)) is None:
         return None
     page = [

@@ -155,7 +155,7 @@ class _Session(Session):
         token = None if since is None else parse_token(since, self._hub.front.cluster.shard_count)
         # A token from another front can be ahead of what has been pushed to this one.
         if is_strict or (token is not None and token.memberships > reader.position):
-            await hub.flush([reader.home, *reader.memberships])
+            await hub.front.feeds.flush([reader.home, *reader.memberships])
         await hub.prepare(reader)
         if not is_known:
             self._resume(token, request.full_state)
@@ -189,6 +189,8 @@ class _Session(Session):
                 reply.add_outside(room_id, held)
         token = self._rooms.token
         # After the rooms, so that a room key is never overtaken by the message that needs it.
+        if harvest.joined and not self._hub.front.feeds.is_leased(reader.home):
+            await self._hub.prepare(reader)
         if self._account.is_stale(token, reply):
             await self._account.read(token, reply)
         lists = reply.device_lists

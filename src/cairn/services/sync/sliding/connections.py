@@ -89,7 +89,7 @@ class _Connection(Session):
         is_strict = not request.timeout_s or request.pos is None
         is_known, self._pos = request.pos is not None and request.pos == self._pos, None
         if is_strict or not is_known:
-            await self._hub.flush([self._reader.home, *self._reader.memberships])
+            await self._hub.front.feeds.flush([self._reader.home, *self._reader.memberships])
         if not is_known:
             await self._resume(request.pos)
         counts = self._selection.counts if is_known else None
@@ -179,6 +179,8 @@ class _Connection(Session):
         if await self._account.refresh_labels() or not self._follow_activity(body):
             await self._select_afresh(body, is_strict)
         harvest = await self._rooms.harvest(is_strict=is_strict)
+        # Again, so that a room key is never overtaken by the message that needs it.
+        await self._hub.prepare(self._reader)
         lists = DeviceLists()
         ephemeral: JsonObject = {}
         rooms = self._room_results(request, harvest, lists, ephemeral)

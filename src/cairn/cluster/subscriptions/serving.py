@@ -1,0 +1,39 @@
+"""The calls that a worker answers for its followers, with no operation on any shard."""
+
+from collections.abc import Callable
+
+import msgspec
+from msgspec import Raw
+
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.subscriptions.audience import current_beat, grant_lease
+from cairn.cluster.subscriptions.hints import HINTS, HintInbox, Parcel
+from cairn.net.rpc.connection import Connection, Handler, pack
+from cairn.runtime.clock import elapsed_s
+
+RENEW, FLUSH = "renew", "flush"
+FRONT_LEASE_S = 1.5
+
+_decode_parcels = msgspec.msgpack.Decoder(list[Parcel]).decode
+
+
+def subscription_handlers(
+    lease_end: Callable[[], float], shard_at: Callable[[int], Shard | None]
+) -> dict[str, Handler]:
+    """`lease_end` is the worker's own, which no front's outlasts."""
+
+    def renew(front: Connection, number: int, body: Raw) -> None:
+        seconds = max(0.0, min(FRONT_LEASE_S, lease_end() - elapsed_s()))
+        grant_lease(front, seconds)
+        front.reply(number, pack(seconds))
+
+    def flush(front: Connection, number: int, body: Raw) -> None:
+        current_beat().queue_all()
+        renew(front, number, body)
+
+    def take_hints(sender: Connection, number: int, body: Raw) -> None:
+        for index, name, items in _decode_parcels(body):
+            if (shard := shard_at(index)) is not None:
+                shard.local(HintInbox).add(name, items)
+
+    return {RENEW: renew, FLUSH: flush, HINTS: take_hints}
