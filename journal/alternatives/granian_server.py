@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from cairn.services.front import Front
 from granian import _granian
 from granian.http import HTTP1Settings, HTTP2Settings
 
@@ -21,7 +22,6 @@ from cairn.api.dispatch import Answer, dispatch
 from cairn.api.http import MAX_JSON_BYTES, Request
 from cairn.api.router import Router
 from cairn.protocol.errors import MatrixError, too_large
-from cairn.services.front import Front
 
 logger = logging.getLogger(__name__)
 

@@ -89,7 +89,7 @@ def main(room_count=1000, huge_members=5000):
     with tempfile.TemporaryDirectory() as directory:
         authority = Authority(Path(directory, "authority"))
         settings = {"processes.fronts": "1", "processes.shard_workers": "3"}
-        settings["sync.prompt_replies_per_second"] = "1000000"
+        settings["sync.longest_hold"] = "0s"
         with running_cairn(Path(directory, "cairn"), authority, settings=settings) as server:
             asyncio.run(measure_long_polls(server))
             asyncio.run(measure(server, authority, room_count, huge_members))

@@ -11,13 +11,14 @@ ASKS_THE_SHARD = json.dumps({"not_types": ["org.example.unused"]})
 
 
 async def fill(reader, room, reply, since, **query):
-    """The gap's events, newest first, and who served its first page."""
-    start, events, first = section(reply, room)["timeline"]["prev_batch"], [], None
+    """The gap's events, newest first, and who served them: a front adds the room's ID last."""
+    start, events = section(reply, room)["timeline"]["prev_batch"], []
     while start:
         page = (await reader.read(room, "messages", dir="b", from_=start, to=since, **query)).ok()
+        assert page["chunk"] or "filter" in query, "An end was given with nothing after it"
         events, start = events + page["chunk"], page.get("end")
-        first = first or start
-    return events, "front" if first.startswith("p") else "shard"
+    topic = next(event for event in events if "state_key" in event)
+    return events, "front" if list(topic)[-1] == "room_id" else "shard"
 
 
 @pytest.fixture
@@ -52,6 +53,7 @@ async def test_an_edit_is_bundled(ada, bob, gap):
     edit = {"msgtype": "m.text", "body": "zero"}
     relation = {"rel_type": "m.replace", "event_id": sent[0]}
     await ada.send(room, {**edit, "m.new_content": edit, "m.relates_to": relation})
+    await bob.now(SHORT)
     assert "m.replace" in (await fill(bob, *gap[0]))[0][-1]["unsigned"]["m.relations"]
 
 

@@ -44,6 +44,7 @@ async def session(monkeypatch, delays, unreadable):
     cluster = SimpleNamespace(call=catch_up, shard_of=["!quick", "!slow"].index)
     front = SimpleNamespace(cluster=cluster, tasks=SimpleNamespace(spawn=asyncio.create_task))
     hub = SimpleNamespace(front=front, attach=lambda *_: reader, follow_rooms=follow_rooms)
+    hub.tails = SimpleNamespace(mending=set())
     session = rooms.RoomReader(Watcher(hub, "@ada:a", "phone"), rooms.Scope(lambda _: View(10)))
     session.resume(Token(), full_state=False)
     yield session

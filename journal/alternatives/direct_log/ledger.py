@@ -12,11 +12,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
+from cairn.cluster.connection import Connection, pack
+from cairn.cluster.rpc import Server, remote
 from msgspec import Raw, Struct
 from xxhash import xxh3_64_intdigest
 
-from cairn.cluster.connection import Connection, pack
-from cairn.cluster.rpc import Server, remote
 from cairn.storage.files import sync_directory
 
 FILE_BYTES = 16 << 20

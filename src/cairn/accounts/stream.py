@@ -2,7 +2,7 @@
 
 import msgspec
 
-from cairn.cluster.shard.eras import era_of
+from cairn.cluster.shard.eras import Eras, Lineage
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.subscriptions.topics import Topic
 
@@ -13,12 +13,12 @@ class Announcement(msgspec.Struct, array_like=True, frozen=True):
     position: int
     """The user has no change after this shard position. The first may overstate it."""
     device_id: str = EVERY_DEVICE
-    era: int = 0
+    lineage: Lineage | None = None
     """Only in the first."""
 
 
 def _first(shard: Shard, user_id: str) -> Announcement:
-    return Announcement(shard.position, era=era_of(shard))
+    return Announcement(shard.position, lineage=shard.local(Eras).lineage)
 
 
 ACCOUNT = Topic("account", Announcement, _first)

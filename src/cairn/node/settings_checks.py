@@ -91,5 +91,4 @@ CHECKS: dict[str, Check] = {
     "registration.shared_secret": _secret,
     "sessions.refresh_after": _between(1, _ANY, "Give some time, such as 1h"),
     "sync.longest_hold": _between(0, 10, "Give at most 10s, as every message may wait this long"),
-    "sync.prompt_replies_per_second": _between(1, _ANY, "Give at least 1"),
 }

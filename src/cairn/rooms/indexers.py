@@ -56,7 +56,7 @@ _indexers.redacted.indexers[:0] = [
     gists.forget_redacted,
     rendering.forget_redacted,
     listing.forget_redacted,
-    live.publish_redacted_state,
+    live.publish_redaction,
 ]
 _indexers.cut.indexers[:0] = [
     relations.note_cut,

@@ -17,6 +17,7 @@ from cairn.cluster.shard.tables import Keep, Records, Retention
 
 MAX_ERAS = 512
 """A position from an era that has been forgotten counts as rolled back, which is safe."""
+LINEAGE_ERAS = 3
 ANY_ERA = 1
 """For a position that is vouched for in another way."""
 _RANDOM_BITS = 24
@@ -34,6 +35,16 @@ ERAS = Records(
 )
 
 
+class Lineage(Struct, array_like=True, gc=False):
+    """A shard's last few eras, by which a front can accept most tokens without asking it."""
+
+    current: int = 0
+    ends: dict[int, int] = {}
+
+    def has(self, era: int, position: int) -> bool:
+        return era == self.current or position <= self.ends.get(era, -1)
+
+
 class Eras:
     """Made as the shard opens, so that its row is committed with the era's first position."""
 
@@ -43,6 +54,7 @@ class Eras:
         self.current = count << _RANDOM_BITS | secrets.randbits(_RANDOM_BITS)
         self._shard = shard
         self._ends = dict([*row.ends.items(), (row.current, shard.position)][-MAX_ERAS:])
+        self.lineage = Lineage(self.current, dict(list(self._ends.items())[-LINEAGE_ERAS:]))
         ERAS.put(shard, value=_Row(self.current, self._ends))
 
     def surviving(self, era: int, position: int) -> int:

@@ -1,10 +1,13 @@
 """A reader's news from all their rooms in one shard, when a front's tails cannot give it."""
 
+from itertools import chain
+
 import msgspec
 
 from cairn.cluster.shard.eras import ANY_ERA, Eras
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.net.rpc.connection import MAX_MESSAGE_BYTES
 from cairn.rooms.client.companions import device_changes, everyone_tracked
 from cairn.rooms.client.failures import contained
 from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
@@ -17,6 +20,9 @@ from cairn.rooms.client.typists import Typists
 from cairn.rooms.client.unread import unread_in
 from cairn.rooms.client.updates import DeviceChange
 from cairn.rooms.registry import in_storage_order, open_room
+
+FULL_ANSWER_BYTES = 8 << 20
+MAX_ROOM_BYTES = MAX_MESSAGE_BYTES - 2 * FULL_ANSWER_BYTES
 
 
 class Want(msgspec.Struct, array_like=True, gc=False):
@@ -42,6 +48,8 @@ class Question(msgspec.Struct, array_like=True):
     full_state: bool = False
     era: int = ANY_ERA
     """That of `since`."""
+    through: int = 0
+    """The position of the answer that this goes on from."""
 
 
 class Answer(msgspec.Struct, array_like=True):
@@ -49,6 +57,8 @@ class Answer(msgspec.Struct, array_like=True):
     joined: list[News] = []
     left: list[News] = []
     unread: dict[str, Unread] = {}
+    unanswered: list[Want] = []
+    """To be asked again, as the answer is large enough."""
     failed: list[str] = []
     """Rooms that could not be read."""
     era: int = 0
@@ -61,19 +71,48 @@ def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
     """None if a membership has changed and the reader's shard has yet to hear. Ask again soon."""
     eras = shard.local(Eras)
     shard.local(Typists)  # It takes a position when it is made.
-    answer = Answer(shard.position, era=eras.current)
+    answer = Answer(question.through or shard.position, era=eras.current)
     if question.since and not eras.has(question.era, question.since):
         answer.was_rolled_back, question.since = True, 0
         for want in question.wants:
             want.is_new = True
+    size = 0
     for want in in_storage_order(shard, question.wants, lambda want: want.room_id):
+        if size > FULL_ANSWER_BYTES:
+            answer.unanswered.append(want)
+            continue
+        told = answer.left if want.has_left else answer.joined
+        count = len(told)
         answer.failed.append(want.room_id)
         with contained(shard, want.room_id):
             if not _add_room(shard, question, want, answer):
                 return None
+            if len(told) > count:
+                size += (room_bytes := _size(told[-1]))
+                if room_bytes > MAX_ROOM_BYTES:
+                    del told[-1]
+                    raise OverflowError(f"The room's news has {room_bytes} bytes")
             answer.failed.pop()
         shard.pause()
     return answer
+
+
+@operation
+def count_unread(
+    shard: Shard, index: int, viewer: Viewer, room_ids: list[str]
+) -> dict[str, Unread]:
+    """For rooms whose news a front has. One that the viewer is not in is left out."""
+    counts, through = {}, shard.position
+    for room_id in room_ids:
+        with contained(shard, room_id):
+            if (room := open_room(shard, room_id)) and (sight := Sight(room, viewer)).is_joined:
+                counts[room_id] = unread_in(sight, through)
+        shard.pause()
+    return counts
+
+
+def _size(news: News) -> int:
+    return sum(map(len, chain(news.timeline, news.state, news.members.values())))
 
 
 def _add_room(shard: Shard, question: Question, want: Want, answer: Answer) -> bool:

@@ -10,10 +10,10 @@ import msgspec
 
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.protocol.client_format import Gist, gist_of
-from cairn.protocol.names import HISTORY_VISIBILITY_KEY, MEMBER, StateKey
-from cairn.protocol.visibility import visibility_of
+from cairn.protocol.names import MEMBER, StateKey
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
+from cairn.rooms.write.precautions import visibility_in
 
 MAX_GIST_BYTES = 2048
 OPEN_HISTORY = ("shared", "world_readable")
@@ -73,7 +73,7 @@ def _replaced_number(room: Room, key: StateKey, number: int) -> int:
     record = room.events.record(number)
     if record is None or (before := record.states[0]) is None:
         return 0
-    is_open = visibility_of(room.state_event(HISTORY_VISIBILITY_KEY, before)) in OPEN_HISTORY
+    is_open = visibility_in(room, before) in OPEN_HISTORY
     return room.state_number(key, before) if is_open else 0
 
 

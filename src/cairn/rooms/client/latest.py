@@ -39,7 +39,7 @@ class Latest(Generic[T]):
 
     def publish(self, room: Room, subject: bytes, update: T) -> None:
         self.put(room, subject, update)
-        ROOM.publish(room.shard, room.room_id, update)
+        ROOM.add(room.shard, room.room_id, update)
 
     def put(self, room: Room, subject: bytes, update: T) -> None:
         shard, position = room.shard, update.position.to_bytes(8)

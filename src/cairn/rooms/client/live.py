@@ -5,6 +5,7 @@ state, are pushed as a fresh start instead. That sends each reader to the shard.
 """
 
 import logging
+from copy import copy
 
 from cairn.cluster.shard.shard import now_ms
 from cairn.protocol import names
@@ -25,8 +26,9 @@ from cairn.rooms.client.rendering import (
 from cairn.rooms.client.sight import is_withheld, visibility_at
 from cairn.rooms.client.summary import SUMMARY_TYPES, summary_of
 from cairn.rooms.client.unread import remember_mentions
-from cairn.rooms.client.updates import ROOM, Alert, Correction, Line, Start
-from cairn.rooms.model import ACCEPTED, Entry, StateChange
+from cairn.rooms.client.updates import ROOM, Alert, Correction, Line, Stale, Start
+from cairn.rooms.model import ACCEPTED, Entry, StateChange, StateVersion
+from cairn.rooms.relations.index import on_bundle_change
 from cairn.rooms.room import Room
 from cairn.rooms.store.indexing import PASSING_FAULTS
 from cairn.rooms.store.schema import GAPS
@@ -46,21 +48,30 @@ def publish_resolution(room: Room, changes: list[StateChange]) -> None:
 
 def _publish_resolution(room: Room, changes: list[StateChange]) -> None:
     if not room.is_settled or not 0 < len(changes) <= MAX_CORRECTIONS:
-        ROOM.publish(room.shard, room.room_id, Start(room.position, card_of(room)))
+        publish_start(room)
         return
     for change in changes:
         if change.new != room.last_number or not _has_just_arrived(room, change.new):
             _correct(room, change.key, change.new)
 
 
-def publish_start(room: Room) -> None:
-    ROOM.publish(room.shard, room.room_id, Start(room.position, card_of(room)))
+def publish_start(room: Room, urgent: bool = False) -> None:
+    ROOM.add(room.shard, room.room_id, Start(room.position, copy(card_of(room))), urgent)
 
 
-def publish_redacted_state(room: Room, target: Entry, redaction: Entry) -> None:
-    """Its content may be in any line that was pushed, as a sender's or as what was replaced."""
-    if target.event.state_key is not None:
-        publish_start(room)
+def publish_redaction(room: Room, target: Entry, redaction: Entry) -> None:
+    """It is urgent, since fronts serve pages with no call to the shard."""
+    if target.event.state_key is None:
+        ROOM.add(room.shard, room.room_id, Stale(target.position, is_redacted=True), urgent=True)
+    else:
+        # Its content may be in any line, as a sender's member event or as what was replaced.
+        publish_start(room, urgent=True)
+
+
+@on_bundle_change
+def _publish_bundle(room: Room, event_id: str) -> None:
+    if ROOM.is_followed(room.shard, room.room_id) and (record := room.events.find(event_id)):
+        ROOM.add(room.shard, room.room_id, Stale(record.position, is_redacted=False))
 
 
 def _has_just_arrived(room: Room, number: int) -> bool:
@@ -74,10 +85,13 @@ def _has_just_arrived(room: Room, number: int) -> bool:
 
 
 def _correct(room: Room, key: StateKey, number: int) -> None:
+    ROOM.add(room.shard, room.room_id, correction_of(room, room.position, key, number))
+
+
+def correction_of(room: Room, position: int, key: StateKey, number: int) -> Correction:
     event = render_state(room, key[0], number) if number else StateEvent("", "", b"")
     summary = summary_of(room) if key[0] in SUMMARY_TYPES else None
-    correction = Correction(room.position, *key, event.sender, event.event_id, event.json, summary)
-    ROOM.publish(room.shard, room.room_id, correction)
+    return Correction(position, *key, event.sender, event.event_id, event.json, summary)
 
 
 def _start_afresh_after(failure: Exception, room: Room) -> None:
@@ -102,11 +116,11 @@ def _publish_event(room: Room, entry: Entry) -> None:
     if may_highlight(alert := alert_of(room, entry)):
         remember_mentions(room, alert)
     if not _is_plain(room, entry):
-        ROOM.publish(shard, room.room_id, Start(entry.position, card_of(room)))
+        publish_start(room)
     elif not is_withheld(room, entry):
         replaced = replaced_by(room, entry)
         json = render_for_members(room, entry, replaced)
-        ROOM.publish(shard, room.room_id, _line(room, entry, json, transaction, alert))
+        ROOM.add(shard, room.room_id, line_of(room, entry, json, transaction, alert))
         if event.state_key is None:
             return
         if (winner := room.history.newest(event.key).number) != entry.number:
@@ -116,27 +130,38 @@ def _publish_event(room: Room, entry: Entry) -> None:
 
 
 def _is_plain(room: Room, entry: Entry) -> bool:
-    head, before = room.head, entry.state_before
+    head = room.head
     if head.gaps and (
         GAPS.get(room.shard, room.prefix + (entry.cursor or b"")) is not None
         or room.order.may_move(entry.event.depth)
     ):
         return False
+    return is_seen_alike(room, entry, head.current)
+
+
+def is_seen_alike(room: Room, entry: Entry, current: StateVersion) -> bool:
+    """By all who were joined when it came, and made `current` the room's state."""
+    before, is_live = entry.state_before, entry.position == room.position
     return (
-        entry.state_after == head.current
-        or visibility_at(room, None if room.tips_only_lag else before) in OPEN_HISTORY
+        entry.state_after == current
+        or visibility_at(room, None if is_live and room.tips_only_lag else before) in OPEN_HISTORY
         or before == room.state_at(entry.position - 1)
     )
 
 
-def _line(
-    room: Room, entry: Entry, json: bytes, transaction: Transaction | None, alert: Alert
+def line_of(
+    room: Room,
+    entry: Entry,
+    json: bytes,
+    transaction: Transaction | None,
+    alert: Alert,
+    may_write: bool = True,
 ) -> Line:
     event = entry.event
     number = room.history.newest((names.MEMBER, event.sender)).number
     member = None
     if number and number != entry.number:
-        member = render_member(room, event.sender, number, may_write=True)
+        member = render_member(room, event.sender, number, may_write)
     changes_summary = event.state_key is not None and event.type in SUMMARY_TYPES
     return Line(
         entry.position,

@@ -6,7 +6,14 @@ from cairn.protocol import names
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.filters import EVERYTHING, EventFilter
 from cairn.rooms.client.push_rules import HIGHLIGHT, SILENT
-from cairn.rooms.client.updates import Alert, DeviceChange, Presence, Receipt, Summary
+from cairn.rooms.client.updates import (
+    PRIVATE_RECEIPT,
+    Alert,
+    DeviceChange,
+    Presence,
+    Receipt,
+    Summary,
+)
 from cairn.rooms.model import Checkpoint
 
 ANY = "*"
@@ -48,6 +55,10 @@ class Viewer(msgspec.Struct, array_like=True, frozen=True):
     ignored: frozenset[str] = frozenset()
     rules: bytes = b""
     """Their push rules, if they have changed any."""
+
+    def sees_receipt(self, receipt: Receipt) -> bool:
+        is_shown = receipt.kind != PRIVATE_RECEIPT and receipt.user_id not in self.ignored
+        return is_shown or receipt.user_id == self.user_id
 
 
 class Unread(msgspec.Struct, array_like=True):
@@ -96,3 +107,5 @@ class News(msgspec.Struct, array_like=True):
     """Set if the timeline is short because it reached compacted history."""
     is_snapshot: bool = False
     """It stands alone, and does not build on what the reader had."""
+    shown: tuple[int, int] | None = None
+    """From a shard: the positions of the timeline's first and last events."""

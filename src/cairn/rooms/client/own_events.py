@@ -47,9 +47,14 @@ def claim_transaction(room: Room, entry: Entry) -> Transaction | None:
     return transaction
 
 
-def transaction_id_of(room: Room, entry: Entry, device_id: str) -> str | None:
+def transaction_of(room: Room, entry: Entry) -> Transaction | None:
     row = SENT.get(room.shard, entry.position)
-    return row[2][1] if row and row[1] == entry.number and row[2][0] == device_id else None
+    return row[2] if row and row[1] == entry.number else None
+
+
+def transaction_id_of(room: Room, entry: Entry, device_id: str) -> str | None:
+    found = transaction_of(room, entry)
+    return found[1] if found and found[0] == device_id else None
 
 
 @job(60.0)

@@ -205,7 +205,7 @@ def _walk(
             chunk.cut = chunk.cut or page.cut
             _finish(chunk, shown, at)
             # Clients page on until there is no end, and the cut must be marked only once.
-            if not shown or (walk.backwards and page.cut):
+            if not shown or (walk.backwards and (page.cut or walk.stop)):
                 chunk.end = None
             return chunk, shown
         at, scanned = page.next, scanned + batch

@@ -133,7 +133,7 @@ def note_presence(shard: Shard, room_id: str, presence: Presence) -> None:
     if len(known) > MAX_PER_ROOM:
         dropped = known.pop(next(iter(known)))
     rooms.charge(room_id, _size(presence) - _size(dropped))
-    ROOM.publish(shard, room_id, presence)
+    ROOM.add(shard, room_id, presence)
     if server_of(user_id) == shard.server_name and presence.active_ms:
         update = {"user_id": user_id, "last_active_ago": 0, **presence_content(presence)}
         broadcast_edu(shard, room_id, "m.presence", {"push": [update]})

@@ -4,6 +4,7 @@ from collections import OrderedDict, deque
 from collections.abc import Callable
 from operator import attrgetter
 
+from cairn.cluster.budget.classes import FLOOR, WORKING
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, key_of_texts, parts_of
@@ -13,7 +14,7 @@ from cairn.rooms.client import early_receipts
 from cairn.rooms.client.latest import Latest
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.speakers import require_speaker, speakers_among
-from cairn.rooms.client.updates import PRIVATE_RECEIPT, ROOM, Receipt
+from cairn.rooms.client.updates import ROOM, Receipt
 from cairn.rooms.hooks import Hook
 from cairn.rooms.model import Found, StateChange
 from cairn.rooms.registry import open_room, require_room
@@ -40,13 +41,14 @@ RECEIPTS = Latest(
     Retention(
         Keep.EXPIRES,
         f"A room's newest {MAX_KEPT}, and each local member's newest {MAX_PER_USER} threads.",
+        (FLOOR,),
     ),
 )
 FLOODS = Records(
     84,
     "receipts, not yet sorted in",
     list[Receipt],
-    Retention(Keep.QUEUE, "A busy room's last 10 seconds, until they are trimmed."),
+    Retention(Keep.QUEUE, "A busy room's last 10 seconds, until they are trimmed.", (WORKING,)),
 )
 """By room and position: receipts as they came, a transaction's in one row. Most of a busy room's
 would go into `RECEIPTS` only to be trimmed, at several reads and writes each."""
@@ -93,19 +95,19 @@ def receipts_for(room: Room, viewer: Viewer, since: int | None) -> list[Receipt]
     have been replaced since, and the reader is owed one of the two.
     """
     limit = MAX_IN_SNAPSHOT if since is None else MAX_KEPT
-    found = RECEIPTS.newest(room, since or 0, room.shard.position, limit)
-    if flood := room.shard.local(_Growth).floods.get(room.room_id):
-        found += [receipt for receipt in flood.newest.values() if receipt.position > (since or 0)]
-        found = sorted(found, key=_position)[-limit:]
+    found = receipts_after(room, since or 0, limit)
     if len(found) == limit:
         own = own_receipts(room, viewer.user_id)
         found = [r for r in own if (since or 0) < r.position < found[0].position] + found
-    return [
-        receipt
-        for receipt in found
-        if receipt.user_id == viewer.user_id
-        or (receipt.kind != PRIVATE_RECEIPT and receipt.user_id not in viewer.ignored)
-    ]
+    return [receipt for receipt in found if viewer.sees_receipt(receipt)]
+
+
+def receipts_after(room: Room, since: int, limit: int) -> list[Receipt]:
+    found = RECEIPTS.newest(room, since, room.shard.position, limit)
+    if flood := room.shard.local(_Growth).floods.get(room.room_id):
+        found += [receipt for receipt in flood.newest.values() if receipt.position > since]
+        found = sorted(found, key=_position)[-limit:]
+    return found
 
 
 def own_receipts(room: Room, user_id: str) -> list[Receipt]:
@@ -195,7 +197,7 @@ def _take(room: Room, receipts: list[Receipt]) -> None:
         return
     for receipt in receipts:
         receipt.position = shard.next_position()
-        ROOM.publish(shard, room.room_id, receipt)
+        ROOM.add(shard, room.room_id, receipt)
     FLOODS.put(shard, room.room_id, receipts[-1].position, value=receipts)
     growth.flood_in(room.room_id).note(receipts)
 

@@ -11,6 +11,7 @@ from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.own_events import transaction_id_of
 from cairn.rooms.client.rendering import annotate, has_url, render_entry
 from cairn.rooms.client.standing import standing_of
+from cairn.rooms.client.sync_rules import is_wanted
 from cairn.rooms.model import Compacted, Entry, Found, StateVersion, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
@@ -87,10 +88,10 @@ class Sight:
     def wants(self, entry: Entry, wanted: EventFilter) -> bool:
         """Whether an event passes a filter and the ignore list, and may be seen."""
         event = entry.event
-        if event.state_key is None and event.sender in self.viewer.ignored:
-            return False
+        is_state = event.state_key is not None
         with_url = wanted.contains_url is not None and has_url(event)
-        return wanted.allows(event.type, event.sender, with_url) and self.sees(entry)
+        passes = is_wanted(wanted, self.viewer, event.type, event.sender, is_state, with_url)
+        return passes and self.sees(entry)
 
     def render(self, entry: Entry, *, with_room_id: bool = True) -> bytes:
         event, viewer = entry.event, self.viewer

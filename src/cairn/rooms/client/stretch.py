@@ -1,11 +1,10 @@
-"""The timeline and state of one room between two positions, as a sync gives them.
+"""The timeline and state of one room between two positions, read from its shard for one reader.
 
-A client applies `state`, and then the state events of the timeline. Whatever forks there were, it
-must end with the room's resolved state. So `state` holds every change that the timeline does not
-show, and a timeline that would end a key on the loser of a conflict starts after that event.
+The rules are in `sync_rules`.
 """
 
 from collections.abc import Iterable
+from functools import partial
 from itertools import chain
 from operator import itemgetter
 
@@ -21,13 +20,18 @@ from cairn.rooms.client.news import ANY, News, View
 from cairn.rooms.client.rendering import render_member, render_state
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.summary import SUMMARY_TYPES, heroes_for
+from cairn.rooms.client.sync_rules import (
+    MAX_TIMELINE_BYTES,
+    lazy_members,
+    newest_loser,
+    state_beside,
+)
 from cairn.rooms.client.trails import Trail
 from cairn.rooms.client.updates import Summary
 from cairn.rooms.model import EMPTY_STATE, START, Cursor, Entry, StateVersion
 from cairn.rooms.store.event_store import FEW_EVENTS
 
 MAX_SCANNED = 5000
-MAX_TIMELINE_BYTES = 4 << 20
 MAX_LAZY_MEMBER_CHANGES = 5000
 MOST_PASSED_OVER = 4
 MAX_EAGER_MEMBERS = 50_000
@@ -72,10 +76,12 @@ class Stretch:
             newest_first = self._read_back(stop)
             if moves == room.head.moves:
                 break
-        if not self._view.state_after and self._shows_state:
+        if self._shows_state:
             self._stop_at_loser(newest_first)
         entries = self._entries = newest_first[::-1]
         self._news.timeline = [self._sight.render(entry, with_room_id=False) for entry in entries]
+        if entries:
+            self._news.shown = entries[0].position, entries[-1].position
         low = (entries[0].cursor or START) if entries else self._end
         self._news.prev_batch = cursor_token(low) + Trail(self._end).suffix(moves, has_gone_on=True)
         if stop is not None:
@@ -96,8 +102,7 @@ class Stretch:
             changes[self._own_key] = self._farewell
         changes_summary = old is None or bool(self._crowd) or self._skips_members
         changes_summary = changes_summary or any(kind in SUMMARY_TYPES for kind, _ in changes)
-        if not self._view.state_after:
-            self._rewind(changes, old, in_timeline)
+        changes = state_beside(self._view, changes, in_timeline, partial(self._unknown_before, old))
         for key, number in sorted(changes.items(), key=itemgetter(1)):  # As they are stored.
             self._add(key, number)
             self._room.shard.pause()
@@ -150,16 +155,14 @@ class Stretch:
         return self._sight.wants(entry, self._view.timeline)
 
     def _stop_at_loser(self, newest_first: list[Entry]) -> None:
-        seen: set[StateKey] = set()
-        for index, entry in enumerate(newest_first):
-            if entry.event.state_key is None or entry.event.key in seen:
-                continue
-            seen.add(entry.event.key)
-            winner = self._room.state_number(entry.event.key, self._state)
-            if entry.number not in (winner, self._farewell) and not self._is_after_leaving(entry):
-                del newest_first[index:]
-                self._news.is_limited, self._news.cut = True, None
-                return
+        keyed = ((e.event.key, e) for e in newest_first if e.event.state_key is not None)
+        if loser := newest_loser(self._view, keyed, self._is_final):
+            del newest_first[newest_first.index(loser) :]
+            self._news.is_limited, self._news.cut = True, None
+
+    def _is_final(self, key: StateKey, entry: Entry) -> bool:
+        winner = self._room.state_number(key, self._state)
+        return entry.number in (winner, self._farewell) or self._is_after_leaving(entry)
 
     def _is_after_leaving(self, entry: Entry) -> bool:
         return bool(self._farewell) and entry.position > self._sight.standing.left_position
@@ -234,20 +237,11 @@ class Stretch:
         view = self._view
         return view.wants_key(names.MEMBER, ANY) and view.state.allows_type(names.MEMBER)
 
-    def _rewind(
-        self,
-        changes: dict[StateKey, int],
-        old: StateVersion | None,
-        in_timeline: dict[StateKey, Entry],
-    ) -> None:
-        """Give each key that the timeline sets the value that it had before that."""
-        for key, first in in_timeline.items():
-            changes.pop(key, None)
-            if self._shows_state and not self._is_after_leaving(first):
-                before = self._room.state_number(key, first.state_before)
-                is_known = old is not None and before == self._room.state_number(key, old)
-                if before and not is_known:
-                    changes[key] = before
+    def _unknown_before(self, old: StateVersion | None, key: StateKey, first: Entry) -> int:
+        if not self._shows_state or self._is_after_leaving(first):
+            return 0
+        before = self._room.state_number(key, first.state_before)
+        return 0 if old is not None and before == self._room.state_number(key, old) else before
 
     def _add_crowd(self) -> None:
         view = self._view
@@ -270,13 +264,9 @@ class Stretch:
                 self._news.state.append(event.json)
 
     def _add_members(self, user_ids: Iterable[str]) -> None:
-        wanted = self._view.state
-        if not (wanted.lazy_load_members and wanted.allows_type(names.MEMBER)):
-            return
-        for user_id in user_ids:
-            if (key := (names.MEMBER, user_id)) not in self._sent:
-                self._sent.add(key)
-                number = self._room.state_number(key, self._state)
-                if number and number not in self._crowd:
-                    member = render_member(self._room, user_id, number)
-                    self._news.members[member.event_id] = member.json
+        for user_id in lazy_members(self._view, user_ids, self._sent):
+            self._sent.add(key := (names.MEMBER, user_id))
+            number = self._room.state_number(key, self._state)
+            if number and number not in self._crowd:
+                member = render_member(self._room, user_id, number)
+                self._news.members[member.event_id] = member.json

@@ -7,7 +7,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.subscriptions.hints import Hint
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.speakers import require_speaker, room_of_speaker
-from cairn.rooms.client.updates import ROOM, Typing
+from cairn.rooms.client.updates import ROOM, Typing, TypingNow
 from cairn.rooms.remote.outbound import broadcast_edu
 from cairn.runtime.clock import monotonic_s
 
@@ -38,6 +38,10 @@ class Typists:
         if position is None:
             return users or None
         return users if position < (room.position if room else self._opened_at) else None
+
+    def latest(self, room_id: str) -> Typing:
+        room = self._rooms.get(room_id)
+        return Typing(room.position, list(room.deadlines)) if room else Typing(self._opened_at, [])
 
     def set(self, room_id: str, user_id: str, timeout_ms: int) -> bool:
         """Start, prolong or (with no timeout) stop. Returns whether the user was typing.
@@ -78,7 +82,11 @@ class Typists:
 
     def _publish(self, room_id: str, room: _Room) -> None:
         room.position = self._shard.next_position()
-        ROOM.publish(self._shard, room_id, Typing(room.position, list(room.deadlines)))
+        typing, now = self.latest(room_id), self._shard.local(TypingNow).rooms
+        now[room_id] = typing.user_ids
+        if not typing.user_ids:
+            del now[room_id]
+        ROOM.add(self._shard, room_id, typing)
 
 
 @operation

@@ -1,20 +1,23 @@
 """What a room's shard pushes to the fronts whose clients are in the room.
 
-Every update has a position in the shard's stream. A follower starts with nothing but a position,
-and asks the shard for whatever came before it.
+Every update has a position in the shard's stream. All that a room has had since the last push
+travels as one *chunk*, which is encoded once for all fronts. A follower starts with nothing but a
+position, and asks the shard for whatever came before it.
 """
 
 import msgspec
 
-from cairn.cluster.shard.eras import era_of
+from cairn.cluster.shard.eras import Eras, Lineage
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.subscriptions.topics import Topic
-from cairn.rooms.client.cards import current_card
+from cairn.cluster.subscriptions.topics import MergedTopic
+from cairn.protocol.names import MEMBER
+from cairn.rooms.client.cards import BUMP_TYPES, ENCRYPTION_KEY, current_card
 from cairn.rooms.client.failures import contained
 from cairn.rooms.store.head import Card
 
 PRIVATE_RECEIPT = "m.read.private"
 MAIN_THREAD = "main"
+_CHUNK_BYTES, _LINE_BYTES, _UPDATE_BYTES = 600, 800, 300
 
 
 class Summary(msgspec.Struct, array_like=True, gc=False):
@@ -49,8 +52,9 @@ class Start(_Update, tag=0):
     """The shard must be asked about everything up to this position."""
 
     card: Card
-    era: int = 0
-    """Only in a follower's first update."""
+    lineage: Lineage | None = None
+    typists: list[str] = []
+    """These two are only in a follower's first update."""
 
 
 class Line(_Update, tag=1):
@@ -114,18 +118,88 @@ class Correction(_Update, tag=6):
     summary: Summary | None
 
 
-Update = Start | Line | Typing | Receipt | DeviceChange | Presence | Correction
+class Stale(_Update, tag=7):
+    """The line at this earlier position no longer shows its event as a page would."""
+
+    is_redacted: bool
 
 
-def _start(shard: Shard, room_id: str) -> Update:
+Update = Start | Line | Typing | Receipt | DeviceChange | Presence | Correction | Stale
+
+
+class Chunk(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    first: int = 0
+    position: int = 0
+    """Of its first and last updates, not counting `start` and `stale`."""
+    memory_bytes: int = _CHUNK_BYTES
+    typing: Typing | None = None
+    receipts: list[Receipt] = []
+    lines: list[Line | Correction] = []
+    active_ms: int = 0
+    bumped_ms: int = 0
+    presence: list[Presence] = []
+    devices: list[DeviceChange] = []
+    movers: dict[str, int] = {}
+    """Local users whose member event has changed, and where."""
+    stale: list[Stale] = []
+    encrypts: bool = False
+    start: Start | None = None
+
+
+def merge(shard: Shard, updates: list[Update]) -> Chunk:
+    chunk, positions = Chunk(), []
+    for update in updates:
+        if isinstance(update, Receipt):
+            chunk.receipts.append(update)
+        elif isinstance(update, Typing):
+            chunk.typing = update
+        elif isinstance(update, Line | Correction):
+            _add_line(chunk, update, shard.server_name)
+        elif isinstance(update, Presence):
+            chunk.presence.append(update)
+            chunk.memory_bytes += len(update.status or "")
+        elif isinstance(update, DeviceChange):
+            chunk.devices.append(update)
+        elif isinstance(update, Stale):
+            chunk.stale.append(update)
+            continue
+        else:
+            chunk.start, chunk.active_ms, chunk.bumped_ms = update, 0, 0
+            continue
+        positions.append(update.position)
+    if positions:
+        chunk.first, chunk.position = min(positions), max(positions)
+        chunk.memory_bytes += _UPDATE_BYTES * len(positions)
+    return chunk
+
+
+def _add_line(chunk: Chunk, line: Line | Correction, server_name: str) -> None:
+    chunk.lines.append(line)
+    chunk.memory_bytes += _LINE_BYTES + len(line.json)
+    if isinstance(line, Line):
+        chunk.memory_bytes += len(line.member)
+        chunk.active_ms = line.arrived_ms
+        if line.type in BUMP_TYPES:
+            chunk.bumped_ms = line.arrived_ms
+    if (key := line.state_key) is not None:
+        if line.type == MEMBER and key.partition(":")[2] == server_name:
+            chunk.movers[key] = line.position
+        chunk.encrypts |= (line.type, key) == ENCRYPTION_KEY
+
+
+class TypingNow:
+    """Each room's typists, kept up by `typists`, for a follower's first update."""
+
+    def __init__(self, shard: Shard) -> None:
+        self.rooms: dict[str, list[str]] = {}
+
+
+def _start(shard: Shard, room_id: str) -> Chunk:
     card = Card()
     with contained(shard, room_id):
         card = current_card(shard, room_id)
-    return Start(shard.position, card, era_of(shard))
+    typists = shard.local(TypingNow).rooms.get(room_id, [])
+    return Chunk(start=Start(shard.position, card, shard.local(Eras).lineage, typists))
 
 
-ROOM: Topic[Update] = Topic(
-    "room",
-    Update,  # type: ignore[arg-type]
-    _start,
-)
+ROOM: MergedTopic[Chunk, Update] = MergedTopic("room", Chunk, _start, merge)

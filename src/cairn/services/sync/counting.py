@@ -3,6 +3,7 @@
 from cairn.rooms.client.alerts import has_stock_rules, level_in_line
 from cairn.rooms.client.news import MAX_UNREAD, Unread, View, Viewer
 from cairn.rooms.client.updates import MAIN_THREAD, Line, Receipt
+from cairn.services.sync.excerpts import position_of
 from cairn.services.sync.tail import Tail
 
 
@@ -15,7 +16,7 @@ def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer) -> bo
     if (
         viewer.user_id in excerpt.singled_out
         or excerpt.is_eventful
-        or not viewer.ignored.isdisjoint(excerpt.senders)
+        or (viewer.ignored and not viewer.ignored.isdisjoint(excerpt.senders))
         or (viewer.rules and not has_stock_rules(viewer, tail.room_id))
     ):
         if not _count_one_by_one(unread, tail, viewer):
@@ -29,12 +30,14 @@ def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer) -> bo
 
 
 def _count_one_by_one(unread: Unread, tail: Tail, viewer: Viewer) -> bool:
-    for update in tail.after(unread.through):
+    news = tail.after(unread.through)
+    own = [receipt for receipt in news.receipts if receipt.user_id == viewer.user_id]
+    for update in sorted([*news.lines, *own], key=position_of) if own else news.lines:
         if isinstance(update, Line):
             if update.redacts and unread.counts:
                 return False
             _count(unread, tail, viewer, update)
-        elif isinstance(update, Receipt) and update.user_id == viewer.user_id:
+        elif isinstance(update, Receipt):
             threads = [thread for thread in unread.counts if update.thread_id in ("", thread)]
             if not all(_mark_read(unread, tail, viewer, update, thread) for thread in threads):
                 return False
@@ -55,7 +58,7 @@ def _mark_read(unread: Unread, tail: Tail, viewer: Viewer, receipt: Receipt, thr
         return True
     if receipt.read_position < tail.covers_from:
         return False
-    for update in tail.after(receipt.read_position):
+    for update in tail.after(receipt.read_position).lines:
         if update.position > receipt.position:
             break
         if isinstance(update, Line) and update.alert.thread == thread:

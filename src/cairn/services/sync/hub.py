@@ -1,27 +1,21 @@
 """Everything that a front follows for its syncing clients: each room once, and each user once."""
 
 import asyncio
-from collections import deque
 from typing import TYPE_CHECKING
 
 from cairn.accounts.memberships import ROOMS_OF_USER, Membership
 from cairn.accounts.stream import ACCOUNT, EVERY_DEVICE, Announcement
 from cairn.cluster.front import Front
-from cairn.cluster.shard.eras import is_in_history
+from cairn.cluster.shard.eras import Lineage, is_in_history
 from cairn.cluster.site import Site
-from cairn.rooms.client.updates import ROOM, Line, Update
 from cairn.services.history.viewers import read_preferences
 from cairn.services.sync.pacer import Pacer, SyncSettings
-from cairn.services.sync.tail import UNKNOWN, Tail
+from cairn.services.sync.tail import Tail
+from cairn.services.sync.tails import Tails
 from cairn.services.sync.tokens import Token
 
 if TYPE_CHECKING:
     from cairn.services.sync.watcher import Watcher
-
-GENERATION_S = 2.0
-MAX_GENERATIONS = 15
-MAX_TAIL_BYTES = 64 << 20
-UPDATE_OVERHEAD_BYTES = 400
 
 
 class Reader:
@@ -39,7 +33,7 @@ class Reader:
         self.ignored: frozenset[str] = frozenset()
         self.rules = b""
         self.preferences_at = -1
-        self.era = 0
+        self.lineage = Lineage()
         """Of the user's shard."""
         self.is_followed = False
         self.tails: dict[str, Tail] = {}
@@ -62,16 +56,10 @@ class Hub:
         self.front = front
         self.pacer = Pacer(front.settings.of(SyncSettings))
         self.readers: dict[str, Reader] = {}
-        self.tails: dict[str, Tail] = {}
-        self._rooms = front.feeds.open(ROOM, self._on_room, self._on_room_lost)
+        self.tails = Tails(front, self._wake_those_with_news)
         self._memberships = front.feeds.open(ROOMS_OF_USER, self._on_moves, self._on_user_lost)
         self._accounts = front.feeds.open(ACCOUNT, self._on_account, self._on_user_lost)
-        self._generations: deque[tuple[dict[Tail, int], int]] = deque()
-        """For each stretch of time, the last position that each tail reached, and bytes added."""
-        self._grown: dict[Tail, int] = {}
-        self._grown_bytes = 0
         self.is_stopping = False
-        front.tasks.repeat(self._trim_tails, GENERATION_S)
         front.tasks.spawn(self._end_polls_on_stop())
 
     def attach(self, user_id: str, watcher: "Watcher") -> Reader:
@@ -84,6 +72,7 @@ class Hub:
         reader.watchers.discard(watcher)
         for tail in reader.tails.values():
             tail.waiting.discard(watcher)
+            tail.waiting_for_events.discard(watcher)
         if not reader.watchers:
             del self.readers[reader.user_id]
             self._memberships.drop(reader.user_id)
@@ -115,11 +104,12 @@ class Hub:
 
     async def survives(self, reader: Reader, token: Token) -> bool:
         """Whether all that a token has from the user's own shard is in that shard's history."""
-        home, era = reader.home, reader.era
+        home, era = reader.home, reader.lineage.current
         issued_in = token.eras.get(home, 0)
         if issued_in != era:
             furthest = token.furthest_at_home(home)
-            if furthest and not await self.front.cluster.call(
+            is_known = not furthest or reader.lineage.has(issued_in, furthest)
+            if not is_known and not await self.front.cluster.call(
                 is_in_history, home, issued_in, furthest
             ):
                 return False
@@ -129,42 +119,31 @@ class Hub:
     async def follow_rooms(self, reader: Reader, room_ids: list[str]) -> list[Tail]:
         for room_id in room_ids:
             if room_id not in reader.tails:
-                if room_id not in self.tails:
-                    self.tails[room_id] = Tail(room_id, self.front.cluster.shard_of(room_id))
-                reader.tails[room_id] = self.tails[room_id]
-                self.tails[room_id].readers += 1
+                reader.tails[room_id] = self.tails.take(room_id)
         tails = [reader.tails[room_id] for room_id in room_ids]
-        await self._rooms.follow(room_ids)
+        await self.tails.follow(room_ids)
         return tails
 
     def _release(self, reader: Reader, room_id: str) -> None:
         if tail := reader.tails.pop(room_id, None):
             tail.waiting -= reader.watchers
-            tail.readers -= 1
-            if not tail.readers:
-                del self.tails[room_id]
-                self._rooms.drop(room_id)
+            tail.waiting_for_events -= reader.watchers
+            for watcher in reader.watchers:
+                watcher.changed.discard(tail)
+            self.tails.release(tail)
 
-    def _on_room(self, room_id: str, update: Update, is_first: bool) -> None:
-        if (tail := self.tails.get(room_id)) is None:
-            self._rooms.drop(room_id)
-            return
-        if is_first:
-            tail.restart(update.position)
-        tail.append(update)
-        self._grown[tail] = update.position
-        self._grown_bytes += UPDATE_OVERHEAD_BYTES
-        if isinstance(update, Line):
-            self._grown_bytes += len(update.json) + len(update.member)
-
-    def _on_room_lost(self, room_id: str) -> None:
-        if tail := self.tails.get(room_id):
-            tail.restart(UNKNOWN)
+    def _wake_those_with_news(self) -> None:
+        for reader in self.readers.values():
+            for watcher in reader.watchers:
+                if watcher.changed:
+                    watcher.wake()
 
     def _on_moves(self, user_id: str, moves: dict[str, Membership], is_first: bool) -> None:
         if (reader := self.readers.get(user_id)) is None:
             self._memberships.drop(user_id)
             return
+        if is_first and reader.position:
+            self._forget_absent(reader, moves)
         for room_id, membership in moves.items():
             shard = self.front.cluster.shard_of(room_id)
             rooms = reader.memberships.setdefault(shard, {})
@@ -177,13 +156,21 @@ class Hub:
             for watcher in reader.watchers:
                 watcher.notice_move(shard)
 
+    def _forget_absent(self, reader: Reader, memberships: dict[str, Membership]) -> None:
+        """The user's shard may have come back from an older copy."""
+        reader.position = max((held.position for held in memberships.values()), default=0)
+        for rooms in reader.memberships.values():
+            for room_id in rooms.keys() - memberships.keys():
+                del rooms[room_id]
+                self._release(reader, room_id)
+
     def _on_account(self, user_id: str, news: Announcement, is_first: bool) -> None:
         if (reader := self.readers.get(user_id)) is None:
             self._accounts.drop(user_id)
             return
         if is_first:
             reader.announced.clear()
-            reader.era, reader.preferences_at = news.era, -1
+            reader.lineage, reader.preferences_at = news.lineage or reader.lineage, -1
         reader.announced[news.device_id] = news.position
         for watcher in reader.watchers:
             if news.device_id in (EVERY_DEVICE, watcher.device_id):
@@ -201,14 +188,3 @@ class Hub:
         for reader in self.readers.values():
             for watcher in reader.watchers:
                 watcher.wake()
-
-    async def _trim_tails(self) -> None:
-        generations = self._generations
-        generations.append((self._grown, self._grown_bytes))
-        self._grown, self._grown_bytes = {}, 0
-        while (
-            len(generations) > MAX_GENERATIONS
-            or sum(size for _, size in generations) > MAX_TAIL_BYTES
-        ):
-            for tail, position in generations.popleft()[0].items():
-                tail.trim(position)

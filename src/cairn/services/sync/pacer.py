@@ -1,60 +1,72 @@
 """Deciding when a long-poll that has news is answered.
 
 A reply costs about the same whether it carries one event or ten. So a front answers at once while
-replies are few, and past that rate holds each for a moment, in which more news joins it.
+it has CPU to spare, and otherwise in rounds, which lengthen with its load. The replies of a round
+share their excerpts, and run while the code is in the processor's caches.
 """
 
 import asyncio
-import time
 from collections import deque
 from typing import ClassVar
 
 from cairn.cluster.settings import Seconds, Section
-from cairn.runtime.token_bucket import Credit
+from cairn.runtime.load import load
 
-TICK_S = 0.02
 MOST_IN_A_TURN = 32
 """An event in a large room wakes thousands, and other requests must get in between them."""
+SHORTEST_HOLD_S = 0.002
+
+Waiter = asyncio.Future[None]
 
 
 class SyncSettings(Section, frozen=True):
     table: ClassVar[str] = "sync"
 
-    prompt_replies_per_second: int = 200
-    """How many long-polls a front worker answers each second without holding them."""
     longest_hold: Seconds = Seconds(0.45)
+    """Between rounds of replies to long-polls, on a front that has no CPU to spare."""
 
 
 class Pacer:
     def __init__(self, settings: SyncSettings) -> None:
-        rate = settings.prompt_replies_per_second
         self.loop = asyncio.get_running_loop()
         """Kept, as asking for it is a system call."""
-        self._hold_s = float(settings.longest_hold)
-        self._credit = Credit(rate, rate)
-        self._held: deque[tuple[float, asyncio.Future[None]]] = deque()
-        """At most one for each open request, in the order of their news."""
+        self._longest_s = float(settings.longest_hold)
+        self._held: tuple[list[Waiter], list[Waiter]] = [], []
+        """Without events and with them. At most two for each open request."""
+        self._due: deque[Waiter] = deque()
 
-    def admits(self) -> bool:
-        """Whether one more reply may go now."""
-        return not self._held and self._credit.spend()
+    def hold_s(self, has_events: bool) -> float:
+        """Nobody misses typing and receipts for a moment, so they give way first."""
+        pressure = load.hold_s(1.0)
+        return self._longest_s * (pressure**2 if has_events else min(1.0, 2 * pressure))
 
-    def release(self, waiter: asyncio.Future[None], news_at: float) -> None:
-        """Complete `waiter` when its turn comes, or once its news has waited the longest hold."""
-        if self.admits():
-            waiter.set_result(None)
-            return
-        if not self._held:
-            self.loop.call_later(TICK_S, self._tick)
-        self._held.append((news_at + self._hold_s, waiter))
+    def admits(self, has_events: bool) -> bool:
+        """Whether a request that finds news waiting may be answered now."""
+        return not (self._held[has_events] or self._due) and (
+            self.hold_s(has_events) < SHORTEST_HOLD_S
+        )
 
-    def _tick(self) -> None:
-        now, held = time.monotonic(), self._held
-        # Overdue replies use up credit too, or a front at its busiest would add early ones.
-        left = MOST_IN_A_TURN
-        while held and left and (self._credit.spend() or held[0][0] <= now):
-            waiter, left = held.popleft()[1], left - 1
-            if not waiter.done():
+    def release(self, waiter: Waiter, has_events: bool) -> None:
+        """Complete `waiter` in the next round."""
+        if not (held := self._held[has_events]):
+            if (hold_s := self.hold_s(has_events)) < SHORTEST_HOLD_S:
+                self.loop.call_soon(self._start_round, held)
+            else:
+                self.loop.call_later(hold_s, self._start_round, held)
+        held.append(waiter)
+
+    def _start_round(self, held: list[Waiter]) -> None:
+        is_running = bool(self._due)
+        self._due += held
+        held.clear()
+        if not is_running:
+            self._take_turn()
+
+    def _take_turn(self) -> None:
+        due, left = self._due, MOST_IN_A_TURN
+        while due and left:
+            if not (waiter := due.popleft()).done():
                 waiter.set_result(None)
-        if held:
-            self.loop.call_later(TICK_S if left else 0, self._tick)
+                left -= 1
+        if due:
+            self.loop.call_soon(self._take_turn)

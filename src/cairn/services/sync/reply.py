@@ -13,7 +13,7 @@ from cairn.rooms.client.summary import heroes_for
 from cairn.rooms.client.updates import MAIN_THREAD, Presence, Summary
 from cairn.services.history.markers import compacted_key, cut_notice_for
 from cairn.services.sync.device_lists import DeviceLists
-from cairn.services.sync.tail import Excerpt
+from cairn.services.sync.excerpts import Excerpt
 
 MAX_REMEMBERED_MEMBERS = 2000
 

@@ -10,16 +10,20 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from cairn.accounts.memberships import PENDING, Membership
-from cairn.cluster.client import CALL_PATIENCE_S
+from cairn.cluster.client import CALL_PATIENCE_S, Cluster
 from cairn.cluster.shard.eras import ANY_ERA
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.client.catch_up import Answer, Question, Want, catch_up
+from cairn.rooms.client.catch_up import Answer, Question, Want, catch_up, count_unread
 from cairn.rooms.client.cursors import position_token
 from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
 from cairn.runtime.errors import Unavailable
 from cairn.services.sync.counting import catch_up_count
-from cairn.services.sync.tail import Excerpt, Tail
+from cairn.services.sync.excerpts import Excerpt
+from cairn.services.sync.recent import has_seen_all
+from cairn.services.sync.tail import Tail
 from cairn.services.sync.tokens import Token
 from cairn.services.sync.watcher import Watcher
 
@@ -30,6 +34,8 @@ GRACE_S = 0.25
 RESUMING_GRACE_S = 3.0
 """A device that seldom calls has no session to keep a late answer, and would never get one."""
 FIRST_RETRY_S, LAST_RETRY_S = 0.002, 0.25
+WORTH_SHARING = 10
+"""Events that a reader can have from tails, for which it pays to extend the others of a shard."""
 MAX_OWED = 64
 """Unreadable rooms that a token can name. Any more get their gap, but not the state in it."""
 TOO_BUSY, BUSY_RETRY_S = 429, 2.0
@@ -61,8 +67,23 @@ class _Fetched:
     whole: set[str]
     memberships: int
     """The reader's position when the question was put."""
+    is_in_tails: bool = False
+    """The answer has only unread counts."""
     gaps: list[str] = field(default_factory=list)
     """Joined rooms that have just become unreadable."""
+
+
+async def ask_in_parts(cluster: Cluster, shard: int, question: Question) -> Answer | None:
+    answer = part = await cluster.call(catch_up, shard, question)
+    while answer and part and part.unanswered:
+        rest = replace(question, wants=part.unanswered, through=answer.position)
+        if (part := await cluster.call(catch_up, shard, rest)) is None:
+            return None
+        answer.joined += part.joined
+        answer.left += part.left
+        answer.failed += part.failed
+        answer.unread |= part.unread
+    return answer
 
 
 def _gap(room_id: str, fetched: _Fetched) -> News:
@@ -82,6 +103,7 @@ class RoomReader:
         self.viewer = Viewer(watcher.reader.user_id, watcher.device_id)
         self._asking: dict[int, asyncio.Task[_Fetched]] = {}
         self._patient_until = 0.0
+        self._is_strict = False
 
     def resume(self, token: Token | None, full_state: bool) -> None:
         """Start again from a token that is not the last one given out."""
@@ -121,6 +143,7 @@ class RoomReader:
             self.viewer = Viewer(viewer.user_id, viewer.device_id, reader.ignored, reader.rules)
         if is_strict:
             self._doubt_unleased()
+        self._is_strict = is_strict
         plan = self._plan()
         if self._asking:
             await self._wait_for_shards(is_strict)
@@ -128,12 +151,13 @@ class RoomReader:
         return self._take(plan)
 
     def _can_use(self, tail: Tail | None) -> bool:
-        """A token from another era must first be judged by the shard."""
-        return (
-            tail is not None
-            and tail.era == self.token.eras.get(tail.shard)
-            and tail.room_id not in self.token.owed
-        )
+        """A token from an era that the tail does not know must first be judged by the shard."""
+        token = self.token
+        if tail is None or tail.room_id in token.owed:
+            return False
+        if (era := token.eras.get(tail.shard, 0)) == tail.lineage.current:
+            return True
+        return tail.lineage.has(era, token.shards.get(tail.shard, 0))
 
     def _known_in(self, shard: int) -> int:
         return self.token.behind.get(shard, self.token.memberships)
@@ -143,22 +167,34 @@ class RoomReader:
         is_leased = watcher.hub.front.feeds.is_leased
         watcher.moved.update(shard for shard in self.token.shards if not is_leased(shard))
         # An answer to an earlier request may be older than a write that this one must show.
-        watcher.moved.update(self._asking)
+        watcher.moved.update(self._asking, watcher.hub.tails.mending & self.token.shards.keys())
         self.stop()
 
     def _plan(self) -> list[tuple[Tail, Excerpt]]:
         watcher, asking, positions = self._watcher, self._asking, self.token.shards
+        if asking:
+            self._take_counts()
         if watcher.moved:
             for shard in watcher.moved - asking.keys():
                 self._ask(shard)
-        plan = []
+        plan, mending = [], watcher.hub.tails.mending
         for tail in watcher.changed:
-            if tail.shard not in asking:
+            if tail.shard not in asking and tail.shard not in mending:
                 if excerpt := self._excerpt(tail, positions.get(tail.shard, 0)):
                     plan.append((tail, excerpt))
                 else:
                     self._ask(tail.shard)
         return [step for step in plan if step[0].shard not in asking] if asking else plan
+
+    def _take_counts(self) -> None:
+        """From the shards whose news turned out to be in the tails."""
+        for shard, task in list(self._asking.items()):
+            if task.done() and (fetched := task.result()).is_in_tails:
+                del self._asking[shard]
+                self.unread |= fetched.answer.unread
+                for tail in fetched.tails:
+                    if self._watcher.reader.tails.get(tail.room_id) is tail:
+                        self._watcher.watch(tail, self.token.shards.get(shard, 0))
 
     def _excerpt(self, tail: Tail, since: int) -> Excerpt | None:
         if not self._can_use(tail):
@@ -169,7 +205,6 @@ class RoomReader:
             return excerpt if excerpt and (view is QUIET or self._count(tail, view)) else None
         except Exception:
             logger.exception("The latest events of %s could not be read", tail.room_id)
-            tail.trim(tail.position)
             return None
 
     def _count(self, tail: Tail, view: View) -> bool:
@@ -188,6 +223,7 @@ class RoomReader:
 
     def _take(self, plan: list[tuple[Tail, Excerpt]]) -> Harvest:
         watcher, positions, harvest = self._watcher, self.token.shards, Harvest()
+        eras = self.token.eras
         watcher.take_news()
         for tail, excerpt in plan:
             harvest.joined.append(excerpt)
@@ -195,6 +231,7 @@ class RoomReader:
             tail.waiting.add(watcher)
             if tail.position > positions.get(tail.shard, 0):
                 positions[tail.shard] = tail.position
+                eras[tail.shard] = tail.lineage.current
         if self._asking or self.token.behind or watcher.reader.position > self.token.memberships:
             self._take_answers(harvest)
         self.is_first = False
@@ -272,8 +309,11 @@ class RoomReader:
                 return fetched
             try:
                 fetched.tails = await hub.follow_rooms(reader, joined)
-                if answer := await hub.front.cluster.call(catch_up, shard, question):
+                if await self._is_in_tails(shard, question, fetched):
+                    return fetched
+                if answer := await ask_in_parts(hub.front.cluster, shard, question):
                     fetched.answer = answer
+                    await self._offer_pages(question, fetched)
                     return fetched
             except Unavailable:
                 pass
@@ -283,6 +323,50 @@ class RoomReader:
                 rest_s = BUSY_RETRY_S
             await asyncio.sleep(rest_s)
             rest_s = min(rest_s * 2, LAST_RETRY_S)
+
+    async def _is_in_tails(self, shard: int, question: Question, fetched: _Fetched) -> bool:
+        """Whether the tails have all the news, or can be given it for less than an answer costs."""
+        hub, since, tails = self._watcher.hub, question.since, fetched.tails
+        if self._is_strict or since is None or question.full_state or fetched.outside:
+            return False
+        if any(want.is_new or want.is_unsent or want.has_left for want in question.wants):
+            return False
+        if shard in hub.tails.mending or not all(map(self._can_use, tails)):
+            return False
+        if any(tail.covers_from > since for tail in tails):
+            held = (tail for tail in tails if tail.covers_from <= since)
+            if sum(len(c.lines) for tail in held for c in tail.chunks_after(since)) < WORTH_SHARING:
+                return False
+            await hub.tails.extend(tails, question.era, since)
+        view_of, viewer = self._scope.view_of, question.viewer
+        if not all(tail.excerpt(since, view_of(tail.room_id), viewer) for tail in tails):
+            return False
+        uncounted = [
+            tail.room_id
+            for tail in tails
+            if (tail.chunks_after(since) or tail in self._watcher.changed)
+            and view_of(tail.room_id) is not QUIET
+            and tail.room_id not in self.unread
+        ]
+        if uncounted:
+            fetched.answer.unread = await hub.front.cluster.call(
+                count_unread, shard, viewer, uncounted
+            )
+        fetched.is_in_tails = len(fetched.answer.unread) == len(uncounted)
+        return fetched.is_in_tails
+
+    async def _offer_pages(self, question: Question, fetched: _Fetched) -> None:
+        """Name a gap by positions, which lets this front fill it, if it has all that is in it."""
+        reader, since = self._watcher.reader, question.since
+        if since is None or fetched.answer.was_rolled_back:
+            return
+        limited = [news for news in fetched.answer.joined if news.is_limited and not news.cut]
+        for news in limited:
+            if (tail := reader.tails.get(news.room_id)) and news.shown and not news.is_snapshot:
+                if has_seen_all(reader, tail, since) and tail.position < news.shown[1]:
+                    await self._watcher.hub.front.feeds.flush([tail.shard])
+                if has_seen_all(reader, tail, since) and tail.position >= news.shown[1]:
+                    news.prev_batch = position_token(news.shown[0] - 1, news.shown[1])
 
     def _fill(
         self, question: Question, fetched: _Fetched, rooms: dict[str, Membership], known: int

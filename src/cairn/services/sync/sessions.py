@@ -170,13 +170,13 @@ class _Session(Session):
         if not await self._hub.survives(self._watcher.reader, self._rooms.token):
             self._account = AccountStream(self._watcher)
             reader = self._watcher.reader
-            self._resume(Token(eras={reader.home: reader.era}), self._rooms.full_state)
+            self._resume(Token(eras={reader.home: reader.lineage.current}), self._rooms.full_state)
 
     async def _read(self, is_strict: bool) -> Reply:
         reader, reply = self._watcher.reader, Reply(self._style)
         if not reader.is_ready():
             await self._hub.prepare(reader)
-        if self._rooms.token.eras.get(reader.home) != reader.era:
+        if self._rooms.token.eras.get(reader.home) != reader.lineage.current:
             await self._check_era()
         harvest = await self._rooms.harvest(is_strict=is_strict)
         reply.add_joined(harvest.joined, self._rooms.unread)

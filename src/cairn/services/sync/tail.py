@@ -1,128 +1,225 @@
-"""A room's last few seconds on a front, from which long-polls are answered with no call."""
+"""A room's last chunks on a front, from which long-polls are answered with no call."""
 
-from bisect import bisect_right
-from dataclasses import dataclass, field
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
+from itertools import chain
 from typing import TYPE_CHECKING
 
-from msgspec.structs import replace
+import msgspec
 
-from cairn.protocol import names
-from cairn.protocol.names import StateKey
-from cairn.rooms.client.cards import BUMP_TYPES, ENCRYPTION_KEY
-from cairn.rooms.client.cursors import position_token
+from cairn.cluster.shard.eras import Lineage
 from cairn.rooms.client.news import News, View, Viewer
-from cairn.rooms.client.push_rules import HIGHLIGHT, NOTIFY
-from cairn.rooms.client.rendering import with_transaction_id
-from cairn.rooms.client.updates import (
-    MAIN_THREAD,
-    PRIVATE_RECEIPT,
-    Correction,
-    DeviceChange,
-    Line,
-    Presence,
-    Receipt,
-    Start,
-    Typing,
-    Update,
-)
+from cairn.rooms.client.past import Span
+from cairn.rooms.client.updates import Chunk, Line, Start
 from cairn.rooms.store.head import Card
+from cairn.runtime.memory import MIB, MemoryClass
+from cairn.services.sync.archive import Archive
+from cairn.services.sync.excerpts import Excerpt, excerpt_of, joined, position_of
 
 if TYPE_CHECKING:
     from cairn.services.sync.watcher import Watcher
 
 UNKNOWN = 1 << 63
-MAX_EXCERPTS = 64
+MAX_EXCERPT_LINES = 4000
+"""A longer stretch would hold up the loop. The shard reads only what the reply needs of it."""
+EXCERPTS = MemoryClass("shared excerpts", 32 * MIB)
 NOBODY = Viewer("")
 
-
-@dataclass(slots=True)
-class Excerpt:
-    """A room's news since some position, shared by every reader to whom it looks the same."""
-
-    news: News
-    senders: set[str] = field(default_factory=set)
-    concerned: set[str] = field(default_factory=set)
-    """Users who see it otherwise, for a transaction ID or a private receipt."""
-    members_changed: set[str] = field(default_factory=set)
-    notifying: int = 0
-    """How many events notify under the predefined rules."""
-    last_notifying: int = 0
-    singled_out: set[str] = field(default_factory=set)
-    """Users for whom that number is wrong, as they spoke, read or were mentioned."""
-    is_eventful: bool = False
-    """That number is not enough for anyone: there is a thread, a highlight or a redaction."""
-    rendered: bytes | None = None
-    """For the API that serves it to fill in."""
+_EXCERPT_BYTES, _VIEW_BYTES_PER_BYTE = 1500, 8
+_NO_CHUNK = Chunk()
+_encode = msgspec.msgpack.Encoder().encode
 
 
 class Tail:
     __slots__ = (
+        "_ends",
+        "_excerpt_bytes",
         "_excerpts",
-        "_positions",
+        "_redacted",
+        "_typists",
+        "archive",
         "card",
+        "chunks",
         "covers_from",
-        "era",
+        "held_from",
+        "hole",
+        "lineage",
+        "movers",
         "position",
         "readers",
         "room_id",
         "shard",
-        "updates",
         "waiting",
+        "waiting_for_events",
     )
 
     def __init__(self, room_id: str, shard: int) -> None:
         self.room_id = room_id
         self.shard = shard
+        self.chunks: list[Chunk] = []
+        self.held_from = UNKNOWN
+        """Every update after this position is in `chunks`."""
         self.covers_from = UNKNOWN
-        """Every update after this position is here."""
+        """The same, but also past the last event that was redacted after it came."""
         self.position = UNKNOWN
         """Nothing has happened in the room after this position, as far as has been pushed."""
-        self.era = 0
-        self.updates: list[Update] = []
+        self.lineage = Lineage()
+        self.hole: Span | None = None
+        """What was missed while the feed was lost. Until it is filled, nobody reads."""
+        self.archive = Archive()
+        self.movers: dict[str, int] = {}
+        """Local users whose member event has changed, with the last position at which it did."""
         self.card = Card()
         """Replaced, never changed, so that a list can tell whether it is up to date."""
         self.readers = 0
         self.waiting: set[Watcher] = set()
         """Those who have read everything. Each is told once, however much then happens."""
-        self._positions: list[int] = []
+        self.waiting_for_events: set[Watcher] = set()
+        """Those who have been told only of typing and the like, which can wait longer."""
+        self._ends: list[int] = []
+        self._redacted = 0
+        self._typists: list[str] = []
         self._excerpts: dict[tuple[int, View], Excerpt] = {}
-
-    def append(self, update: Update) -> None:
-        position = update.position
-        if isinstance(update, Start):
-            self.trim(position)
-            self.covers_from, self.card = max(self.covers_from, position), update.card
-            self.era = update.era or self.era
-        else:
-            if isinstance(update, Line):
-                self._note_line(update)
-            elif isinstance(update, Correction) and update.type == ENCRYPTION_KEY[0]:
-                self.card = replace(self.card, is_encrypted=True)
-            # What an event causes can be pushed just ahead of it, though its position is later.
-            index = bisect_right(self._positions, position)
-            self.updates.insert(index, update)
-            self._positions.insert(index, position)
-        self.position = max(self.position, position)
-        self._changed()
-
-    def restart(self, position: int) -> None:
-        self.covers_from = self.position = position
-        self.updates.clear()
-        self._positions.clear()
-        self._changed()
-
-    def trim(self, through: int) -> None:
-        if count := bisect_right(self._positions, through):
-            self.covers_from = self._positions[count - 1]
-            del self.updates[:count], self._positions[:count]
-            self._excerpts.clear()
+        self._excerpt_bytes = 0
 
     @property
     def is_followed(self) -> bool:
         return self.covers_from != UNKNOWN
 
-    def after(self, position: int) -> list[Update]:
-        return self.updates[bisect_right(self._positions, position) :]
+    # What the shard pushes.
+
+    def begin(self, start: Start) -> None:
+        """Take a follower's first update."""
+        self.card, self.lineage = start.card, start.lineage or self.lineage
+        if (hole := self.hole) is None:
+            self._typists = start.typists
+            self.restart(start.position)
+            return
+        kept = bisect_right(self._ends, hole.since)
+        del self.chunks[kept:], self._ends[kept:]
+        self.position = hole.through = start.position
+        self.forget_excerpts()
+
+    def append(self, chunk: Chunk) -> None:
+        if chunk.position:
+            self.chunks.append(chunk)
+            self._ends.append(chunk.position)
+            self.position = max(self.position, chunk.position)
+        if chunk.typing is not None:
+            self._typists = chunk.typing.user_ids
+        if chunk.start is not None:
+            self.card = chunk.start.card
+            self._drop_past(chunk.start.position)
+        if chunk.active_ms:
+            old = self.card
+            bumped_ms, is_encrypted = chunk.bumped_ms or old.bumped_ms, old.is_encrypted
+            self.card = Card(chunk.active_ms, bumped_ms, is_encrypted, old.room_type)
+        if chunk.encrypts:
+            self.card = msgspec.structs.replace(self.card, is_encrypted=True)
+        if chunk.movers or chunk.stale:
+            self._note_marks(chunk)
+        self.announce(has_events=bool(chunk.lines or chunk.devices or chunk.start))
+
+    def restart(self, position: int) -> None:
+        self.chunks, self._ends, self.archive, self.movers = [], [], Archive(), {}
+        self.held_from = self.covers_from = self.position = position
+        self.hole, self._redacted = None, 0
+        self.announce(has_events=True)
+
+    def break_off(self) -> None:
+        """The feed was lost. What is here stays true, as positions outlast an owner."""
+        if self.hole is None and self.is_followed:
+            self.hole = Span(self.room_id, self.lineage.current, self.position, UNKNOWN)
+        elif self.hole is not None:
+            self.hole.through = UNKNOWN
+
+    def mend(self, chunk: Chunk | None) -> None:
+        if (hole := self.hole) is None:
+            return
+        self.hole = None
+        if chunk is None:
+            self._drop_past(hole.through)
+        else:
+            if chunk.typing and not chunk.typing.user_ids and not self._typists:
+                chunk.typing = None  # A new owner says this of every room.
+            self._insert(chunk)
+            if chunk.typing and not any(c.typing for c in self.chunks_after(hole.through)):
+                self._typists = chunk.typing.user_ids
+        if chunk is None or self.chunks_after(hole.since):
+            self.announce(has_events=True)
+
+    def can_extend_to(self, since: int) -> bool:
+        return since < self.held_from == self.covers_from != UNKNOWN and not self.archive.sheets
+
+    def extend(self, span: Span, chunk: Chunk) -> None:
+        """Reach further back, unless the tail has moved on since that was asked for."""
+        if span.through == self.held_from and self.hole is None and not self.archive.sheets:
+            self.held_from = span.since
+            self._insert(chunk)
+
+    def trim(self, through: int) -> list[Chunk]:
+        """Returns the chunks that have gone."""
+        if self.hole is not None:
+            through = min(through, self.hole.since)
+        if not (count := bisect_right(self._ends, through)):
+            return []
+        gone, self.held_from = self.chunks[:count], max(self.held_from, self._ends[count - 1])
+        self.covers_from = max(self.covers_from, self.held_from)
+        del self.chunks[:count], self._ends[:count]
+        self.forget_excerpts()
+        return gone
+
+    def announce(self, has_events: bool) -> None:
+        if self._excerpts:
+            self.forget_excerpts()
+        if waiting := self.waiting:
+            for watcher in waiting:
+                watcher.notice(self, has_events)
+            if not has_events:
+                self.waiting_for_events |= waiting
+            waiting.clear()
+        if has_events and self.waiting_for_events:
+            for watcher in self.waiting_for_events:
+                watcher.notice(self, has_events)
+            self.waiting_for_events.clear()
+
+    def forget_excerpts(self) -> None:
+        self._excerpts.clear()
+        EXCERPTS.used_bytes -= self._excerpt_bytes
+        self._excerpt_bytes = 0
+
+    def forget_marks(self) -> None:
+        """Those that are older than anything held."""
+        oldest = self.pages_from
+        if self.movers:
+            self.movers = {user_id: at for user_id, at in self.movers.items() if at > oldest}
+        if self.archive.stale:
+            self.archive.stale = {at for at in self.archive.stale if at > oldest}
+
+    # For readers.
+
+    @property
+    def pages_from(self) -> int:
+        """Every event after this position is in `chunks` or the archive."""
+        return self.archive.sheets[0].since if self.archive.sheets else self.held_from
+
+    def chunks_after(self, position: int) -> list[Chunk]:
+        return self.chunks[bisect_right(self._ends, position) :]
+
+    def after(self, position: int) -> Chunk:
+        chunks = self.chunks_after(position)
+        return joined(chunks, position) if chunks else _NO_CHUNK
+
+    def events_back(self, newest: int, after: int) -> Iterator[Line]:
+        """Those in a stretch of positions, newest first."""
+        last = min(bisect_left(self._ends, newest), len(self.chunks) - 1)
+        live = (self.chunks[index].lines for index in range(last, -1, -1))
+        for lines in chain(live, self.archive.lines_back(newest)):
+            for line in reversed(lines[: bisect_right(lines, newest, key=position_of)]):
+                if line.position <= after:
+                    return
+                if isinstance(line, Line):
+                    yield line
 
     def excerpt(self, since: int, view: View, viewer: Viewer) -> Excerpt | None:
         """The news for a member who was joined at `since`, or None if only the shard can tell.
@@ -130,154 +227,55 @@ class Tail:
         A change to the viewer's own membership is always left to the shard, which holds their
         token back until their list of rooms agrees. So no token passes a departure unnoticed.
         """
-        if since < self.covers_from:
+        if since < self.covers_from or self.movers.get(viewer.user_id, 0) > since:
             return None
-        start = bisect_right(self._positions, since)
-        key = (start, view)
-        if key in self._excerpts:
-            shared = self._excerpts[key]
-        else:
-            if len(self._excerpts) >= MAX_EXCERPTS:
-                self._excerpts.clear()
-            shared = self._excerpts[key] = self._cut(start, view, NOBODY)
-        if viewer.user_id in shared.members_changed:
-            return None
-        if viewer.user_id in shared.concerned or not viewer.ignored.isdisjoint(shared.senders):
-            return self._cut(start, view, viewer)
+        index = bisect_right(self._ends, since)
+        if index == len(self._ends):
+            return Excerpt(News(self.room_id))
+        key = (max(since + 1, self.chunks[index].first), view)
+        if (shared := self._excerpts.get(key)) is None:
+            if sum([len(chunk.lines) for chunk in self.chunks[index:]]) > MAX_EXCERPT_LINES:
+                return None
+            shared = excerpt_of(self.room_id, self.after(since), view, NOBODY)
+            self._share(key, shared)
+        if viewer.user_id in shared.concerned or (
+            viewer.ignored and not viewer.ignored.isdisjoint(shared.senders)
+        ):
+            return excerpt_of(self.room_id, self.after(since), view, viewer)
         return shared
 
-    def _changed(self) -> None:
-        if self._excerpts:
-            self._excerpts.clear()
-        if self.waiting:
-            for watcher in self.waiting:
-                watcher.notice(self)
-            self.waiting.clear()
+    def _share(self, key: tuple[int, View], excerpt: Excerpt) -> None:
+        size = _EXCERPT_BYTES + excerpt.memory_bytes + _VIEW_BYTES_PER_BYTE * len(_encode(key[1]))
+        if EXCERPTS.used_bytes + size > EXCERPTS.limit_bytes:
+            self.forget_excerpts()
+        if EXCERPTS.used_bytes + size <= EXCERPTS.limit_bytes:
+            self._excerpts[key] = excerpt
+            self._excerpt_bytes += size
+            EXCERPTS.used_bytes += size
 
-    def _note_line(self, line: Line) -> None:
-        old = self.card
-        bumped_ms = line.arrived_ms if line.type in BUMP_TYPES else old.bumped_ms
-        is_encrypted = old.is_encrypted or (line.type, line.state_key) == ENCRYPTION_KEY
-        self.card = Card(line.arrived_ms, bumped_ms, is_encrypted, old.room_type)
-        if line.redacts:
-            self._forget_event(line.redacts)
+    def _insert(self, chunk: Chunk) -> None:
+        if chunk.lines or chunk.receipts or chunk.devices or chunk.presence or chunk.typing:
+            index = bisect_right(self._ends, chunk.position)
+            self.chunks.insert(index, chunk)
+            self._ends.insert(index, chunk.position)
+        self._note_marks(chunk)
+        self.forget_excerpts()
 
-    def _forget_event(self, event_id: str) -> None:
-        for update in reversed(self.updates):
-            is_sender = isinstance(update, Line) and update.member_id == event_id
-            if is_sender or (isinstance(update, Line | Correction) and update.event_id == event_id):
-                self.trim(update.position)
-                return
+    def _note_marks(self, chunk: Chunk) -> None:
+        for user_id, position in chunk.movers.items():
+            self.movers[user_id] = max(position, self.movers.get(user_id, 0))
+        for stale in chunk.stale:
+            self.archive.stale.add(stale.position)
+            if stale.is_redacted:
+                self._redacted = max(self._redacted, stale.position)
+        self.covers_from = max(self.held_from, self._redacted)
 
-    def _cut(self, start: int, view: View, viewer: Viewer) -> Excerpt:
-        excerpt = Excerpt(news := News(self.room_id))
-        lines: list[Line | Correction] = []
-        for update in self.updates[start:]:
-            if isinstance(update, Line):
-                lines.append(update)
-                _add_alert(excerpt, update)
-            elif isinstance(update, Typing):
-                excerpt.senders.update(update.user_ids)
-                news.typing = [user for user in update.user_ids if user not in viewer.ignored]
-            elif isinstance(update, Receipt):
-                _add_receipt(excerpt, update, viewer)
-            elif isinstance(update, DeviceChange):
-                news.devices.append(update)
-            elif isinstance(update, Presence):
-                news.presence.append(update)
-            elif isinstance(update, Correction):
-                lines.append(update)
-        if lines:
-            _add_lines(excerpt, lines, view, viewer)
-        return excerpt
-
-
-def _add_alert(excerpt: Excerpt, line: Line) -> None:
-    alert = line.alert
-    excerpt.senders.add(line.sender)
-    excerpt.singled_out.add(line.sender)
-    if alert.mentions:
-        excerpt.singled_out.update(alert.mentions)
-    if alert.level == HIGHLIGHT or alert.thread != MAIN_THREAD or line.redacts:
-        excerpt.is_eventful = True
-    elif alert.level == NOTIFY:
-        excerpt.notifying += 1
-        excerpt.last_notifying = line.position
-
-
-def _add_receipt(excerpt: Excerpt, receipt: Receipt, viewer: Viewer) -> None:
-    excerpt.singled_out.add(receipt.user_id)
-    excerpt.senders.add(receipt.user_id)
-    if receipt.kind == PRIVATE_RECEIPT:
-        excerpt.concerned.add(receipt.user_id)
-        if receipt.user_id != viewer.user_id:
-            return
-    if receipt.user_id not in viewer.ignored:
-        excerpt.news.receipts.append(receipt)
-
-
-def _add_lines(
-    excerpt: Excerpt, lines: list[Line | Correction], view: View, viewer: Viewer
-) -> None:
-    """The rules are those of `rooms.client.stretch`, which works from the room itself."""
-    news = excerpt.news
-    shown: list[Line] = []
-    unshown: dict[StateKey, Line | Correction] = {}
-    final: dict[StateKey, Line | Correction] = {}
-    space = view.limit
-    for line in reversed(lines):
-        key = None if line.state_key is None else (line.type, line.state_key)
-        if isinstance(line, Line) and _is_wanted(line, news.room_id, view, viewer):
-            if key in unshown and unshown[key] is final[key] and not view.state_after:
-                space = 0
-            if space:
-                shown.append(line)
-                space -= 1
-            else:
-                news.is_limited = True
-        if key is not None:
-            final.setdefault(key, line)
-            if not shown or shown[-1] is not line:
-                unshown.setdefault(key, line)
-            news.summary = news.summary or line.summary
-    shown.reverse()
-    excerpt.members_changed = {state_key for kind, state_key in final if kind == names.MEMBER}
-    ends = (shown[0].position - 1, shown[-1].position) if shown else (lines[-1].position, None)
-    news.prev_batch = position_token(*ends)
-    _add_timeline(excerpt, shown, viewer)
-    news.state = [
-        line.json
-        for key, line in (final if view.state_after else unshown).items()
-        if line.json and view.wants_state(*key, line.sender)
-    ]
-    if view.state.lazy_load_members and view.state.allows_type(names.MEMBER):
-        _add_members(excerpt, shown)
-
-
-def _is_wanted(line: Line, room_id: str, view: View, viewer: Viewer) -> bool:
-    wanted = view.timeline
-    return (
-        (line.state_key is not None or line.sender not in viewer.ignored)
-        and wanted.allows(line.type, line.sender, line.has_url)
-        and wanted.allows_room(room_id)
-    )
-
-
-def _add_timeline(excerpt: Excerpt, shown: list[Line], viewer: Viewer) -> None:
-    timeline = excerpt.news.timeline
-    for line in shown:
-        json = line.json
-        if line.transaction:
-            excerpt.concerned.add(line.sender)
-            if line.sender == viewer.user_id and line.transaction[0] == viewer.device_id:
-                json = with_transaction_id(json, line.transaction[1])
-        timeline.append(json)
-
-
-def _add_members(excerpt: Excerpt, shown: list[Line]) -> None:
-    """A member event that changed in this stretch is in its timeline or its state already."""
-    excerpt.news.members = {
-        line.member_id: line.member
-        for line in shown
-        if line.member_id and line.sender not in excerpt.members_changed
-    }
+    def _drop_past(self, through: int) -> None:
+        """Only the shard can tell of anything up to this position."""
+        if self.hole is not None:
+            through, self.hole = max(through, self.hole.through), None
+        self.trim(through)
+        self.archive = Archive(self.archive.stale)
+        self.held_from = max(self.held_from, through)
+        self.covers_from = max(self.covers_from, through)
+        self.position = max(self.position, through)

@@ -1,16 +1,29 @@
 """One device's note of what has changed since its last reply, and the place where it waits."""
 
 import asyncio
-import time
 
+from cairn.runtime.clock import monotonic_s
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.tail import Tail
+
+_NOTHING, _EPHEMERAL, _EVENTS = range(3)
 
 
 class Watcher:
     """Each room that it watches is either in `changed`, or has this in its `waiting`."""
 
-    __slots__ = ("_news_at", "_waiter", "changed", "device_id", "hub", "moved", "reader")
+    __slots__ = (
+        "_deadline",
+        "_news",
+        "_timer",
+        "_timer_at",
+        "_waiter",
+        "changed",
+        "device_id",
+        "hub",
+        "moved",
+        "reader",
+    )
 
     def __init__(self, hub: Hub, user_id: str, device_id: str) -> None:
         self.hub = hub
@@ -18,25 +31,27 @@ class Watcher:
         self.changed: set[Tail] = set()
         self.moved: set[int] = set()
         """Shards with a room in which the user's membership has changed."""
-        self._news_at = 0.0
+        self._news = _NOTHING
         self._waiter: asyncio.Future[None] | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._deadline = self._timer_at = 0.0
         self.reader = hub.attach(user_id, self)
 
-    def notice(self, tail: Tail) -> None:
+    def notice(self, tail: Tail, has_events: bool = True) -> None:
         self.changed.add(tail)
-        if not self._news_at:
-            self.wake()
+        if self._news <= has_events:
+            self.wake(has_events)
 
     def notice_move(self, shard: int) -> None:
         self.moved.add(shard)
         self.wake()
 
-    def wake(self) -> None:
+    def wake(self, has_events: bool = True) -> None:
         """Say that there may be news."""
-        if not self._news_at:
-            self._news_at = time.monotonic()
+        if (news := _EVENTS if has_events else _EPHEMERAL) > self._news:
+            self._news = news
             if self._waiter is not None and not self._waiter.done():
-                self.hub.pacer.release(self._waiter, self._news_at)
+                self.hub.pacer.release(self._waiter, has_events)
 
     def watch(self, tail: Tail, position: int) -> None:
         """Be told of whatever follows `position` in a room."""
@@ -46,27 +61,38 @@ class Watcher:
             tail.waiting.add(self)
 
     def take_news(self) -> None:
-        self._news_at = 0.0
+        self._news = _NOTHING
 
-    async def wait(self, timeout_s: float) -> None:
-        """Return when there may be news and its turn has come, or after the timeout."""
-        if self.hub.is_stopping or (self._news_at and self.hub.pacer.admits()):
-            return
-        loop = self.hub.pacer.loop
-        waiter = self._waiter = loop.create_future()
-        timer = loop.call_later(timeout_s, _finish, waiter)
-        if self._news_at:
-            self.hub.pacer.release(waiter, self._news_at)
-        try:
-            await waiter
-        finally:
-            timer.cancel()
-            self._waiter = None
+    def wait(self, timeout_s: float) -> asyncio.Future[None]:
+        """Done when there may be news and its turn has come, or after the timeout."""
+        pacer, has_events = self.hub.pacer, self._news == _EVENTS
+        waiter = self._waiter = pacer.loop.create_future()
+        if self.hub.is_stopping or (self._news and pacer.admits(has_events)):
+            waiter.set_result(None)
+            return waiter
+        if self._news:
+            pacer.release(waiter, has_events)
+        # A busy device is answered long before its timeout, so one timer serves many requests.
+        self._deadline = monotonic_s() + timeout_s
+        if self._timer is None or self._deadline < self._timer_at:
+            self._set_timer(timeout_s)
+        return waiter
 
     def close(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
         self.hub.detach(self.reader, self)
 
+    def _set_timer(self, timeout_s: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_at = self._deadline
+        self._timer = self.hub.pacer.loop.call_later(timeout_s, self._on_timer)
 
-def _finish(waiter: asyncio.Future[None]) -> None:
-    if not waiter.done():
-        waiter.set_result(None)
+    def _on_timer(self) -> None:
+        self._timer = None
+        if self._waiter is not None and not self._waiter.done():
+            if (left_s := self._deadline - monotonic_s()) > 0:
+                self._set_timer(left_s + 0.001)
+            else:
+                self._waiter.set_result(None)
