@@ -31,9 +31,11 @@ class Client:
         self._http = http or target.connect()
         self._transaction_ids = itertools.count(time.time_ns() // 1000)
 
-    async def request(self, method: str, path: str, body: Json | None = None) -> Response:
+    async def request(
+        self, method: str, path: str, body: Json | None = None, version: str = "v3"
+    ) -> Response:
         """`path` follows `/_matrix/client/v3`, and is already encoded."""
-        path = f"/_matrix/client/v3{path}"
+        path = f"/_matrix/client/{version}{path}"
         content = b"" if body is None else orjson.dumps(body)
         header = f"Bearer {self.access_token}" if self.access_token else None
         return await persist(

@@ -28,7 +28,7 @@ _PATH = click.Path(path_type=Path)
 _POSITIVE = click.FloatRange(min=0, min_open=True)
 _COUNT = click.IntRange(min=1)
 _DECORATORS = (
-    click.argument("workload", type=click.Choice(["everyday", "bulk"])),
+    click.argument("workload", type=click.Choice(["everyday", "bulk", "sliding"])),
     click.option("--target", type=click.Choice(_TARGETS), default="cairn"),
     click.option("--scale", type=_POSITIVE, default=0.02, help="1 is all of Kettleworth."),
     click.option("--rooms", type=_COUNT, help="This many rooms, whatever the scale."),
@@ -41,6 +41,7 @@ _DECORATORS = (
     click.option(
         "--roaming", is_flag=True, help="Members' requests go to any front, as by a proxy."
     ),
+    click.option("--straggle", default=0.0, help="Seconds that the busiest member stays away."),
     click.option("--processes", type=_COUNT, default=4, help="Of the generator, on this machine."),
     click.option("--setup-concurrency", type=_COUNT, default=8, help="Requests per process."),
     click.option(
@@ -90,6 +91,7 @@ class Options:
     drain: float
     sync_pause: float
     roaming: bool
+    straggle: float
     processes: int
     setup_concurrency: int
     cores: int | None
@@ -118,6 +120,7 @@ class Options:
             history=self.history,
             sync_pause_seconds=self.sync_pause,
             roaming=self.roaming,
+            straggle_seconds=self.straggle,
             setup_concurrency=self.setup_concurrency,
         )
 

@@ -5,13 +5,14 @@ import contextlib
 import functools
 import gc
 import time
+from collections import defaultdict
 from collections.abc import Collection, Coroutine
 
 from sim.matrix.events import MEMBER, server_of
 from sim.matrix.signing import Json
 from sim.wire.client import RefusedError
 from sim.workloads.population import Population
-from sim.workloads.readers import Reader
+from sim.workloads.readers import Reader, SlidingReader
 from sim.workloads.spec import Site, Spec, Stage
 from sim.workloads.tally import Issued, Tally
 from sim.workloads.traffic import RoomLog, Traffic
@@ -34,6 +35,7 @@ class Generator:
         self._stewards = set(map(steward_of, range(spec.census.cells)))
         self._witness = Witness(_NO_STAGE, Tally(), self._target_name)
         self._traffic: list[Traffic] = []
+        self._stragglers: list[Reader] = []
         self._tasks: set[asyncio.Task[None]] = set()
         self._crash: BaseException | None = None
 
@@ -41,18 +43,22 @@ class Generator:
         population = self._population
         async with asyncio.timeout(self._spec.setup_timeout_seconds):
             await population.settle()
+            kind = SlidingReader if self._spec.workload == "sliding" else Reader
             readers = [
-                Reader(member, client, lambda: self._witness)
+                kind(member, client, lambda: self._witness)
                 for member, client in population.clients.items()
                 if self._reads(member)
             ]
-            await population.step("first syncs", readers, Reader.catch_up)
+            await population.step("first syncs", readers, lambda reader: reader.catch_up())
             links = {voice.link for room in population.rooms for voice in room.voices}
             await population.each(links, lambda link: link.send([]))
         for link in links:
             link.on_retry = self._note_retry
         for client in population.clients.values():
             client.on_retry = self._note_retry
+        if self._spec.straggle_seconds:
+            busiest = self._busiest_member()
+            self._stragglers = [reader for reader in readers if reader.member == busiest]
         for reader in readers:
             self._spawn(reader.follow(self._spec.sync_pause_seconds))
         # A full collection of this heap would stall the loop for longer than the latency limit.
@@ -71,6 +77,8 @@ class Generator:
         await asyncio.sleep(stage.start - _CASTING_SECONDS - time.time())
         self._cast_servers()
         await asyncio.sleep(stage.start - time.time())
+        for reader in self._stragglers if stage.seconds > self._spec.straggle_seconds else ():
+            reader.away_until = stage.start + self._spec.straggle_seconds
         cpu_before = time.process_time()
         offering = asyncio.gather(
             *(traffic.offer() for traffic in self._traffic),
@@ -147,7 +155,14 @@ class Generator:
         self._witness.tally.trouble.record("retried", reason)
 
     def _reads(self, member: int) -> bool:
-        return member in self._stewards or (self._spec.workload == "everyday" and is_online(member))
+        return member in self._stewards or (self._spec.workload != "bulk" and is_online(member))
+
+    def _busiest_member(self) -> int:
+        shares: defaultdict[int, float] = defaultdict(float)
+        for plan in self._population.world.rooms:
+            for member in filter(self._reads, plan.members):
+                shares[member] += plan.share
+        return max(shares, key=shares.__getitem__)
 
     def _logs(self) -> list[tuple[LiveRoom, RoomLog]]:
         return [item for traffic in self._traffic for item in traffic.logs.items() if item[1].fates]

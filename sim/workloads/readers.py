@@ -1,24 +1,40 @@
-"""An online member: long-polls `/sync`, and fills every marked gap as a real client would."""
+"""An online member: long-polls `/sync` or sliding sync, and fills every marked gap as a real client would."""
 
 import asyncio
 import time
 from collections.abc import Callable
+from urllib.parse import quote
 
 from sim.clients import Client
 from sim.matrix.signing import Json
 from sim.wire.client import RefusedError
+from sim.workloads.tally import P99_LIMITS_SECONDS
 from sim.workloads.witness import Witness
 
 _FILTER = {"room": {"timeline": {"limit": 100}, "state": {"lazy_load_members": True}}}
 _FIRST_FILTER = '{"room":{"timeline":{"limit":1},"state":{"lazy_load_members":true}}}'
 _GAP_PAGE = 1000
+_SLIDING = "unstable/org.matrix.simplified_msc3575"
+_SLIDING_PAGE = 100
+_LIST = {
+    "ranges": [[0, 9999]],
+    "timeline_limit": 20,
+    "required_state": [
+        *([f"m.room.{name}", ""] for name in ("name", "encryption", "topic", "power_levels")),
+        ["m.room.member", "$LAZY"],
+        ["m.room.member", "$ME"],
+    ],
+}
+_EXTENSIONS = {name: {"enabled": True} for name in ("e2ee", "account_data", "receipts", "typing")}
 _COMPACTED = "coop.kettleworth.compacted"
 _PAUSE_AFTER_FAILURE_SECONDS = 0.5
 
 
 class Reader:
     def __init__(self, member: int, client: Client, witness: Callable[[], Witness]) -> None:
-        self._member = member
+        self.member = member
+        self.away_until = 0.0
+        """A time. Until it has caught up after that, what it reads is checked but not timed."""
         self._client = client
         self._witness = witness
         self._filter_id = ""
@@ -29,9 +45,14 @@ class Reader:
 
     async def follow(self, pause_seconds: float) -> None:
         while True:
-            since = self._client.since
+            if self.away_until > time.time():
+                await asyncio.sleep(self.away_until - time.time())
+            since, began = self._client.since, time.time()
             try:
                 await self._read(since)
+                if began > self.away_until > 0 and time.time() < began + P99_LIMITS_SECONDS["sync"]:
+                    self._witness().tally.catch_up.record(time.time() - self.away_until)
+                    self.away_until = 0.0
             except (OSError, RefusedError) as error:
                 self._client.since = since
                 self._witness().tally.trouble.record("sync failed", repr(error))
@@ -50,18 +71,75 @@ class Reader:
                 events = await self._fill_gap(room_id, timeline["prev_batch"], since) + events
                 has_gaps = True
             timelines.append((room_id, events))
+        self._show(timelines, reply.get("to_device", {}), answered if has_gaps else 0.0)
+
+    def _show(
+        self, timelines: list[tuple[str, list[Json]]], to_device: Json, answered: float
+    ) -> None:
+        """`answered` is when the reply came, if it had gaps."""
         witness, now = self._witness(), time.time()
         witness.tally.count("syncs")
-        if has_gaps:
+        if answered:
             witness.tally.gap_fill.record(now - answered)
         for room_id, events in timelines:
-            witness.member_got(self._member, room_id, events, now)
-        for message in reply.get("to_device", {}).get("events", ()):
+            witness.member_got(self.member, room_id, events, now, is_timed=not self.away_until)
+        for message in to_device.get("events", ()):
             witness.device_got(message["content"])
 
     async def _fill_gap(self, room_id: str, start: str, since: str | None) -> list[Json]:
         self._witness().tally.count("gaps_filled")
         pages = [page async for page in self._client.pages(room_id, start, since, _GAP_PAGE)]
         if any(_COMPACTED in page for page in pages):
-            self._witness().member_was_cut_off(self._member, room_id)
+            self._witness().member_was_cut_off(self.member, room_id)
         return [event for page in pages for event in page["chunk"]][::-1]
+
+
+class SlidingReader(Reader):
+    """It has every room in view, and pages back from a gap until it meets an event that it has."""
+
+    def __init__(self, member: int, client: Client, witness: Callable[[], Witness]) -> None:
+        super().__init__(member, client, witness)
+        self._newest: dict[str, str] = {}
+        self._to_device_since: str | None = None
+
+    async def catch_up(self) -> None:
+        reply = await self._slide(None)
+        self._accept(reply, [(r, room.get("timeline", [])) for r, room in reply["rooms"].items()])
+
+    async def _slide(self, pos: str | None) -> Json:
+        to_device = {"enabled": True, "since": self._to_device_since}
+        body = {"lists": {"all": _LIST}, "extensions": {**_EXTENSIONS, "to_device": to_device}}
+        path = f"/sync?timeout=30000&pos={quote(pos, safe='')}" if pos else "/sync"
+        reply: Json = (await self._client.request("POST", path, body, _SLIDING)).ok()
+        return reply
+
+    async def _read(self, since: str | None) -> None:
+        reply = await self._slide(since)
+        timelines, answered, has_gaps = [], time.time(), False
+        for room_id, room in reply.get("rooms", {}).items():
+            events = room.get("timeline", [])
+            if room.get("limited") and room_id in self._newest:
+                events = await self._back_to_newest(room_id, room["prev_batch"]) + events
+                has_gaps = True
+            timelines.append((room_id, events))
+        self._accept(reply, timelines)
+        to_device = reply["extensions"].get("to_device", {})
+        self._show(timelines, to_device, answered if has_gaps else 0.0)
+
+    def _accept(self, reply: Json, timelines: list[tuple[str, list[Json]]]) -> None:
+        self._client.since = reply["pos"]
+        if to_device := reply["extensions"].get("to_device"):
+            self._to_device_since = to_device["next_batch"]
+        self._newest |= {room_id: events[-1]["event_id"] for room_id, events in timelines if events}
+
+    async def _back_to_newest(self, room_id: str, start: str) -> list[Json]:
+        self._witness().tally.count("gaps_filled")
+        missed: list[Json] = []
+        async for page in self._client.pages(room_id, start, limit=_SLIDING_PAGE):
+            for event in page["chunk"]:
+                if event["event_id"] == self._newest[room_id]:
+                    return missed[::-1]
+                missed.append(event)
+            if _COMPACTED in page:
+                self._witness().member_was_cut_off(self.member, room_id)
+        return missed[::-1]

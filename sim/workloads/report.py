@@ -42,6 +42,8 @@ def report(stage: Stage, tally: Tally, cost: ServerCost | None = None) -> Json:
     quick = all(latencies[name].quantile(0.99) <= most for name, most in P99_LIMITS_SECONDS.items())
     latencies |= {"client_reply": tally.client_reply, "transaction_reply": tally.transaction_reply}
     latencies["gap_fill"] = tally.gap_fill
+    if tally.catch_up.count():
+        latencies["catch_up"] = tally.catch_up
     correct, complete = not reckoning.wrong.counts, is_complete(tally)
     seconds = max(stage.seconds, tally.last_read_seconds)
     return {

@@ -8,7 +8,8 @@ from sim.servers.authority import Identity
 from sim.target import Target
 from sim.workloads.world import Census
 
-Workload = Literal["everyday", "bulk"]
+Workload = Literal["everyday", "bulk", "sliding"]
+"""`sliding` is the traffic of `everyday`, read by sliding sync."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,6 +21,8 @@ class Spec:
     """Membership events to put into each large room beforehand."""
     sync_pause_seconds: float = 0.0
     roaming: bool = False
+    straggle_seconds: float = 0.0
+    """For how long, from the start of each longer stage, the busiest member stops syncing."""
     verify_every: int = 16
     setup_concurrency: int = 8
     setup_timeout_seconds: float = 900.0

@@ -10,6 +10,15 @@ import msgspec
 _BUCKETS_PER_E_FOLD = 100
 _FINEST_SECONDS = 1e-4
 _EXAMPLES_PER_KIND = 3
+_HISTOGRAMS = (
+    "client_reply",
+    "transaction_reply",
+    "sync",
+    "remote",
+    "gap_fill",
+    "catch_up",
+    "lateness",
+)
 _Key = TypeVar("_Key")
 P99_LIMITS_SECONDS = {"reply": 0.25, "sync": 1.0, "remote": 3.0}
 
@@ -91,6 +100,8 @@ class Tally(msgspec.Struct):
     remote: Histogram = msgspec.field(default_factory=Histogram)
     gap_fill: Histogram = msgspec.field(default_factory=Histogram)
     """From a limited sync's reply until all its gaps are filled."""
+    catch_up: Histogram = msgspec.field(default_factory=Histogram)
+    """From a straggler's return until it is within the limit for `/sync` again."""
     lateness: Histogram = msgspec.field(default_factory=Histogram)
     sync_lag_by_minute: dict[int, float] = {}
     """The longest, in seconds."""
@@ -120,7 +131,7 @@ class Tally(msgspec.Struct):
         self.sync_lag_by_minute[minute] = max(seconds, self.sync_lag_by_minute.get(minute, 0.0))
 
     def add(self, other: "Tally") -> None:
-        for name in ("client_reply", "transaction_reply", "sync", "remote", "gap_fill", "lateness"):
+        for name in _HISTOGRAMS:
             getattr(self, name).add(getattr(other, name))
         for minute, seconds in other.sync_lag_by_minute.items():
             self.note_sync_lag(minute, seconds)

@@ -66,7 +66,7 @@ class Traffic:
         self._stage = stage
         self._tally = tally
         self._spawn = spawn
-        self._everyday = spec.workload == "everyday"
+        self._everyday = spec.workload != "bulk"
         name = f"{spec.seed} {stage.number} {rooms[0].plan.cell}"
         plan = schedule.everyday if self._everyday else schedule.bulk
         self._slots = plan(random.Random(f"schedule {name}"), rooms, stage)

@@ -30,7 +30,9 @@ class Witness:
         self._servers: dict[tuple[str, int], _Seen] = {}
         self._to_device: set[str] = set()
 
-    def member_got(self, member: int, room_id: str, events: Iterable[Json], now: float) -> None:
+    def member_got(
+        self, member: int, room_id: str, events: Iterable[Json], now: float, is_timed: bool = True
+    ) -> None:
         tally = self.tally
         elapsed, longest = now - self.stage.start, 0.0
         for event in events:
@@ -42,6 +44,8 @@ class Witness:
                 tally.wrong.record("synced twice", f"{event['event_id']} to member {member}")
                 continue
             seen.digest += fingerprint(event["event_id"], event["sender"], text)
+            if not is_timed:
+                continue
             lag = tally.time(tally.sync, "sync", marker[2] / TICKS_PER_SECOND, elapsed)
             tally.last_read_seconds, longest = elapsed, max(longest, lag)
         if longest:
