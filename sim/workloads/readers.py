@@ -1,4 +1,4 @@
-"""An online member: long-polls `/sync` or sliding sync, and fills every marked gap as a real client would."""
+"""An online member: long-polls, and fills every marked gap as a real client would."""
 
 import asyncio
 import time

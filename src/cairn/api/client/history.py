@@ -11,6 +11,7 @@ from cairn.rooms.client.pages import Walk
 from cairn.rooms.client.state_pages import Selection, read_state_event
 from cairn.services.history import state, timeline
 from cairn.services.history.viewers import check_remembered, viewer_of
+from cairn.services.sync.read_ahead import read_ahead
 from cairn.services.sync.recent import recent_page
 
 ROOM = "/_matrix/client/v3/rooms/{room_id}"
@@ -25,6 +26,8 @@ async def messages(request: Request, room_id: str) -> Reply:
     if page := await recent_page(request.front, who.user_id, who.device_id, room_id, walk):
         return page
     viewer = await viewer_of(request.front, who.user_id, who.device_id, room_id)
+    if walk.backwards and walk.stop:
+        read_ahead(request.front, viewer, room_id)
     return await timeline.messages(request.front, room_id, viewer, walk)
 
 

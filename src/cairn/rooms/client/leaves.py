@@ -2,7 +2,8 @@
 
 After an outage every member of a room fills the same gap. Judged and rendered for each of them,
 its events would be served little faster than new ones come, and members would never catch up.
-A leaf is made when a second user comes to it, so one who reads alone pays nothing for this.
+A leaf is made by the first who fills a gap with it, or else when a second user comes to it. So one
+who scrolls back alone pays nothing for this.
 """
 
 from bisect import bisect_left
@@ -13,10 +14,14 @@ from weakref import WeakKeyDictionary
 
 from msgspec import Struct
 
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.names import MEMBER
+from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.rendering import render_entry
 from cairn.rooms.client.sight import Sight, is_withheld
 from cairn.rooms.model import EMPTY_STATE, START, Cursor, Entry, StateVersion
+from cairn.rooms.registry import open_room
 from cairn.rooms.relations.index import bundle_of, on_bundle_change
 from cairn.rooms.room import Room
 from cairn.rooms.store.cache import Cache, new_owner
@@ -25,6 +30,8 @@ from cairn.rooms.store.schema import NUMBER_BYTES
 LEAF_SLOTS = 64
 MAX_LEAF_ROWS = 2 * LEAF_SLOTS
 """History that is fetched into a gap all shares one slot."""
+MAX_LEAVES_AHEAD = 256
+"""About a third of what is kept, so that they are still there when their reader comes."""
 MAX_LEAF_CHANGES = 4096
 MAX_PRINT_BYTES = 8 << 10
 _LEAF_BYTES, _PRINT_BYTES = 500, 400
@@ -79,13 +86,13 @@ def shared_page(
     room, viewer = sight.room, sight.viewer
     is_boundary = len(start) == NUMBER_BYTES
     index = (int.from_bytes(start[:NUMBER_BYTES]) - (backwards and is_boundary)) // LEAF_SLOTS
-    if not room.head.cut < index * LEAF_SLOTS <= room.head.last_slot - LEAF_SLOTS:
+    if not _is_whole(room, index):
         return None
     low, high = _bounds(index)
-    if not low <= start <= high or room.order.gaps(low, high, 1):
+    if not low <= start <= high:
         return None
     before = room.order.insertions, room.head.cut
-    leaf = _leaf_for(room, index, viewer.user_id)
+    leaf = _leaf_for(room, index, viewer.user_id, is_filling=backwards and stop is not None)
     if leaf.prints is None or viewer.user_id in leaf.exceptions:
         return None
     if room.membership(viewer.user_id, leaf.state) != "join":
@@ -96,6 +103,23 @@ def shared_page(
     if leaf.is_stale or before != (room.order.insertions, room.head.cut):
         return None
     return list(filter(None, items)), onward
+
+
+@operation
+def grow_leaves(shard: Shard, room_id: str, viewer: Viewer, since: int, through: int) -> None:
+    """Make those of a gap between two positions, newest first, before their pages are asked for."""
+    if (room := open_room(shard, room_id)) is None or not Sight(room, viewer).is_joined:
+        return
+    low, high = (room.events.last_at_position(at) // LEAF_SLOTS for at in (since, through))
+    for index in range(high, max(low, high - MAX_LEAVES_AHEAD), -1):
+        if _is_whole(room, index):
+            _leaf_for(room, index, viewer.user_id, is_filling=True)
+        shard.pause()
+
+
+def _is_whole(room: Room, index: int) -> bool:
+    is_held = room.head.cut < index * LEAF_SLOTS <= room.head.last_slot - LEAF_SLOTS
+    return is_held and not room.order.gaps(*_bounds(index), 1)
 
 
 def _bounds(index: int) -> tuple[Cursor, Cursor]:
@@ -127,11 +151,11 @@ def _key(room: Room, index: int) -> tuple[int, int, int]:
     return owner, room.order.insertions, index
 
 
-def _leaf_for(room: Room, index: int, user_id: str) -> _Leaf:
+def _leaf_for(room: Room, index: int, user_id: str, is_filling: bool) -> _Leaf:
     key = _key(room, index)
     if (leaf := _leaves.get(key)) is None or leaf.is_stale:
         _leaves.put(key, leaf := _Leaf(user_id))
-    elif not leaf.is_tried and leaf.first_reader != user_id:
+    if not leaf.is_tried and (is_filling or leaf.first_reader != user_id):
         with room.shard.lock((_Leaf, key)):
             if not leaf.is_tried:
                 _fill(room, leaf, index)

@@ -17,6 +17,8 @@ from cairn.rooms.client.updates import (
 from cairn.rooms.model import Checkpoint
 
 ANY = "*"
+OWN_MEMBER = (names.MEMBER, "$ME")
+"""Left so in a view, which members can then share: only the shard ever tells of that key."""
 MAX_UNREAD = 100
 
 
@@ -31,6 +33,11 @@ class View(msgspec.Struct, array_like=True, frozen=True, cache_hash=True):
     """Give the state at the end of the timeline, and not at its start."""
     keys: frozenset[StateKey] | None = None
     """The only state wanted, apart from lazily loaded members. Either half may be `ANY`."""
+
+    def of(self, user_id: str) -> "View":
+        if self.keys is None or OWN_MEMBER not in self.keys:
+            return self
+        return msgspec.structs.replace(self, keys=self.keys | {(names.MEMBER, user_id)})
 
     def wants_state(self, kind: str, state_key: str, sender: str) -> bool:
         return self.wants_key(kind, state_key) and self.state.allows(kind, sender)

@@ -44,7 +44,7 @@ class Stretch:
     ) -> None:
         room = self._room = sight.room
         self._sight = sight
-        self._view = view
+        view = self._view = view.of(sight.viewer.user_id)
         if sum(room.head.member_counts.values()) > MAX_EAGER_MEMBERS:
             self._view = replace(view, state=replace(view.state, lazy_load_members=True))
         self._news = news

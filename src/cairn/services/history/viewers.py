@@ -5,25 +5,35 @@ import asyncio
 from cairn.accounts.account_data import GLOBAL, read_account_data
 from cairn.accounts.memberships import membership_in
 from cairn.cluster.front import Front
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import decode_object
 from cairn.rooms.client.default_rules import PUSH_RULES
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.sight import not_in_room
 
+IGNORED_USERS = "m.ignored_user_list"
 
-async def read_ignored(front: Front, user_id: str) -> frozenset[str]:
-    stored = await front.cluster.call(read_account_data, user_id, GLOBAL, "m.ignored_user_list")
+
+def _ignored_in(stored: bytes | None, user_id: str) -> frozenset[str]:
     users = decode_object(stored or b"{}").get("ignored_users")
     return frozenset(users) - {user_id} if isinstance(users, dict) else frozenset()
 
 
+async def read_ignored(front: Front, user_id: str) -> frozenset[str]:
+    stored = await front.cluster.call(read_account_data, user_id, GLOBAL, IGNORED_USERS)
+    return _ignored_in(stored, user_id)
+
+
+@operation
+def _preferences(shard: Shard, user_id: str) -> list[bytes | None]:
+    return [read_account_data(shard, user_id, GLOBAL, kind) for kind in (IGNORED_USERS, PUSH_RULES)]
+
+
 async def read_preferences(front: Front, user_id: str) -> tuple[frozenset[str], bytes]:
     """Whom the user ignores, and their push rules if they have changed any."""
-    ignored, rules = await asyncio.gather(
-        read_ignored(front, user_id),
-        front.cluster.call(read_account_data, user_id, GLOBAL, PUSH_RULES),
-    )
-    return ignored, rules or b""
+    ignored, rules = await front.cluster.call(_preferences, user_id)
+    return _ignored_in(ignored, user_id), rules or b""
 
 
 async def viewer_of(front: Front, user_id: str, device_id: str, room_id: str) -> Viewer:

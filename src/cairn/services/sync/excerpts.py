@@ -3,6 +3,8 @@
 from bisect import bisect_right
 from operator import attrgetter
 
+from msgspec import Raw
+
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.cursors import position_token
 from cairn.rooms.client.news import QUIET, News, View, Viewer
@@ -26,6 +28,7 @@ class Excerpt:
 
     __slots__ = (
         "concerned",
+        "ephemeral",
         "is_eventful",
         "last_notifying",
         "memory_bytes",
@@ -48,7 +51,8 @@ class Excerpt:
         self.is_eventful = False
         """That number is not enough for anyone: there is a thread, a highlight or a redaction."""
         self.rendered: bytes | None = None
-        """For the API that serves it to fill in."""
+        self.ephemeral: dict[str, Raw] | None = None
+        """These two are for the API that serves it to fill in."""
         self.memory_bytes = 0
 
 

@@ -7,8 +7,6 @@ request there. This only saves work: any front can answer, and does if the named
 
 import asyncio
 import os
-import random
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
@@ -19,8 +17,10 @@ from cairn.cluster.site import Site
 from cairn.net.rpc.connection import pack
 from cairn.net.rpc.peers import Dialer, remote
 from cairn.runtime.cache import Cache
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass
+from cairn.runtime.randomness import chance
 from cairn.services.sync.reply import next_batch_in
 from cairn.services.sync.sessions import SyncRequest, Syncs, mark_of
 from cairn.services.sync.tokens import ISSUER, parse_token
@@ -97,17 +97,17 @@ class Homes:
             return await self._syncs.sync(request)
         token = parse_token(request.since, self._front.cluster.shard_count)
         address = self._addresses.get(token.streams.get(ISSUER, 0))
-        device, began = (request.user_id, request.device_id), time.monotonic()
+        device, began = (request.user_id, request.device_id), monotonic_s()
         last_token, replied_at, streak = self._guests.get(device, (0, 0.0, 0))
         if last_token != hash(request.since) or began > replied_at + IN_A_ROW_S:
             streak = 0
-        if address and streak < SETTLED_AFTER and random.random() > ADOPTED_SHARE:
+        if address and streak < SETTLED_AFTER and chance.random() > ADOPTED_SHARE:
             with suppress(Unavailable):
                 reply = await pass_on(self._front.cluster.dialer, address, request)
-                self._guests[device] = (hash(next_batch_in(reply)), time.monotonic(), streak + 1)
+                self._guests[device] = (hash(next_batch_in(reply)), monotonic_s(), streak + 1)
                 return reply
             if request.timeout_s:
-                left_s = request.timeout_s - (time.monotonic() - began)
+                left_s = request.timeout_s - (monotonic_s() - began)
                 request = replace(request, timeout_s=max(left_s, 0.001))
         return await self._syncs.sync(request)
 

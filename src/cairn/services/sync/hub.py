@@ -37,6 +37,8 @@ class Reader:
         """Of the user's shard."""
         self.is_followed = False
         self.tails: dict[str, Tail] = {}
+        self.gaps: dict[str, tuple[int, int]] = {}
+        """By room, the positions around the last gap that only its shard can fill."""
         self.watchers: set[Watcher] = set()
 
     def is_ready(self) -> bool:
@@ -125,6 +127,7 @@ class Hub:
         return tails
 
     def _release(self, reader: Reader, room_id: str) -> None:
+        reader.gaps.pop(room_id, None)
         if tail := reader.tails.pop(room_id, None):
             tail.waiting -= reader.watchers
             tail.waiting_for_events -= reader.watchers

@@ -30,29 +30,41 @@ MAX_STALE = 64
 async def recent_page(
     front: Front, user_id: str, device_id: str, room_id: str, walk: Walk
 ) -> JsonObject | None:
-    """Only for a walk back from a sync's `prev_batch` to an earlier sync."""
+    """Only for a walk back from a sync's `prev_batch`, to an earlier sync or for a full page."""
     if not (walk.backwards and walk.limit and walk.wanted == EVERYTHING):
         return None
     reader = front.service(Hub).readers.get(user_id)
-    start, stop = _POSITIONS.fullmatch(walk.start or ""), walk.stop or ""
-    if not (start and stop.startswith(PREFIX) and reader and (tail := reader.tails.get(room_id))):
+    start = _POSITIONS.fullmatch(walk.start or "")
+    if not (start and reader and (tail := reader.tails.get(room_id))):
         return None
-    token, feeds = parse_token(stop, front.cluster.shard_count), front.feeds
-    newest, after = int(start[1]), token.shards.get(tail.shard, 0)
+    newest, feeds = int(start[1]), front.feeds
     if newest > tail.position or not (feeds.is_leased(tail.shard) and feeds.is_leased(reader.home)):
         await feeds.flush([tail.shard, reader.home])
     is_current = feeds.is_leased(tail.shard) and feeds.is_leased(reader.home)
-    is_known = tail.lineage.has(token.eras.get(tail.shard, 0), after)
-    if not (is_current and is_known and has_seen_all(reader, tail, after)):
+    after = _older_end(front, reader, tail, walk.stop)
+    if not is_current or after is None or not has_seen_all(reader, tail, after):
         return None
     viewer = Viewer(user_id, device_id, reader.ignored)
     page, reached = _page(tail, viewer, newest, after, walk.limit)
+    if reached is None and not walk.stop:
+        return None
     if (chunk := await _rendered(front, tail, viewer, page)) is None:
         return None
     reply: JsonObject = {"start": walk.start, "chunk": chunk}
     if reached is not None:
         reply["end"] = position_token(reached, int(start[2] or newest))
     return reply
+
+
+def _older_end(front: Front, reader: Reader, tail: Tail, stop: str | None) -> int | None:
+    if not stop:
+        held = reader.memberships[tail.shard].get(tail.room_id)
+        return max(tail.pages_from, held.room_position) if held else None
+    if not stop.startswith(PREFIX):
+        return None
+    token = parse_token(stop, front.cluster.shard_count)
+    after = token.shards.get(tail.shard, 0)
+    return after if tail.lineage.has(token.eras.get(tail.shard, 0), after) else None
 
 
 def has_seen_all(reader: Reader, tail: Tail, after: int) -> bool:

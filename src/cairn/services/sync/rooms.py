@@ -6,7 +6,6 @@ a shard is being asked, and however long that takes, the others go on.
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -19,6 +18,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.catch_up import Answer, Question, Want, catch_up, count_unread
 from cairn.rooms.client.cursors import position_token
 from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.sync.counting import catch_up_count
 from cairn.services.sync.excerpts import Excerpt
@@ -109,7 +109,7 @@ class RoomReader:
         """Start again from a token that is not the last one given out."""
         self.stop()
         self.token, self.is_first, self.full_state = token or Token(), token is None, full_state
-        self._patient_until = time.monotonic() + RESUMING_GRACE_S
+        self._patient_until = monotonic_s() + RESUMING_GRACE_S
         watcher, reader = self._watcher, self._watcher.reader
         watcher.changed.clear()
         watcher.moved.clear()
@@ -215,7 +215,7 @@ class RoomReader:
         return False
 
     async def _wait_for_shards(self, is_strict: bool) -> None:
-        patience_s = CALL_PATIENCE_S if is_strict else self._patient_until - time.monotonic()
+        patience_s = CALL_PATIENCE_S if is_strict else self._patient_until - monotonic_s()
         if patience_s > 0:
             _, unanswered = await asyncio.wait(self._asking.values(), timeout=patience_s)
             if unanswered and is_strict:
@@ -235,7 +235,7 @@ class RoomReader:
         if self._asking or self.token.behind or watcher.reader.position > self.token.memberships:
             self._take_answers(harvest)
         self.is_first = False
-        self._patient_until = min(self._patient_until, time.monotonic() + GRACE_S)
+        self._patient_until = min(self._patient_until, monotonic_s() + GRACE_S)
         return harvest
 
     def _take_answers(self, harvest: Harvest) -> None:
@@ -288,7 +288,7 @@ class RoomReader:
         work = self._fetch(shard, question, self._known_in(shard))
         task = self._asking[shard] = self._watcher.hub.front.tasks.spawn(work)
         task.add_done_callback(self._answered)
-        self._patient_until = max(self._patient_until, time.monotonic() + GRACE_S)
+        self._patient_until = max(self._patient_until, monotonic_s() + GRACE_S)
 
     def _answered(self, task: asyncio.Task[_Fetched]) -> None:
         if not task.cancelled():
@@ -367,6 +367,8 @@ class RoomReader:
                     await self._watcher.hub.front.feeds.flush([tail.shard])
                 if has_seen_all(reader, tail, since) and tail.position >= news.shown[1]:
                     news.prev_batch = position_token(news.shown[0] - 1, news.shown[1])
+                else:
+                    reader.gaps[news.room_id] = since, news.shown[0]
 
     def _fill(
         self, question: Question, fetched: _Fetched, rooms: dict[str, Membership], known: int

@@ -1,6 +1,5 @@
 """`/sync`. A session is only a cache: any front can rebuild one from the token."""
 
-import time
 from dataclasses import dataclass
 
 from xxhash import xxh32_intdigest
@@ -11,6 +10,7 @@ from cairn.protocol.errors import invalid_param
 from cairn.rooms.client.filters import Filter, parse_filter
 from cairn.rooms.client.news import QUIET, View
 from cairn.runtime.cache import Cache, cached, deep_size
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.sync.account import AccountStream
 from cairn.services.sync.hub import Hub
@@ -109,7 +109,7 @@ class _Session(Session):
         """None unless the session stands exactly where its last reply left the device."""
 
     async def sync(self, request: SyncRequest) -> bytes:
-        deadline = time.monotonic() + min(request.timeout_s, MAX_TIMEOUT_S)
+        deadline = monotonic_s() + min(request.timeout_s, MAX_TIMEOUT_S)
         is_strict = not request.timeout_s or request.since is None or request.full_state
         is_known = request.since == self.next_batch and request.since and not request.full_state
         self.next_batch = None
@@ -117,7 +117,7 @@ class _Session(Session):
         if is_strict or not is_known:
             await self._start(request, is_known=bool(is_known), is_strict=is_strict)
         else:
-            await self._watcher.wait(deadline - time.monotonic())
+            await self._watcher.wait(deadline - monotonic_s())
         while True:
             reply = await self._read(is_strict)
             if (
@@ -125,12 +125,12 @@ class _Session(Session):
                 or reply.has_news()
                 or self._hub.is_stopping
                 or self._is_interrupted
-                or time.monotonic() >= deadline
+                or monotonic_s() >= deadline
             ):
                 break
             if self._attendance.pending:
-                deadline = min(deadline, time.monotonic() + LINGER_S)
-            await self._watcher.wait(deadline - time.monotonic())
+                deadline = min(deadline, monotonic_s() + LINGER_S)
+            await self._watcher.wait(deadline - monotonic_s())
         if self._attendance.pending:
             reply.add_events("presence", self._attendance.take())
         self._rooms.full_state = False

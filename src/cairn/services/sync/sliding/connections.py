@@ -5,11 +5,11 @@ comes into view, or is asked for in more detail, is sent whole.
 """
 
 import asyncio
-import time
 from dataclasses import dataclass
 
 import msgspec
 
+from cairn.accounts.memberships import PENDING
 from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
@@ -17,7 +17,9 @@ from cairn.rooms.client.news import QUIET, View
 from cairn.rooms.client.state_pages import space_children
 from cairn.rooms.client.windows import Window, load_window, store_window
 from cairn.runtime.cache import deep_size
+from cairn.runtime.clock import monotonic_s
 from cairn.services.sync.device_lists import DeviceLists
+from cairn.services.sync.excerpts import Excerpt
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.rooms import GRACE_S, Harvest, RoomReader, Scope
 from cairn.services.sync.sessions import MAX_TIMEOUT_S, ROOM_BYTES, SESSION_BYTES
@@ -85,7 +87,7 @@ class _Connection(Session):
         self._is_superseded = False
 
     async def sync(self, request: SlidingRequest) -> JsonObject:
-        deadline = time.monotonic() + min(request.timeout_s, MAX_TIMEOUT_S)
+        deadline = monotonic_s() + min(request.timeout_s, MAX_TIMEOUT_S)
         is_strict = not request.timeout_s or request.pos is None
         is_known, self._pos = request.pos is not None and request.pos == self._pos, None
         if is_strict or not is_known:
@@ -96,9 +98,9 @@ class _Connection(Session):
         while True:
             reply, has_news = await self._read(request, is_strict)
             has_news |= counts is not None and counts != self._selection.counts
-            if is_strict or has_news or self._hub.is_stopping or time.monotonic() >= deadline:
+            if is_strict or has_news or self._hub.is_stopping or monotonic_s() >= deadline:
                 break
-            await self._watcher.wait(deadline - time.monotonic())
+            await self._watcher.wait(deadline - monotonic_s())
             if self._is_superseded:
                 return {"pos": request.pos, "lists": {}, "rooms": {}, "extensions": {}}
         await self._store()
@@ -183,8 +185,7 @@ class _Connection(Session):
         await self._hub.prepare(self._reader)
         lists = DeviceLists()
         ephemeral: JsonObject = {}
-        rooms = self._room_results(request, harvest, lists, ephemeral)
-        new_rooms = [room_id for room_id, result in rooms.items() if "initial" in result]
+        rooms, new_rooms = self._room_results(request, harvest, lists, ephemeral)
         extensions, has_news = await self._account.read(
             body.extensions, self._rooms.token, new_rooms, lists
         )
@@ -247,29 +248,35 @@ class _Connection(Session):
 
     def _room_results(
         self, request: SlidingRequest, harvest: Harvest, lists: DeviceLists, ephemeral: JsonObject
-    ) -> dict[str, JsonObject]:
-        views, unsent, rooms = self._selection.views, self._rooms.unsent, {}
-        for news in [excerpt.news for excerpt in harvest.joined] + harvest.left:
-            lists.add(news)
-            if news.room_id in views and news.room_id not in unsent:
-                is_live = request.pos is not None
-                front, view = self._hub.front, views[news.room_id]
-                if result := results.room_result(front, news, view, request.user_id, is_live):
-                    rooms[news.room_id] = result
-                results.add_ephemeral(ephemeral, request.body.extensions, news)
+    ) -> tuple[dict[str, msgspec.Raw], list[str]]:
+        """With the rooms that are sent as `initial`."""
+        views, unsent, front = self._selection.views, self._rooms.unsent, self._hub.front
+        told: dict[str, bytes] = {}
+        new_rooms, is_live = [], request.pos is not None
+        for excerpt in [*harvest.joined, *map(Excerpt, harvest.left)]:
+            lists.add(news := excerpt.news)
+            if (view := views.get(news.room_id)) and news.room_id not in unsent:
+                if fields := results.room_fields(front, excerpt, view, request.user_id, is_live):
+                    told[news.room_id] = fields
+                if news.is_snapshot:
+                    new_rooms.append(news.room_id)
+                results.add_ephemeral(ephemeral, request.body.extensions, excerpt)
         for room_id, held in harvest.outside.items():
             if room_id in views:
-                rooms[room_id] = results.outside_result(held)
-        for room_id, result in rooms.items():
-            tail = self._reader.tails.get(room_id)
-            result["bump_stamp"] = (tail.card if tail else self._selection.cards[room_id]).bumped_ms
-            if unread := self._rooms.unread.get(room_id):
-                result["notification_count"], result["highlight_count"] = unread.totals()
-            result["is_dm"] = room_id in self._account.labels.direct
+                told[room_id] = results.outside_fields(held)
+                if held.membership in PENDING:
+                    new_rooms.append(room_id)
+        rooms, direct = {}, self._account.labels.direct
+        for room_id, fields in told.items():
+            tail, unread = self._reader.tails.get(room_id), self._rooms.unread.get(room_id)
+            card = tail.card if tail else self._selection.cards[room_id]
+            rooms[room_id] = results.finished_room(
+                fields, card.bumped_ms, unread, room_id in direct
+            )
         if self._has_slid_meanwhile(harvest):
             self._shape = None
             self._watcher.wake()
-        return rooms
+        return rooms, new_rooms
 
     def _has_slid_meanwhile(self, harvest: Harvest) -> bool:
         """News that came while shards were being asked has not been seen by the lists."""

@@ -71,7 +71,7 @@ class Body(msgspec.Struct, frozen=True):
 def view_for(user_id: str, configs: tuple[Config, ...]) -> View:
     """The view of a room that several lists and subscriptions want."""
     keys = {
-        (kind, user_id if state_key == ME else state_key)
+        (kind, user_id if state_key == ME and kind != names.MEMBER else state_key)
         for config in configs
         for kind, state_key in config.required_state
     }

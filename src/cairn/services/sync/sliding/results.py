@@ -1,53 +1,76 @@
 """Writing out rooms and extensions in sliding sync's form."""
 
+import msgspec
 from msgspec import Raw
 
 from cairn.accounts.memberships import PENDING, Membership
 from cairn.cluster.front import Front
 from cairn.protocol.canonical import JsonObject
-from cairn.rooms.client.news import News, View
+from cairn.rooms.client.news import News, Unread, View
 from cairn.rooms.client.receipts import receipt_content
 from cairn.rooms.client.summary import heroes_for
 from cairn.rooms.client.updates import Summary
 from cairn.services.history.markers import compacted_key, cut_notice_for
+from cairn.services.sync.excerpts import Excerpt
 from cairn.services.sync.sliding.request import Extensions
 
+_encode = msgspec.json.Encoder().encode
 
-def room_result(front: Front, news: News, view: View, user_id: str, is_live: bool) -> JsonObject:
-    """Empty if the room has nothing to tell but receipts or typing."""
+
+def room_fields(front: Front, excerpt: Excerpt, view: View, user_id: str, is_live: bool) -> bytes:
+    """The inside of a JSON object. Empty if the room has nothing to tell but receipts or typing."""
+    news = excerpt.news
+    if excerpt.rendered is None:
+        excerpt.rendered = _shared_fields(front, news, view, is_live)
+    if news.summary is None:
+        return excerpt.rendered
+    return b"%b,%b" % (excerpt.rendered, _encode(_summary(news.summary, user_id))[1:-1])
+
+
+def _shared_fields(front: Front, news: News, view: View, is_live: bool) -> bytes:
     if not (news.is_snapshot or news.timeline or news.state or news.summary or news.is_limited):
-        return {}
-    result: JsonObject = {
-        "timeline": list(map(Raw, news.timeline)),
-        "required_state": list(map(Raw, (*news.state, *news.members.values()))),
+        return b""
+    facts: JsonObject = {
         "limited": news.is_limited,
         "prev_batch": news.prev_batch,
         "num_live": len(news.timeline) if is_live and not news.is_snapshot else 0,
     }
     if news.is_snapshot:
-        result["initial"] = True
-    if news.summary is not None:
-        result |= _summary(news.summary, user_id)
+        facts["initial"] = True
     if news.cut is not None:
-        result |= compacted_key(front, news.room_id, news.cut)
-        if view.limit and (notice := cut_notice_for(front, news, view.timeline)):
-            result["timeline"] = [Raw(notice)]
-    return result
+        facts |= compacted_key(front, news.room_id, news.cut)
+    timeline = b",".join(news.timeline)
+    if view.limit and not timeline:
+        timeline = cut_notice_for(front, news, view.timeline)
+    state = b",".join([*news.state, *news.members.values()])
+    return b'"timeline":[%b],"required_state":[%b],%b' % (timeline, state, _encode(facts)[1:-1])
 
 
-def outside_result(held: Membership) -> JsonObject:
+def finished_room(fields: bytes, bumped_ms: int, unread: Unread | None, is_dm: bool) -> Raw:
+    counts = b',"notification_count":%d,"highlight_count":%d' % unread.totals() if unread else b""
+    flag = b"true" if is_dm else b"false"
+    return Raw(b'{%b,"bump_stamp":%d%b,"is_dm":%b}' % (fields, bumped_ms, counts, flag))
+
+
+def outside_fields(held: Membership) -> bytes:
     if held.membership in PENDING:
-        return {"initial": True, "invite_state": Raw(held.shown)}
-    return {"timeline": Raw(held.shown), "required_state": Raw(held.shown)}
+        return b'"initial":true,"invite_state":%b' % held.shown
+    return b'"timeline":%b,"required_state":%b' % (held.shown, held.shown)
 
 
-def add_ephemeral(extensions: JsonObject, wanted: Extensions, news: News) -> None:
-    if wanted.receipts.enabled and news.receipts:
-        event = {"type": "m.receipt", "content": receipt_content(news.receipts)}
-        extensions.setdefault("receipts", {"rooms": {}})["rooms"][news.room_id] = event
-    if wanted.typing.enabled and news.typing is not None:
-        event = {"type": "m.typing", "content": {"user_ids": news.typing}}
-        extensions.setdefault("typing", {"rooms": {}})["rooms"][news.room_id] = event
+def add_ephemeral(extensions: JsonObject, wanted: Extensions, excerpt: Excerpt) -> None:
+    news = excerpt.news
+    if (events := excerpt.ephemeral) is None:
+        events = excerpt.ephemeral = {}
+        if news.receipts:
+            event = {"type": "m.receipt", "content": receipt_content(news.receipts)}
+            events["receipts"] = Raw(_encode(event))
+        if news.typing is not None:
+            event = {"type": "m.typing", "content": {"user_ids": news.typing}}
+            events["typing"] = Raw(_encode(event))
+    for name, rendered in events.items():
+        if getattr(wanted, name).enabled:
+            extensions.setdefault(name, {"rooms": {}})["rooms"][news.room_id] = rendered
 
 
 def _summary(summary: Summary, user_id: str) -> JsonObject:
