@@ -1,5 +1,6 @@
 """Faults planted in the server, each with the check that must notice it."""
 
+import math
 from types import SimpleNamespace
 
 from cairn.cluster import worker
@@ -18,14 +19,8 @@ def reply_without_the_lease():
 
 
 def front_lease_outlives_the_workers():
-    def renew(self, *args):
-        heartbeat, self._heartbeat = self._heartbeat, SimpleNamespace(lease_end=float("inf"))
-        try:
-            original(self, *args)
-        finally:
-            self._heartbeat = heartbeat
-
-    original, worker.Worker._on_renew = worker.Worker._on_renew, renew
+    original = worker.subscription_handlers
+    worker.subscription_handlers = lambda _, shard_at: original(lambda: math.inf, shard_at)
 
 
 def retries_run_again():
