@@ -1,0 +1,164 @@
+"""No order of events loses an acknowledged record, and the search notices when one can."""
+
+import msgspec
+import pytest
+
+from cairn.cluster.commit import ensembles, ledger_links
+from cairn.cluster.ownership import directory
+from cairn.move import state
+from cairn.storage.ledger import Ledger
+from tests.cluster.ledger_search.actors import Violation, stop_time
+from tests.cluster.ledger_search.search import Scenario, Search
+
+SCENARIOS = {
+    "a takeover beside overlapping writes and an old disk": (
+        Scenario(3, ("review write write", ""), restarts=1),
+        {"2 acknowledged"},
+    ),
+    "every node restarts": (
+        Scenario(3, ("review write",), restarts=3),
+        {"1 acknowledged"},
+    ),
+    "a restarted member is replaced": (
+        Scenario(3, ("review write write review",), restarts=2),
+        {"2 acknowledged", "ensemble 1.1"},
+    ),
+    "a silent member is replaced during a takeover": (
+        Scenario(3, ("review write review", ""), failures=1),
+        {"1 acknowledged", "ensemble 1.1"},
+    ),
+    "two takeovers": (
+        Scenario(3, ("review write", "", "")),
+        {"1 acknowledged"},
+    ),
+    "the next owner writes too": (
+        Scenario(3, ("review write", "review write")),
+        {"ensemble 2.0"},
+    ),
+    "trimming frees the ledgers": (
+        Scenario(3, ("review write trim write", ""), releases=1),
+        {"2 acknowledged", "release"},
+    ),
+    "a node is declared lost": (
+        Scenario(3, ("review write", ""), restarts=1, losses=1),
+        {"1 acknowledged"},
+    ),
+    "a copy and a seal, with a late commit": (
+        Scenario(3, ("review write copy write review write",), failures=1, seals=1),
+        {"3 acknowledged", "ensemble 1.1", "seal"},
+    ),
+    "a copy and a seal during a takeover": (
+        Scenario(3, ("review write copy", ""), seals=1),
+        {"1 acknowledged", "seal"},
+    ),
+    "five nodes and a takeover": (
+        Scenario(5, ("review write", ""), restarts=1),
+        {"1 acknowledged"},
+    ),
+    "five nodes, of which two are lost or old": (
+        Scenario(5, ("review write",), restarts=2, losses=2),
+        {"1 acknowledged"},
+    ),
+    "five nodes and a spare that takes a member's place": (
+        Scenario(5, ("review write review",), failures=1, restarts=1),
+        {"1 acknowledged", "ensemble 1.1"},
+    ),
+}
+
+
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_no_acknowledged_record_is_lost_and_the_shard_can_open(name, monkeypatch):
+    scenario, expected = SCENARIOS[name]
+    search = Search(scenario, stop_time(monkeypatch))
+    print(search.run(), "states")
+    assert search.seen >= expected
+
+
+def no_fence(monkeypatch):
+    fence = Ledger.fence
+
+    def only_read(self, *args):
+        testimony = fence(self, *args)
+        self._least_epochs.clear()
+        return testimony
+
+    monkeypatch.setattr(Ledger, "fence", only_read)
+
+
+def trusting_a_restarted_ledger(monkeypatch):
+    is_enough = ensembles.is_enough
+
+    def whatever_its_boot(ensemble, boots):
+        return is_enough(ensemble, {node: ensemble.members[node] for node in boots})
+
+    monkeypatch.setattr(ensembles, "is_enough", whatever_its_boot)
+
+
+def never_trusting_a_restarted_ledger(monkeypatch):
+    def only_unrestarted(ensemble, boots):
+        return len(ensemble.members.items() - boots.items()) < ensemble.needed
+
+    monkeypatch.setattr(ensembles, "is_enough", only_unrestarted)
+
+
+def one_acknowledgement_too_few(monkeypatch):
+    crew, write = ledger_links.Crew, ledger_links.Crew.write
+    monkeypatch.setattr(crew, "write", lambda c, data: write(crew(c.links, c.needed - 1), data))
+
+
+def no_guard_at_the_seal(monkeypatch):
+    change = state.Change
+
+    def unguarded(expect, *rest):
+        return change([each for each in expect if each[0] != directory.ensemble_key(0)], *rest)
+
+    monkeypatch.setattr(state, "Change", unguarded)
+
+
+def a_restart_keeps_its_boot(monkeypatch):
+    append = Ledger.append
+    monkeypatch.setattr(Ledger, "append", lambda self, _, entries: append(self, self.boot, entries))
+
+
+def a_new_member_gets_no_old_records(monkeypatch):
+    monkeypatch.setattr("cairn.cluster.commit.holding.Holding.unlogged", lambda self: [])
+
+
+def releasing_one_record_too_many(monkeypatch):
+    release = Ledger.release
+    monkeypatch.setattr(
+        Ledger, "release", lambda self, heads: release(self, {s: n + 1 for s, n in heads.items()})
+    )
+
+
+def a_deposed_owner_may_enrol(monkeypatch):
+    commit = directory.commit_for_certain
+
+    def unguarded(log, change):
+        guards = [each for each in change.expect if each[0] != directory.tenure_key(0)]
+        return commit(log, msgspec.structs.replace(change, expect=guards))
+
+    monkeypatch.setattr(directory, "commit_for_certain", unguarded)
+
+
+LOST, STUCK = "can be lost", "cannot open"
+
+
+@pytest.mark.parametrize(
+    ("plant", "name", "complaint"),
+    [
+        (no_fence, "two takeovers", LOST),
+        (trusting_a_restarted_ledger, "every node restarts", LOST),
+        (never_trusting_a_restarted_ledger, "every node restarts", STUCK),
+        (one_acknowledgement_too_few, "five nodes and a takeover", LOST),
+        (no_guard_at_the_seal, "a copy and a seal, with a late commit", LOST),
+        (a_restart_keeps_its_boot, "a node is declared lost", LOST),
+        (a_new_member_gets_no_old_records, "a restarted member is replaced", LOST),
+        (releasing_one_record_too_many, "trimming frees the ledgers", LOST),
+        (a_deposed_owner_may_enrol, "the next owner writes too", LOST),
+    ],
+)
+def test_a_planted_fault_is_found(plant, name, complaint, monkeypatch):
+    plant(monkeypatch)
+    with pytest.raises(Violation, match=complaint):
+        Search(SCENARIOS[name][0], stop_time(monkeypatch)).run()
