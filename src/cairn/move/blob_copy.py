@@ -1,6 +1,7 @@
 """Copying blobs under their own names. The vault codes each afresh for its own nodes."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable, Iterable
 
@@ -14,6 +15,7 @@ from cairn.storage.vault import Vault
 
 COPIES_PER_LANE = 4
 THROTTLE_POLL_S = 0.05
+SHORT_FOR_S = 5.0
 FULL = "its disk budget is full. Raise that with cairn budget set SIZE --dir NEW"
 
 
@@ -39,9 +41,16 @@ class Pipe:
         self._bytes_per_s = bytes_per_s
         self._paid_until = 0.0
         self._budget = budget
+        self._short_at = -math.inf
+
+    def is_short_of_space(self) -> bool:
+        return time.monotonic() < self._short_at + SHORT_FOR_S
 
     async def reserve(self, size: int) -> None:
         """Wait until the new cluster's budget has room for more of the copy."""
+        if self._budget.try_take(size):
+            return
+        self._short_at = time.monotonic()
         if self._budget.is_closed():
             raise Unavailable(FULL)
         if self.is_hurried():  # What is left to copy at a cutover is too little to need pacing.

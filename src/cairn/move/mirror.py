@@ -11,7 +11,7 @@ from cairn.cluster.commit.replica import Replica
 from cairn.cluster.ownership.directory import SEAL_KEY, Manifest
 from cairn.cluster.shard.blobs import CATALOGUE
 from cairn.cluster.shard.overlay import Writes
-from cairn.move import source
+from cairn.move import source, space
 from cairn.move.blob_copy import Pipe, Shelf
 from cairn.move.inspection import read_catalogue
 from cairn.move.log_copy import LogCopy
@@ -31,7 +31,7 @@ With it, a step still comes before the old cluster trims the records that it wan
 BLOB_INTERVAL_S = 0.05
 PREFETCH_INTERVAL_S = 1.0
 PIN_INTERVAL_S = 5.0
-SWEEP_INTERVAL_S = 10.0
+SWEEP_INTERVAL_S, PURGE_INTERVAL_S = 10.0, 1.0
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -65,7 +65,7 @@ class Mirror:
         self._whole_at: float | None = None
         self._mismatches = 0
         self._obstacle = ""
-        self._sweep_due = 0.0
+        self._sweep_due = self._purge_due = 0.0
         self._stepping = asyncio.Lock()
         self._is_loaded = False
         self._tasks = Tasks()
@@ -202,12 +202,23 @@ class Mirror:
 
     async def _tend_archive(self) -> None:
         """Sweeping shares this task, so that it never takes a blob that is about to be adopted."""
+        if self._pipe.is_short_of_space() and time.monotonic() > self._purge_due:
+            self._purge_due = time.monotonic() + PURGE_INTERVAL_S
+            await self._purge()
         if self._copy.is_older_than(manifest := self._offered):
             await self._shelf.fetch(manifest.blobs(), self._pipe.bulk_lane)
             await self._copy.adopt(manifest)
         if time.monotonic() > self._sweep_due and not self._is_behind_log():
             self._sweep_due = time.monotonic() + SWEEP_INTERVAL_S
             await self._sweep()
+
+    async def _purge(self) -> None:
+        """Delete what the old cluster has deleted. Unlike a sweep, it works while full."""
+        stored = await self._pipe.vault.names(self._shelf.folder)
+        alive = await self._pipe.peer.call(space.read_names, self._index)
+        await self._copy.load()
+        if await read_key(self._log, SEAL_KEY) == ARRIVING and self._has_lease():
+            await self._shelf.discard(stored - alive - self._copy.manifest.blobs())
 
     async def _sweep(self) -> None:
         """Delete only what the old cluster has dropped for good, and nothing here still names."""

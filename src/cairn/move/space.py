@@ -1,4 +1,4 @@
-"""Whether the new cluster's budget can hold what is moving into it."""
+"""Keeping what is moving in inside the new cluster's budget."""
 
 from humanfriendly import format_size
 
@@ -6,8 +6,11 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import least_log_reserve
 from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import BUDGET_KEY
+from cairn.cluster.shard.blobs import folder_of
 from cairn.cluster.site import Site
 from cairn.move.pairing import Size
+from cairn.move.source import Source
+from cairn.net.rpc.peers import remote
 from cairn.services.budget.holdings import Survey
 from cairn.services.budget.meter import Meter
 from cairn.storage.log import read_key
@@ -15,6 +18,12 @@ from cairn.storage.log import read_key
 TOLERANCE = 1.1
 """Two clusters store the same data in slightly different sizes."""
 ADVICE = "Raise it with: cairn budget set SIZE --dir NEW"
+
+
+@remote
+async def read_names(source: Source, index: int) -> set[str]:
+    """Every blob of a shard that the old cluster still has. No name is ever used again."""
+    return await source.access.vault.names(folder_of(index))
 
 
 async def capacity(access: Access) -> int:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import ROTATIONS_KEY
-from cairn.move import custody, pairing, source, target, tunnel
+from cairn.move import custody, pairing, source, space, target, tunnel
 from cairn.move.channel import Gateway, Peer
 from cairn.move.cutover import Arrival, Departure, Phase
 from cairn.move.driver import Driver
@@ -128,7 +128,9 @@ class Usher:
         if heir:
             invitation = await pairing.stored_invitation(self._access.log)
             gateway = Gateway()
-            gateway.provide(source.Source(self._access, self._front.cluster), *source.OFFERED)
+            gateway.provide(
+                source.Source(self._access, self._front.cluster), *source.OFFERED, space.read_names
+            )
             gateway.provide(self.departures, *tunnel.OFFERED)
             await gateway.open(self._address(DEPARTURE_PORT), invitation.secret)
             self._heir, self._gateway = invitation.cluster_id, gateway

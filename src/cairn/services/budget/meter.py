@@ -82,6 +82,7 @@ class Meter:
         # Lost engines are made again, and snapshots and segments are replaced by narrow stripes.
         lost, (least, engines) = spares(nodes) / nodes, self._engine_sizes()
         narrowing = self._narrow_cost() - parity * (1 - lost)
+        outage = engines * lost + archived * narrowing + bool(lost) * OUTAGE_WRITES * space
         return Gauge(
             space=space,
             data=self.data(),
@@ -90,7 +91,8 @@ class Meter:
             unproven=engines - least,
             cached=reserved[MEDIA_CACHE.name],
             shares=self._shares(space),
-            outage=int(engines * lost + archived * narrowing + bool(lost) * OUTAGE_WRITES * space),
+            # A standby has no surveys, and its copy simply waits if an outage fills its disks.
+            outage=int(outage) if self.surveys else 0,
             stranded=int(reserved[MEDIA_CACHE.name] * lost),
             largest_snapshot=int(max(snapshots, default=0) * parity),
         )
