@@ -13,7 +13,7 @@ from itertools import count
 from cairn.runtime.clock import cpu_s, monotonic_s
 from cairn.runtime.load import load
 
-EARLY_SHARE = 0.2
+EARLY_SHARE = 0.1
 """The CPU time for starting transactions early, in a process that is idle. It falls with load."""
 BURST_S = 0.25
 """The CPU time that can be saved up, for one event in a room with very many servers."""
