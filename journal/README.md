@@ -67,6 +67,8 @@ shows how the parts fit.
 | [sign-after-commit](sign-after-commit.md) | One signer with no clock, and why sends are held during a cutover |
 | [keys-derived-from-the-first](keys-derived-from-the-first.md) | Rotating the signing key on machines that may be down |
 | [outbound-cursors](outbound-cursors.md) | Sending to thousands of servers with one row for each event |
+| [pushing-to-a-few-senders](pushing-to-a-few-senders.md) | Pushes in place of polls, a small HTTP client, and holds that follow load |
+| [what-an-absent-server-is-owed](what-an-absent-server-is-owed.md) | Bans, redactions and room keys across an outage, and a log without bodies |
 | [closing-gaps](closing-gaps.md) | An inbox and a walk back, for events whose parents are missing |
 | [keys-of-dead-servers](keys-of-dead-servers.md) | Whose word is taken for a lost key, and what a room does without one |
 | [states-from-shared-pages](states-from-shared-pages.md) | Serving a whole state and its auth chain to many askers at different events |

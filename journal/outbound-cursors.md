@@ -1,5 +1,8 @@
 # Sending to thousands of servers without a queue for each
 
+Lanes and cursors stand. Polling and lingering [have been replaced](pushing-to-a-few-senders.md), and the log
+[no longer copies bodies](what-an-absent-server-is-owed.md).
+
 **Problem.** A local event goes to 20 servers on average and 2,000 at most. At 2,500 local events a
 second that is 50,000 deliveries a second, and some of the servers are dead. Every write is replicated
 through the log, so what is stored for each delivery sets the cost of the whole server. Fronts do the
@@ -37,7 +40,7 @@ Three details that the obvious version gets wrong:
 A transaction costs a signature and an HTTPS request however little it carries. The wait before each is
 proportional to the number of destinations that are waiting, which holds a front near a set rate of transactions
 until the wait reaches its cap of about 2 s, and is zero on a quiet server. The rate was 100 a second in the
-run below. Today's is `TRANSACTIONS_PER_S` in `services/federation/destination.py`.
+run below.
 
 `python -m sim run everyday --scale 0.01 --rate 200 --seconds 15 --processes 2`, with two fronts and two
 shard workers; 786 local events to 19.5 servers each. Both ran at once on a 32-core AMD EPYC machine at
