@@ -1,16 +1,21 @@
 """What a front keeps of a room: in memory, in its archive, and across a change of owner."""
 
+import asyncio
 from types import SimpleNamespace
 
 import pytest
 
+from cairn.cluster.client import CALL_PATIENCE_S
 from cairn.rooms.client.news import View, Viewer
 from cairn.rooms.client.updates import Alert, Line, Stale, Start, merge
 from cairn.rooms.store.head import Card
+from cairn.runtime.tasks import Tasks
 from cairn.services.sync import tails as module
+from cairn.services.sync.tail import UNKNOWN
 from cairn.services.sync.tails import CHUNKS, SHEETS, Tails
 from tests.client.readers import bodies, room_filter, section
 from tests.client.test_filling_limited_syncs import fill
+from tests.rigs.local import LocalCluster
 
 SHARD = SimpleNamespace(server_name="here")
 
@@ -108,3 +113,16 @@ async def test_a_gap_that_spans_a_failover_is_filled_by_the_front(start_cairn, e
     events, served_by = await fill(bob, room, reply, since, limit=3)
     shown = section(reply, room)["timeline"]["events"]
     assert (bodies(events[::-1] + shown), served_by) == (list("0123456"), "front")
+
+
+async def test_a_room_that_is_left_while_it_is_being_followed_holds_nothing_up(tmp_path):
+    async with LocalCluster(tmp_path) as local:
+        tasks = Tasks()
+        tails = Tails(SimpleNamespace(feeds=local.feeds, tasks=tasks, cluster=local.cluster), print)
+        left, _ = tails.take("!left"), tails.take("!kept")
+        following = asyncio.create_task(tails.follow(["!left", "!kept"]))
+        await asyncio.sleep(0)
+        tails.release(left)
+        await asyncio.wait_for(following, CALL_PATIENCE_S / 5)
+        assert tails.rooms["!kept"].position != UNKNOWN
+        tasks.cancel()

@@ -1,7 +1,7 @@
 """A front's live copy of the topics that it follows. `topics` is the other end."""
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from functools import partial
 from typing import Any, Generic, TypeVar
 
@@ -199,8 +199,11 @@ class Feed(Generic[T]):
         shard = self._shard_of.get(key)
         return shard is not None and self._feeds.is_leased(shard)
 
-    async def follow(self, keys: Iterable[str]) -> None:
-        """Return at a moment when all of these keys are current. Free if they already are."""
+    async def follow(self, keys: Iterable[str], wanted: Container[str] | None = None) -> None:
+        """Return at a moment when all of these keys are current. Free if they already are.
+
+        A key that leaves `wanted` meanwhile is not waited for, as it would be dropped each time.
+        """
         keys = list(keys)
         deadline = elapsed_s() + CALL_PATIENCE_S
         # A list, so that every lease that is needed is asked for at once.
@@ -212,6 +215,8 @@ class Feed(Generic[T]):
                     task.result()
             else:
                 await self._feeds.wait_for_leases(map(self._shard_of.__getitem__, keys))
+            if wanted is not None:
+                keys = [key for key in keys if key in wanted]
 
     def drop(self, key: str) -> None:
         shard = self._shard_of.pop(key, None)

@@ -55,7 +55,7 @@ class Tails:
             tail.restart(UNKNOWN)
 
     async def follow(self, room_ids: list[str]) -> None:
-        await self._feed.follow(room_ids)
+        await self._feed.follow(room_ids, self.rooms)
 
     async def extend(self, tails: list[Tail], era: int, since: int) -> None:
         """Try to make some of one shard's tails reach back to a position."""
@@ -97,7 +97,7 @@ class Tails:
     async def _mend(self, shard: int) -> None:
         try:
             while broken := self._broken(shard):
-                await self._feed.follow([tail.room_id for tail in broken])
+                await self._feed.follow([tail.room_id for tail in broken], self.rooms)
                 asked = {tail: replace(tail.hole) for tail in broken if tail.hole is not None}
                 chunks = await self._front.cluster.call(read_past, shard, list(asked.values()))
                 for tail, span in asked.items():
