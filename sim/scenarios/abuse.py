@@ -134,11 +134,17 @@ class Trial:
             await (self._under_abuse() if self._is_hostile else self._left_alone())
             await asyncio.sleep(REST_SECONDS)
             self._figures["messages_kept"] = await archive.kept()
+            report = await asyncio.to_thread(self._server.report, "budget", "show")
+            self._figures["layers"] = report["layers"]
         return self._figures
 
     async def _left_alone(self) -> None:
-        for number in range(4):
-            await self._stage(f"calm {number + 1}")
+        """The load of all four stages, in half their time."""
+        size = self._size
+        self._size = replace(
+            size, rate=2 * size.rate, seconds=2 * size.seconds, during=4 * size.during
+        )
+        await self._stage("calm", is_limited=False)
 
     async def _under_abuse(self) -> None:
         old, size, archive = self._server, self._size, self._archive
@@ -153,7 +159,7 @@ class Trial:
             await self._stage("failover", lambda: old.kill(*minority), is_limited=False)
             await self._stage("copy", lambda: old.run("move", "start", "--to", str(new.data)))
             await self._stage("cutover", lambda: old.run("move", "cutover"), is_limited=False)
-        self._figures["holders"] = await asyncio.to_thread(new.report, "budget", "owners")
+        self._server = new
         reply = await victim.request("GET", "/sync")
         self._outcome.require(reply.status == 200, f"the victim's sync gives {reply.status}")
 

@@ -38,7 +38,7 @@ async def shortage(front: Front, size: Size, old_capacity: int) -> str | None:
         return None
     meter = Meter(front)
     stored = size.archived_bytes + size.blob_bytes
-    meter.surveys = [Survey(0, stored, 0, size.archived_bytes, size.reserved)]
+    meter.surveys = [Survey(0, stored, size.archived_bytes // 2, 0, size.reserved)]
     gauge = await meter.read()
     if (lasting := gauge.lasting()) <= TOLERANCE * gauge.room():
         return None

@@ -40,6 +40,8 @@ SNAPSHOT_MAX_AGE_MS = 24 * 3600 * 1000
 """Deleted and overwritten rows linger in segments for no longer than this."""
 PINNED_GROWTH, MIN_PINNED_BYTES = 3, 16 << 20
 """A pin is ignored once the segments outgrow both this multiple of the snapshot and this size."""
+PINNED_SHARE_OF_BUDGET = 1 / 50
+"""That size is less where the budget is small."""
 UPKEEP_INTERVAL_S = 10.0
 
 
@@ -152,7 +154,9 @@ class Archiver:
 
     async def _is_pinned(self) -> bool:
         """A new snapshot would make a cluster that is copying the present one start again."""
-        most = max(PINNED_GROWTH * self.manifest.snapshot_bytes, MIN_PINNED_BYTES)
+        host = self._shard.host
+        affordable = int(host.budget_bytes * PINNED_SHARE_OF_BUDGET) // host.shard_count
+        most = max(PINNED_GROWTH * self.manifest.snapshot_bytes, min(MIN_PINNED_BYTES, affordable))
         if self.manifest.segment_bytes() > most:
             return False
         return int(await read_key(self._log, directory.pin_key(self._shard.index)) or 0) > now_ms()

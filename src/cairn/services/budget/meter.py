@@ -78,7 +78,9 @@ class Meter:
         parts, space, parity = self.parts(), self._space(), self._parity_cost()
         nodes, reserved = self._nodes(), self.reserved()
         snapshots = [each.snapshot_bytes for each in self.surveys]
-        archived = sum(snapshots) + sum(each.segment_bytes for each in self.surveys)
+        # Segments grow to about their snapshot's size, and further only during a burst or a move.
+        archived, segments = 2 * sum(snapshots), sum(each.segment_bytes for each in self.surveys)
+        burst = int(max(0, segments - sum(snapshots)) * parity)
         # Lost engines are made again, and snapshots and segments are replaced by narrow stripes.
         lost, (least, engines) = spares(nodes) / nodes, self._engine_sizes()
         narrowing = self._narrow_cost() - parity * (1 - lost)
@@ -88,7 +90,7 @@ class Meter:
             data=self.data(),
             normal=min(parts["vault"], self._listed()) + engines,
             reserved=reserved.total(),
-            unproven=engines - least,
+            unproven=engines - least + burst,
             cached=reserved[MEDIA_CACHE.name],
             shares=self._shares(space),
             # A standby has no surveys, and its copy simply waits if an outage fills its disks.

@@ -15,7 +15,7 @@ ALL_FULL = 0.90
 OUTAGE_WRITES = 0.04
 """Set aside for what is written, and cannot be deleted, while nodes are down."""
 OVERRUN_ABOVE, OVERRUN_DOWN_TO = 0.92, 0.89
-CUT_DOWN_TO = 0.93
+CUT_DOWN_TO = 0.97
 """Of the room for lasting data."""
 MARGIN_FOR_ONE_SNAPSHOT = 0.02
 LEAD_S = 2.5
@@ -41,7 +41,7 @@ class Gauge:
     reserved: int = 0
     """The part of `normal` that is held in classes with a share."""
     unproven: int = 0
-    """The part of `normal` that is recent growth of the engines, and may not last."""
+    """The part of `normal` that may not last: recent growth of the engines, and long segments."""
     cached: int = 0
     """The part of `reserved` that can be fetched or made again."""
     shares: int = 0
