@@ -271,7 +271,8 @@ def test_servers_get_the_same_state_and_chain_in_short_pages(on_shard, monkeypat
                 forget_events()
                 bodies += reading.read_bodies(shard, room.room_id, numbers[len(bodies) :])
             assert bodies == [(e.event_id, e.json) for e in events]
-            assert reading.read_ids(shard, room.room_id, numbers) == [e.event_id for e in events]
+            ids = orjson.dumps([event.event_id for event in events])
+            assert state_reads.read_state_ids(shard, room.room_id, numbers) == ids
             assert chain == room.auth_chain(events)
 
     on_shard(work)

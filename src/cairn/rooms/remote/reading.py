@@ -255,11 +255,3 @@ def read_bodies(shard: Shard, room_id: str, numbers: list[int]) -> list[Body]:
             if (size := size + len(json)) > MAX_LIST_BYTES:
                 break
     return bodies
-
-
-@operation
-def read_ids(shard: Shard, room_id: str, numbers: list[int]) -> list[str]:
-    """Of state events. Numbers must rise."""
-    with shard.in_background():
-        batches = require_room(shard, room_id).events.read_many(numbers)
-        return [event_id for batch in batches for _, event_id, _ in batch]

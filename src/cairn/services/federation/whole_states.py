@@ -15,18 +15,18 @@ import orjson
 
 from cairn.cluster.front import Front
 from cairn.rooms.model import StateVersion
-from cairn.rooms.remote import reading, state_reads
-from cairn.rooms.remote.state_reads import GraphPage, Marks, Turnover, having
+from cairn.rooms.remote import state_reads
+from cairn.rooms.remote.state_reads import IN_STATE, GraphPage, Marks, Turnover, having
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.runtime.shared_work import SharedWork
 from cairn.services.federation.shared_reads import SharedReads
 
 SELECTIONS = MemoryClass("marked states", 24 * MIB)
-LARGE_PAGES = 64
+LARGE_PAGES = 256
 LARGE_AT_ONCE = 2
-"""Working out a state of more pages than that holds its room's graph, at 50 bytes an event."""
-_NUMBER_BYTES, _ID_BYTES = 40, 110
+"""Working out a state of more pages than that holds its room's graph, at 20 bytes an event.
+Its pages of IDs also outgrow the caches, so they would be unpacked once for each list."""
 
 
 class _Marked(NamedTuple):
@@ -54,9 +54,20 @@ class WholeStates:
         self, origin: str, room_id: str, state: StateVersion, flag: int
     ) -> AsyncIterator[bytes]:
         """Like `numbers`, as runs of a JSON array."""
-        for page, marks in await self._selection(origin, room_id, state):
-            if any(selectors := having(marks, flag)):
-                ids = await self._ids_of(origin, room_id, page)
+        selection = await self._selection(origin, room_id, state)
+        for page, marks in selection:
+            if not any(selectors := having(marks, flag)):
+                continue
+            numbers = page.event_numbers()
+            if flag == IN_STATE and len(selection) > LARGE_PAGES:
+                own = list(compress(numbers, selectors))
+                read = partial(self._call, state_reads.read_state_ids, room_id, own)
+                name = "state IDs", numbers[0], selectors
+                yield (await self._reads.shared(origin, room_id, name, read, len))[1:-1]
+            else:
+                read = partial(self._call, state_reads.read_ids, room_id, list(numbers))
+                span = "IDs", numbers[0], numbers[-1]
+                ids = orjson.loads(await self._reads.shared(origin, room_id, span, read, len))
                 yield orjson.dumps(list(compress(ids, selectors)))[1:-1]
 
     async def _selection(self, origin: str, room_id: str, state: StateVersion) -> list[_Marked]:
@@ -88,7 +99,7 @@ class WholeStates:
             room_id,
             ("turnover", index),
             partial(self._call, state_reads.read_turnover, room_id, index),
-            lambda found: 1 + _NUMBER_BYTES * (len(found.removed) + len(found.added)),
+            lambda found: len(found.removed) + len(found.added),
         )
 
     async def _graph(self, origin: str, room_id: str, highest: int) -> list[GraphPage]:
@@ -102,16 +113,8 @@ class WholeStates:
         while after < highest:
             read = partial(self._call, state_reads.read_graph, room_id, after)
             page = await self._reads.shared(origin, room_id, ("graph", after), read, size_of)
-            if not page.numbers:  # That read may have begun before the state existed.
+            if not page.counts:  # That read may have begun before the state existed.
                 page = await self._reads.in_turn(origin, room_id, read)
             pages.append(page)
             after = page.event_numbers()[-1]
         return pages
-
-    async def _ids_of(self, origin: str, room_id: str, page: GraphPage) -> list[str]:
-        numbers = page.event_numbers()
-        read = partial(self._call, reading.read_ids, room_id, numbers.tolist())
-        name = "IDs", numbers[0], numbers[-1]
-        return await self._reads.shared(
-            origin, room_id, name, read, lambda ids: _ID_BYTES * len(ids)
-        )
