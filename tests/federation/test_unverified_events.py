@@ -132,6 +132,22 @@ async def test_an_unverified_acl_shuts_servers_out(cairn, peers, alice):
     assert "ACL" in (await peers.link(old.host).send([said]))[said.id]
 
 
+async def test_an_outsider_cannot_restrict_a_room_whose_other_servers_are_away(peers, alice):
+    old, outsider = await OldRoom.of_ours(peers, alice), await peers.add_server()
+    peers.kill(old.host)
+    claim = old.room.build(old.gone.signer, old.mod, "m.room.encryption", MEGOLM, state_key="")
+    assert await peers.link(outsider).send([claim]) == {}
+    # The same from a member does count, and is looked at later.
+    await old.push(old.ban(troll := old.host.user("troll")))
+    link, path = peers.link(old.host), f"/v1/make_join/{old.room.id}/{troll}?ver=11"
+
+    async def is_refused():
+        return (await link.request("GET", path)).status == 403
+
+    await eventually(is_refused)
+    assert (await old.try_to_send(alice)).status == 200
+
+
 async def test_unverified_power_levels_forbid_but_grant_nothing(cairn, peers, alice, new_user):
     old, carol = await OldRoom.of_ours(peers, alice), await new_user(cairn)
     await carol.join(old.room.id)

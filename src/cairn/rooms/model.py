@@ -172,13 +172,3 @@ class StateChange(Struct, gc=False):
     new: int
     old_membership: str | None
     new_membership: str | None
-
-
-class ChainLink(Struct, gc=False):
-    """An event of some state, of that state's auth chain, or of both."""
-
-    number: int
-    in_state: bool
-    in_chain: bool
-    event_id: str
-    """Empty unless it was at hand."""

@@ -16,7 +16,6 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.events import Event
 from cairn.rooms.compaction import pins
 from cairn.rooms.model import (
-    ChainLink,
     Entry,
     Missing,
     Received,
@@ -138,11 +137,3 @@ class Room(StoredRoom):
     def pin(self, event_ids: Iterable[str], for_s: int) -> None:
         """Keep these bodies, and what a peer needs to accept them, through cuts for a while."""
         pins.add(self, event_ids, for_s)
-
-    def state_and_chain(self, state: StateVersion, after: int, limit: int) -> list[ChainLink]:
-        """A page of a whole state and its auth chain, by rising number. Empty only at the end.
-
-        Every event comes after those it cites. Memory does not grow with the room. It pauses, and
-        must not be called inside `writing()`.
-        """
-        return self.chains.page(state, after, limit, self.writing)

@@ -19,7 +19,6 @@ from cairn.rooms.model import (
     StateVersion,
     Unknown,
 )
-from cairn.rooms.resolution.chains import Chains
 from cairn.rooms.resolution.lag import Lags
 from cairn.rooms.resolution.pool import Resolvers
 from cairn.rooms.store import checkpoints
@@ -55,7 +54,6 @@ class StoredRoom:
         self.ground = Ground(self.events, self.history)
         self.order = Timeline(shard, prefix, head, self.events)
         self.roster = Roster(shard, prefix, head)
-        self.chains = Chains(shard, self.graph, self.history)
         self.lags = Lags(shard, self.version, self.graph, self.history)
         self.resolvers = Resolvers(shard, prefix, self.events, self.graph, self.history)
 

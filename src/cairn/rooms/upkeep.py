@@ -59,7 +59,6 @@ def _count_tips(room: Room) -> int:
 def release_resolvers(shard: Shard) -> None:
     for room in list(shard.local(OpenRooms).recent.values()):
         room.resolvers.forget_if_idle()
-        room.chains.forget_if_idle()
 
 
 @job(10.0, follows_writes=True)

@@ -120,7 +120,7 @@ class Witnesses:
         """Whether the room's servers stand behind an event for which nobody has the key."""
         if provenance.is_trusted:
             return True
-        standing = await self._front.cluster.call(standing_in, event.room_id, "")
+        standing = await self._front.cluster.call(standing_in, event.room_id, provenance.source)
         owner, backers = server_of(event.claim.sender), {provenance.source}
         return standing is not None and await self._weigh(event, owner, backers, standing)
 

@@ -22,7 +22,6 @@ def apply(
     difference = {change.key: (change.old, change.new) for change in applied}
     counts = room.graph.follow_current(difference.values())
     room.resolvers.follow_current(difference, counts)
-    room.chains.follow_current(difference, counts)
     for change in applied:
         room.roster.apply(change)
     return applied
@@ -36,7 +35,6 @@ def succeed(
     counts = room.graph.follow_successor(change.old, number, auth.values())
     difference = {change.key: (change.old, number)}
     room.resolvers.follow_current(difference, counts)
-    room.chains.follow_current(difference, counts)
     room.roster.apply(change)
     return [change]
 
