@@ -5,7 +5,7 @@ import pytest
 from cairn.rooms.compaction.operations import verify_room
 from cairn.rooms.repair.operations import damaged_rooms, verify_anchors
 from cairn.rooms.store.head import load_head
-from cairn.rooms.store.schema import ANCHORS
+from cairn.rooms.store.schema import ANCHORS, TIMELINE
 from tests.operations.keepsake import KEEPSAKES, OPTIONS, Member
 from tests.operations.test_stored_formats import unpack
 from tests.rigs.cairn import running_cairn
@@ -66,6 +66,7 @@ def test_verify_finds_anchors_and_heads_that_disagree_with_records(on_shard, fau
         else:
             room.head.last, room.head.last_slot = before.last, before.last_slot
             room.save_head()
+            TIMELINE.put(shard, room.prefix + room.end + b"\xff", b"")
             assert any("head" in each for each in verify_room(shard, room.room_id).problems)
         (problem,) = verify_anchors(shard, 0)
         assert problem.startswith(room.room_id)

@@ -96,6 +96,7 @@ def sweep(room: Room) -> None:
     schema.MESSAGES.drop(shard, key(0), key(cut + 1))
     schema.PAST_TIPS.drop(shard, key(0), key(cut + 1))
     schema.TIMELINE.drop(shard, prefix, prefix + _past(cut))
+    room.order.slots.drop_through(cut)
     while gaps := room.order.gaps(START, _past(cut)):
         for gap in gaps:
             schema.GAPS.delete(shard, prefix + gap.cursor)
@@ -152,7 +153,7 @@ def _extremities_at(room: Room, cut: int, previous: Checkpoint | None) -> list[i
     if noted and int.from_bytes(noted[0][0][-8:]) >= slot:
         return unpack_numbers(noted[0][1])
     if slot or previous is None:
-        return room.order.tips_at(slot)
+        return room.order.slots.tips_at(slot)
     return list(map(room.events.require, previous.extremities))
 
 

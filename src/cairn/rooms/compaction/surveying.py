@@ -24,6 +24,7 @@ _arrivals: "FixedCache[int, int]" = fixed_cache(MemoryClass("times of arrival", 
 _LAYER_OF = {
     schema.MESSAGES.name: "messages",
     schema.TIMELINE.name: "messages",
+    schema.SLOTS.name: "messages",
     schema.PAST_TIPS.name: "messages",
     schema.ANCHORS.name: "anchors",
     schema.RECORDS.name: "anchors",

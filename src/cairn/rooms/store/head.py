@@ -33,6 +33,16 @@ class Parked(Struct, array_like=True, gc=False):
     count: int
 
 
+class SlotBlock(Struct, array_like=True, gc=False):
+    """The newest stretch of the timeline. See `store.slots`."""
+
+    index: int
+    taken: int
+    """A bit for each slot."""
+    tips: bytes
+    """For each slot that left other extremities: its bit, how many, and how far back each was."""
+
+
 class Card(Struct, array_like=True, gc=False):
     """The few facts by which a client's list of rooms is sorted and filtered."""
 
@@ -109,6 +119,7 @@ class Head(Struct, array_like=True):
     veils: list[Veil] = []
     parked: list[Parked] = []
     """By rising ID."""
+    slots: SlotBlock | None = None
 
     def tip_states(self) -> set[StateVersion]:
         """The states whose resolution is the current one."""

@@ -43,8 +43,11 @@ LAPSED = SealedTable(54, "lapsed state events", _STATE, EVENTS, group_bytes=PREF
 PINNED = Table(28, "pinned messages", Retention(Keep.COMPACTED, "Until a cut finds no need."))
 
 TIMELINE = SealedTable(29, "timeline", _CUT, group_bytes=PREFIX_BYTES, is_expiring=True)
-"""By cursor. The value is the event's number, unless the cursor starts with that. Then it says
-how far back each other extremity was, and is empty before format 4."""
+"""By cursor. The value is the event's number, or empty if the cursor starts with that.
+
+From format 4 it has only the entries that `SLOTS` cannot hold, and the places that were vacated.
+"""
+SLOTS = SealedTable(59, "timeline blocks", _CUT, group_bytes=PREFIX_BYTES, is_expiring=True)
 PLACES = SealedTable(30, "places in gaps", _STATE, group_bytes=PREFIX_BYTES)
 """The cursor of each event that is not at the place its own number gives."""
 GAPS = Table(31, "gaps", _CUT)

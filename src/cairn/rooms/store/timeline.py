@@ -26,14 +26,13 @@ from cairn.rooms.store.schema import (
     pack_numbers,
     unpack_numbers,
 )
+from cairn.rooms.store.slots import Slots
 
 MAX_PAGE = 1000
 MAX_DEPTH_AHEAD = 10_000
 """Of the extremities. A refused event that claims more must not make every later one suspect."""
 _VACATED = bytes(NUMBER_BYTES)
 _DIGIT = 4
-_DISTANCE_BYTES = 3
-"""No list of these is as long as an event number."""
 _LONG_AGO = bytes(NUMBER_BYTES) + LIVE
 _decode_moves = msgspec.msgpack.Decoder(list[tuple[int, bytes]]).decode
 _decode_ids = msgspec.msgpack.Decoder(list[str]).decode
@@ -58,7 +57,7 @@ class Timeline:
         self._prefix = prefix
         self._head = head
         self._events = events
-        self._put = TIMELINE.tree(shard).put
+        self.slots = Slots(shard, prefix, head)
         self.insertions = 0
         """Rises whenever an event is placed anywhere but at the end."""
 
@@ -77,15 +76,23 @@ class Timeline:
         self, low: Cursor, high: Cursor, limit: int, backwards: bool
     ) -> list[tuple[Cursor, int]]:
         """Cursors with their event numbers, whatever the verdict. 0 is a place that was vacated."""
-        prefix = self._prefix
-        rows = TIMELINE.scan(self._shard, prefix + low, prefix + high, limit, backwards)
-        return [
-            (
-                cursor := key[len(prefix) :],
-                int.from_bytes(value if len(value) == NUMBER_BYTES else cursor[:NUMBER_BYTES]),
-            )
-            for key, value in rows
-        ]
+        prefix, end = self._prefix, self.boundary_after(self._head.last_slot)
+        if low < end:
+            # The reads may suspend, and must agree about what has arrived.
+            high = min(high, end)
+        first = int.from_bytes(low[:NUMBER_BYTES].ljust(NUMBER_BYTES, b"\0"))
+        last = int.from_bytes(high[:NUMBER_BYTES].ljust(NUMBER_BYTES, b"\0"))
+        first += first.to_bytes(NUMBER_BYTES) + LIVE < low
+        last -= last.to_bytes(NUMBER_BYTES) + LIVE >= high
+        taken = self.slots.taken(first, last, limit, backwards) if low < end else []
+        rows = [(slot.to_bytes(NUMBER_BYTES) + LIVE, slot) for slot in taken]
+        if others := TIMELINE.scan(self._shard, prefix + low, prefix + high, limit, backwards):
+            merged = dict(rows)
+            for key, value in others:
+                cursor = key[len(prefix) :]
+                merged[cursor] = int.from_bytes(value or cursor[:NUMBER_BYTES])
+            rows = sorted(merged.items(), reverse=backwards)[:limit]
+        return rows
 
     def page(
         self, start: Cursor, limit: int, backwards: bool, stop: Cursor | None, soft_failed: bool
@@ -152,30 +159,16 @@ class Timeline:
         data = MOVES.get(self._shard, self._events.key(number))
         return _decode_moves(data) if data else []
 
-    def tips_at(self, slot: int) -> list[int]:
-        """The extremities once an event had taken this slot, if `PAST_TIPS` has no row for it."""
-        row = TIMELINE.get(self._shard, self._prefix + slot.to_bytes(NUMBER_BYTES) + LIVE) or b""
-        starts = range(0, 0 if len(row) == NUMBER_BYTES else len(row), _DISTANCE_BYTES)
-        return [*(slot - int.from_bytes(row[at : at + _DISTANCE_BYTES]) for at in starts), slot]
-
     # Writing.
 
     def append(self, record: Record, slot: int) -> Cursor:
         """Place an event at the end, once the extremities have moved. The caller saves both."""
         head, cursor = self._head, slot.to_bytes(NUMBER_BYTES) + LIVE
         head.last_slot, tips = slot, head.tips
-        if record.number == slot and tips and tips[-1].number == slot:
-            try:
-                others = b""
-                for tip in tips[:-1]:
-                    others += (slot - tip.number).to_bytes(_DISTANCE_BYTES)
-            except OverflowError:
-                pass
-            else:
-                self._put(self._prefix + cursor, others)
-                return cursor
-        self.place(record, cursor)
-        self.note_tips(slot)
+        is_ordinary = record.number == slot and tips and tips[-1].number == slot
+        if not (is_ordinary and self.slots.take(slot)):
+            self.place(record, cursor)
+            self.note_tips(slot)
         return cursor
 
     def note_tips(self, slot: int) -> None:
@@ -227,8 +220,6 @@ class Timeline:
 
     def move(self, number: int, cursor: Cursor) -> None:
         record, old = self._events.kept_record(number), self._prefix + self.cursor_of(number)
-        if len(TIMELINE.get(self._shard, old) or b"") not in (0, NUMBER_BYTES):
-            PAST_TIPS.put(self._shard, self._events.key(number), pack_numbers(self.tips_at(number)))
         TIMELINE.put(self._shard, old, _VACATED)
         if (missing := GAPS.get(self._shard, old)) is not None:
             GAPS.delete(self._shard, old)

@@ -48,7 +48,7 @@ def receive(
         settle(room)
     if len(event.prev_events) > MAX_PREV_EVENTS:
         return Received(REJECTED, 0, TOO_MANY_PARENTS)
-    arrival = _judge(room, event, supplied)
+    arrival = _judge(room, event, supplied, is_own)
     if not isinstance(arrival, Arrival):
         return arrival
     if room.head.horizon and expired.was_fetched(room, arrival) and _has_expired(room, arrival):
@@ -145,10 +145,16 @@ def _add_outlier(room: StoredRoom, event: Event) -> Received | Missing:
     return Received(arrival.verdict, admit_outlier(room, arrival).number, arrival.reason)
 
 
-def _judge(room: StoredRoom, event: Event, supplied: States) -> Arrival | Received | Missing:
+def _judge(
+    room: StoredRoom, event: Event, supplied: States, is_own: bool = False
+) -> Arrival | Received | Missing:
     """Check an event against its auth events and the state before it. Stores no event."""
-    arrival = identify(room, event)
-    if arrival is None:
+    if is_own and event.state_key is None:
+        # We have just made it, on parents that it would have replaced if it were stored.
+        arrival = Arrival(event, room.events.fingerprint(event.event_id), None)
+    elif (identified := identify(room, event)) is not None:
+        arrival = identified
+    else:
         return Received(REJECTED, 0, _FOREIGN)
     if (record := arrival.record) is not None and record.flags & PLACED:
         return Received(record.verdict, record.number, None, True)
