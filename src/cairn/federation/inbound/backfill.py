@@ -46,6 +46,8 @@ async def _backfill(front: Front, room_id: str, limit: int, starts: list[str]) -
             fetch = _Fetch(front, room_id, Source(front, server, room_id, survey))
             if await fetch.run(starts, limit):
                 return True
+            if fetch.unproven.keys() >= set(starts):  # The others would give the same events.
+                break
         except RemoteError as error:
             logger.info("No history of %s: %s", room_id, error.message)
     return False
@@ -58,26 +60,26 @@ class _Fetch:
         self._call = front.cluster.call
         self._room_id = room_id
         self._source = source
-        self._unproven: dict[str, Event] = {}
+        self.unproven: dict[str, Event] = {}
 
     async def run(self, starts: list[str], limit: int) -> bool:
         for _ in range(MAX_PAGES):
             events, unproven = await self._source.history_with_unproven(starts, limit)
-            known = len(self._unproven)
-            self._unproven |= {event.event_id: event for event in unproven}
+            known = len(self.unproven)
+            self.unproven |= {event.event_id: event for event in unproven}
             missing = await self._call(missing_for, self._room_id, self._with_unproven(events))
             if events and await self._store(events, missing.parents):
                 return True
             # Events that rest on unproven ones are in the way just as those are.
             unknown = await self._call(unknown_events, self._room_id, [e.event_id for e in events])
-            self._unproven |= {e.event_id: e for e in events if e.event_id in unknown}
+            self.unproven |= {e.event_id: e for e in events if e.event_id in unknown}
             starts = missing.parents[:MAX_STARTS]
-            if not starts or not self._source.is_missing_keys or len(self._unproven) == known:
+            if not starts or not self._source.is_missing_keys or len(self.unproven) == known:
                 break
         return False
 
     def _with_unproven(self, events: list[Event]) -> list[Event]:
-        return [*self._unproven.values(), *events]
+        return [*self.unproven.values(), *events]
 
     async def _store(self, events: list[Event], edges: list[str]) -> bool:
         source, states, gained = self._source, dict[str, StateVersion](), 0
@@ -85,7 +87,7 @@ class _Fetch:
             if (state := await source.state_after(parent)) is not None:
                 states[parent] = state
         await self._store_auth_events(events)
-        unproven, asked = [*self._unproven.values()], set[str]()
+        unproven, asked = [*self.unproven.values()], set[str]()
         while True:
             count, orphans = await self._call(add_history, self._room_id, events, states, unproven)
             gained += count
@@ -102,7 +104,7 @@ class _Fetch:
 
     async def _store_auth_events(self, events: list[Event]) -> None:
         lacking = set((await self._call(missing_for, self._room_id, events)).auth_events)
-        lacking -= self._unproven.keys()
+        lacking -= self.unproven.keys()
         for event in events:
             if cited := [event_id for event_id in event.auth_events if event_id in lacking]:
                 await self._source.store_auth_chain(event.event_id, cited)
