@@ -5,6 +5,7 @@ import json
 import os
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 from tests.simulation import world
@@ -18,12 +19,15 @@ def main(seed, mutation=None):
     from cairn.cluster.sealed.packer import Packer
     from cairn.net.rpc.connection import Connection
     from cairn.node.modules import import_everything
+    from cairn.runtime import load
     from cairn.runtime.randomness import chance
     from cairn.storage import ledger
     from tests.simulation import mutations
     from tests.simulation.trial import Trial
 
     import_everything()
+    load.wanted_cpu_s = time.thread_time
+    load.load.__init__()
     chance.seed(int(seed))
     Connection.__hash__ = world.numbered
     Packer.run = lambda _, work: asyncio.to_thread(work)

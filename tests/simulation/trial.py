@@ -17,6 +17,7 @@ from cairn.cluster.worker import Identity, Worker
 from cairn.net.rpc.peers import Dialer, Server
 from cairn.rooms.actions.sending import send_message
 from cairn.rooms.registry import require_room
+from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 from cairn.storage.ledger import Ledger
 from tests.cluster import ledger
@@ -78,10 +79,13 @@ class Trial(logging.Handler):
             self.start_worker(name)
             self.start_ledger(name)
         tasks = [Process(self.world, name).create_task(self.front(name)) for name in FRONTS]
+        while not (self.clusters and self.clusters[FRONTS[0]].view.plan):
+            await asyncio.sleep(1)
         while world.now < self.ends_at:
             await asyncio.sleep(rng.uniform(1, 4))
             faults = [self.crash, self.freeze, self.partition, self.lose_power, self.copy]
-            await rng.choice(faults)(rng.choice(WORKERS))
+            owner = self.clusters[FRONTS[0]].view.plan[rng.randrange(SHARDS)].owner
+            await rng.choices(faults, [2, 2, 4, 3, 1])[0](owner or rng.choice(WORKERS))
         while not all(task.done() for task in tasks):
             await asyncio.sleep(1)
         audit = self.world.processes[FRONTS[0]].create_task(self.audit())
@@ -170,7 +174,7 @@ class Trial(logging.Handler):
         self.kept.append(tasks := Tasks())
         seeds = [f"unix:{worker}" for worker in WORKERS]
         tasks.repeat(ViewFollower(cluster, name, seeds).keep_up, POLL_INTERVAL_S)
-        steps = [self.transfer, self.watcher(cluster), *[self.read] * 6]
+        steps = [self.transfer, self.watcher(cluster), *[self.read] * 12]
         clients = [self.repeat(step, cluster) for step in steps]
         if name == FRONTS[0]:
             clients += [self.repeat(self.count, cluster, counter) for counter in COUNTERS]
@@ -195,7 +199,13 @@ class Trial(logging.Handler):
 
     async def read(self, cluster):
         name = rng.choice(COUNTERS)
-        total, at = await cluster.call(read_late, name, rng.choice([0, 0, rng.uniform(0, 4)]))
+        if delay_s := rng.choice([0, 0, rng.uniform(0, 8)]):
+            try:
+                total, at = await cluster.call(read_late, name, delay_s)
+            except Unavailable:
+                return  # Faults come more often than that, so it may never get to end.
+        else:
+            total, at = await cluster.call(read_late, name, 0)
         least = next(total for when, total in reversed(self.totals[name]) if when < at)
         self.check("read", least <= total <= self.totals[name][-1][1] + 1, f"{total} < {least}")
 

@@ -40,7 +40,11 @@ class Source:
         """Call before each look at the log's heads, which are behind while ledgers are in use."""
         if monotonic_s() > self._asked_at + COPYING_S / 4:
             self._asked_at = monotonic_s()
-            await want_records_in_log(self.access.log)
+            try:
+                await want_records_in_log(self.access.log)
+            except Unavailable:
+                self._asked_at = -inf
+                raise
 
 
 class Excerpt(msgspec.Struct, frozen=True):

@@ -125,6 +125,8 @@ def _departure_obstacles(health: Health, names: list[str]) -> list[str]:
     for worker in health.view.workers.values() if health.view else ():
         if worker.node in names:
             return [f"{worker.node} is handing over its shards."]
+    if health.ledgers is None or any(nodes & set(names) for nodes in health.ledgers.values()):
+        return ["Waiting for the shards to move their newest records to other nodes' ledgers."]
     if down := [node.name for node in health.absent()]:
         return [f"Waiting for {', '.join(down)}, as every node that stays must take fragments."]
     return health.obstacles()

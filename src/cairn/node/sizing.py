@@ -12,6 +12,9 @@ from cairn.cluster.deployment.roster import NodeEntry
 from cairn.node.settings import ProcessSettings
 
 MAX_DEFAULT_SHARD_WORKERS, MAX_DEFAULT_FRONTS = 8, 12
+USEFUL_SHARD_WORKERS = 12
+"""In a cluster. With more, the busiest shard is the limit.
+Each worker costs its own commits and links, so beyond this a node gets one for every four cores."""
 MIN_ENGINE_ALLOWANCE_BYTES = 16 << 20
 
 
@@ -27,11 +30,14 @@ def worker_counts(charter: Charter, node: NodeEntry, settings: ProcessSettings) 
     if node.is_storage and not node.is_leaving:
         shard_workers = settings.shard_workers or min(
             math.ceil(cores / 3),
+            max(cores // 4, math.ceil(USEFUL_SHARD_WORKERS / len(charter.roster.storage()))),
             MAX_DEFAULT_SHARD_WORKERS,
             math.ceil(charter.shard_count / len(charter.roster.storage())),
             math.ceil(allowances(charter).engines / MIN_ENGINE_ALLOWANCE_BYTES),
         )
-    fronts = settings.fronts or min(max(1, cores - shard_workers), MAX_DEFAULT_FRONTS)
+    # A storage node keeps a third of its cores for shards, with their ledger and vault.
+    spare = cores - max(shard_workers, math.ceil(cores / 3) if shard_workers else 0)
+    fronts = settings.fronts or min(max(1, spare), MAX_DEFAULT_FRONTS)
     return WorkerCounts(shard_workers, fronts)
 
 

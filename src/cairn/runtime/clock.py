@@ -1,6 +1,7 @@
 """The only clocks that Cairn reads, so that a simulation can replace them."""
 
 import time
+from contextlib import suppress
 from functools import partial
 
 monotonic_s = time.monotonic
@@ -14,6 +15,13 @@ wall_s = time.time
 
 cpu_s = time.thread_time
 """The processor time of the calling thread."""
+
+
+def wanted_cpu_s() -> float:
+    """The time for which the calling thread has run, or waited for a core."""
+    with suppress(OSError), open("/proc/thread-self/schedstat", "rb", buffering=0) as counts:
+        return cpu_s() + int(counts.read(99).split()[1]) / 1e9
+    return cpu_s()
 
 
 def now_ms() -> int:

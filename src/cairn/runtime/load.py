@@ -6,9 +6,9 @@ That is worth latency only when CPU is short. Holding lowers the load, so the tw
 
 from math import exp
 
-from cairn.runtime.clock import cpu_s, monotonic_s
+from cairn.runtime.clock import monotonic_s, wanted_cpu_s
 
-SAMPLE_S = 0.05
+SAMPLE_S = 0.1
 MEMORY_S = 0.5
 SPARE_SHARE, FULL_SHARE = 0.15, 0.6
 """Below the first nothing is held, and from the second on holds are at their longest."""
@@ -19,13 +19,13 @@ class Load:
 
     def __init__(self) -> None:
         self._share = 0.0
-        self._sampled_at, self._cpu_s = monotonic_s(), cpu_s()
+        self._sampled_at, self._cpu_s = monotonic_s(), wanted_cpu_s()
 
     def busy_share(self) -> float:
-        """The share of recent time for which the loop's thread ran, from 0 to 1."""
+        """The share of recent time for which the loop ran or waited for a core, from 0 to 1."""
         now = monotonic_s()
         if (span_s := now - self._sampled_at) >= SAMPLE_S:
-            used_s = cpu_s()
+            used_s = wanted_cpu_s()
             latest = min(1.0, max(0.0, used_s - self._cpu_s) / span_s)
             self._share = latest + (self._share - latest) * exp(-span_s / MEMORY_S)
             self._sampled_at, self._cpu_s = now, used_s

@@ -4,8 +4,9 @@ A ledger orders nothing and talks to no other. It draws a new *boot* name whenev
 takes records only from writers that know the name. So a restart fences every writer, and whoever
 reads a ledger can tell whether it may have forgotten something: its disk may be old.
 
-A file is a version byte and then frames: a 4-byte length, a CRC-32C and a MessagePack list of
-entries. Reading stops at the first frame that is damaged, as the last one is after a power cut.
+A file is a version byte, its complement, and then frames: a 4-byte length, a CRC-32C and a
+MessagePack list of entries. Reading stops at the first frame that is damaged, as the last one is
+after a power cut. A reused file may go on with old frames, which `ensembles.successors` ignores.
 """
 
 import asyncio
@@ -23,7 +24,9 @@ from pathlib import Path
 import google_crc32c
 import msgspec
 
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.load import load
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
 
@@ -31,6 +34,8 @@ logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
 FILE_BYTES = 4 << 20
+SYNC_SPACING_S = 0.012
+"""At full load. A sync costs much the same however many writers share it."""
 _HEADER = struct.Struct(">II")
 
 
@@ -78,6 +83,8 @@ class Ledger:
         self._unwritten: list[Entry] = []
         self._waiting: list[asyncio.Future[None]] = []
         self._writing: asyncio.Task[None] | None = None
+        self._synced_at = 0.0
+        self._spare: Path | None = None
         self._thread = ThreadPoolExecutor(1, "ledger")
         self._open: tuple[int, int] | None = None
         directory.mkdir(parents=True, exist_ok=True)
@@ -119,7 +126,7 @@ class Ledger:
                 await self._store(entries)
                 self._live_bytes -= sum(len(entry.record) for entry in entries)
             self._files.popleft()
-            remove = partial(self._path(oldest.number).unlink, missing_ok=True)
+            remove = partial(self._remove, oldest.number, is_busy=oldest.size > FILE_BYTES)
             await asyncio.get_running_loop().run_in_executor(self._thread, remove)
 
     def _is_wasteful(self) -> bool:
@@ -145,6 +152,9 @@ class Ledger:
     async def _write_all(self) -> None:
         loop = asyncio.get_running_loop()
         while self._waiting:
+            if (early_s := self._synced_at + load.hold_s(SYNC_SPACING_S) - monotonic_s()) > 0:
+                await asyncio.sleep(early_s)
+            self._synced_at = monotonic_s()
             waiting, entries, file = self._waiting, self._unwritten, self._files[-1]
             self._waiting, self._unwritten, failure = [], [], None
             body = msgspec.msgpack.encode(entries)
@@ -166,15 +176,27 @@ class Ledger:
                     synced.set_exception(failure) if failure else synced.set_result(None)
         self._writing = None
 
+    def _remove(self, number: int, is_busy: bool) -> None:
+        """A busy ledger writes over a full file, as that syncs no size and allocates no block."""
+        path = self._path(number)
+        if self._spare is not None:
+            self._spare.unlink(missing_ok=True)
+        self._spare = path if is_busy and path.exists() else None
+        if self._spare is None:
+            path.unlink(missing_ok=True)
+
     def _write(self, number: int, body: bytes) -> None:
         frame = _HEADER.pack(len(body), google_crc32c.value(body)) + body
         if self._open is None or self._open[0] != number:
             if self._open is not None:
                 os.close(self._open[1])
                 self._open = None
-            flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_DSYNC
+            spare, self._spare = self._spare, None
+            if spare is not None:
+                spare.rename(self._path(number))
+            flags = os.O_WRONLY | os.O_CREAT | os.O_DSYNC
             self._open = number, os.open(self._path(number), flags, 0o600)
-            frame = bytes([FORMAT_VERSION]) + frame
+            frame = bytes([FORMAT_VERSION, 255 - FORMAT_VERSION]) + frame
             for directory in (self._directory, self._directory.parent):
                 sync_directory(directory)
         while frame:
@@ -185,9 +207,9 @@ class Ledger:
 
 
 def _entries_in(data: bytes) -> Iterator[Entry]:
-    if data and data[0] > FORMAT_VERSION:
+    if sum(data[:2]) == 255 and data[0] > FORMAT_VERSION:
         raise UnknownFormat("A ledger", data[0], FORMAT_VERSION)
-    at = 1
+    at = 2
     while at + _HEADER.size < len(data):
         size, checksum = _HEADER.unpack_from(data, at)
         at += _HEADER.size + size

@@ -74,7 +74,8 @@ def is_enough(ensemble: Ensemble, boots: Mapping[str, str]) -> bool:
     """
     doubtful = [node for node, boot in ensemble.members.items() if boots.get(node) != boot]
     unheard = [node for node in doubtful if node not in boots and ensemble.members[node] != LOST]
-    return len(doubtful) < ensemble.needed or not unheard
+    lost = list(ensemble.members.values()).count(LOST)
+    return len(doubtful) < ensemble.needed or (not unheard and lost < ensemble.needed)
 
 
 def successors(head: Head, testimonies: Iterable[Testimony]) -> list[Entry]:
@@ -166,6 +167,11 @@ async def write_off(log: Log, nodes: Collection[str]) -> None:
             changes.append(Change([(key, stored)], [(key, changed)]))
     if changes:
         await log.commit(changes)
+
+
+async def read_ensembles(log: Log) -> dict[int, Ensemble]:
+    (rows,) = await log.read([directory.ENSEMBLE_SPAN])
+    return {directory.shard_in(key): directory.decode(row, type=Ensemble) for key, row in rows}
 
 
 async def want_records_in_log(log: Log) -> None:

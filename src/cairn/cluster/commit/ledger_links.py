@@ -20,6 +20,8 @@ LATE_REVIEWS = 3
 """A ledger that leaves a call open through more is replaced. Counted, so our stall blames none."""
 PATIENCE_S = LATE_REVIEWS * REVIEW_INTERVAL_S
 AVOID_S = 10.0
+CROWDED_REVIEWS = 20
+"""A ledger that stays crowded this long while most are not is replaced."""
 QUIET_S = 2.0
 """After this a ledger is called anyway. One that has restarted unnoticed would be of no use."""
 
@@ -34,11 +36,14 @@ class Link:
         self.used_at = monotonic_s()
         self._connection = connection
         self._has_failed = False
-        self._reviews = 0
+        self._reviews = self._crowded_reviews = 0
         self._asked_at: deque[int] = deque()
 
-    def passes_review(self) -> bool:
+    def passes_review(self, are_most_crowded: bool) -> bool:
         self._reviews += 1
+        is_alone = self.is_crowded and not are_most_crowded
+        self._crowded_reviews = self._crowded_reviews + 1 if is_alone else 0
+        self._has_failed |= self._crowded_reviews > CROWDED_REVIEWS
         is_late = bool(self._asked_at) and self._reviews > self._asked_at[0] + LATE_REVIEWS
         self._has_failed |= is_late or not self._connection.is_open
         return not self._has_failed
@@ -109,8 +114,9 @@ class Recruiter:
     async def crew(self, addresses: Mapping[str, str], alive: set[str]) -> Crew | None:
         """One link more than is needed, so that the slowest holds nothing up. None if too few."""
         needed, now = len(addresses) // 2 + 1, monotonic_s()
+        are_most_crowded = 2 * sum(k.is_crowded for k in self._links.values()) > len(self._links)
         for node, link in list(self._links.items()):
-            if node not in addresses or not link.passes_review():
+            if node not in addresses or not link.passes_review(are_most_crowded):
                 self._avoid_until[node] = now + AVOID_S
                 del self._links[node]
             elif link.is_crowded or now > link.used_at + QUIET_S:

@@ -12,11 +12,11 @@ from itertools import chain
 import msgspec
 import zstandard
 
-from cairn.cluster.ownership.directory import FORMAT_VERSION
 from cairn.cluster.shard.overlay import Writes
 from cairn.storage.engine import Row
 from cairn.storage.errors import UnknownFormat
 
+FORMAT_VERSION = 1
 _VERSION = bytes([FORMAT_VERSION])
 _MAX_RATIO = (128 << 10) // 4
 """Zstandard takes at least 4 bytes for a block, which holds at most 128 KiB."""

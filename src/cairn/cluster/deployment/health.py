@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from dataclasses import dataclass, field, replace
 
+from cairn.cluster.commit.ensembles import read_ensembles
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.repair import count_unrepaired, find_lost_blobs
 from cairn.cluster.deployment.reports import NodeReport, gather_reports
@@ -27,6 +28,8 @@ class Health:
     is_standby: bool = False
     lost: dict[int, str] = field(default_factory=dict)
     """By shard, a blob that it needs and that too few nodes have."""
+    ledgers: dict[int, set[str]] | None = None
+    """By shard, the nodes whose ledgers hold its newest records. None if the log did not say."""
 
     def is_ready(self) -> bool:
         """Whether every shard is served, and the nodes that are up have finished joining."""
@@ -98,6 +101,13 @@ class Health:
         is_stale = any(worker.node not in up for worker in self.view.workers.values())
         if is_stale or not self.view.is_settled():
             found.append("Shards are being handed over.")
+            served = {index for worker in self.view.workers.values() for index in worker.serving}
+            holders = [nodes for i, nodes in (self.ledgers or {}).items() if i not in served]
+            if awaited := sorted(set().union(*holders) - up.keys()):
+                found.append(
+                    f"If that lasts, they need the ledgers of {', '.join(awaited)}. "
+                    "Start those nodes, or give them up with: cairn node lost"
+                )
         if self.unrepaired:
             found.append(f"The fragments of {self.unrepaired} shards are being checked or rebuilt.")
         return found
@@ -107,11 +117,13 @@ async def examine(access: Access) -> Health:
     await access.refresh()
     roster, reports = access.charter.roster, await gather_reports(access)
     has_voter = any(report and report.is_voting for report in reports.values())
-    view = None
+    view = ledgers = None
     if has_voter:
-        with contextlib.suppress(TimeoutError):
+        with contextlib.suppress(TimeoutError, Unavailable):
             view = await asyncio.wait_for(_read_view(access), VIEW_PATIENCE_S)
-    health = Health(roster, reports, view, is_standby=access.charter.is_standby)
+            found = await read_ensembles(access.log)
+            ledgers = {index: set(ensemble.members) for index, ensemble in found.items()}
+    health = Health(roster, reports, view, is_standby=access.charter.is_standby, ledgers=ledgers)
     if view and view.is_settled() and not view.seal and health.is_ready() and not health.absent():
         runs = [report.run_id for report in reports.values() if report]
         unrepaired = await count_unrepaired(access, view, f"{roster.version} {runs}")

@@ -6,7 +6,7 @@ is a much faster one. A step must gain more than the measurements' noise, so tha
 """
 
 from collections.abc import Iterator, Mapping
-from statistics import median
+from statistics import fmean, median
 
 from cairn.cluster.ownership.directory import WorkerInfo
 
@@ -14,6 +14,8 @@ LEAST_CORES = 0.03
 """What any shard counts for, so that a quiet cluster has equal numbers of them."""
 NOISE = 0.15
 """Of a worker's measured cost."""
+EVEN_BAND = (0.7, 1.2)
+"""Of the mean cost. While all workers are inside it, a move gains less than its pause costs."""
 LEAST_GAIN_TO_REHOUSE = 0.22
 """More than for other moves, as the busiest room pauses and loses its caches."""
 LEADER_HANDICAP = 1.5
@@ -57,9 +59,12 @@ class Layout:
 
     def _next_step(self) -> list[Move]:
         costs = {name: self.cost(name) for name in self.held}
+        low, high = (share * fmean(costs.values()) for share in EVEN_BAND)
         for name in sorted(costs, key=costs.__getitem__, reverse=True):
             each = (self.cost_of(index, name) for index in self.held[name])
             measured = sum(cost for cost in each if cost > LEAST_CORES)
+            if measured and costs[name] < high and min(costs.values()) > low:
+                continue
             bar = costs[name] - max(NOISE * measured, _GRAIN)
             if moves := self._shed(name, costs, bar):
                 return moves
@@ -79,23 +84,27 @@ class Layout:
         return moves if left < bar else []
 
     def _rehouse(self, source: str, costs: dict[str, float], bar: float) -> list[Move]:
-        """Clear the fastest worker for this one's heaviest shard."""
-        if not self.held[source]:
+        """Clear a faster worker for this one's heaviest shard."""
+        faster = [name for name in costs if self._pace_s[name] < self._pace_s[source]]
+        if not faster or not self.held[source]:
             return []
+        worst, moves = min(self._clearing(source, name, costs) for name in faster)
+        return moves if worst < min(bar, (1 - LEAST_GAIN_TO_REHOUSE) * costs[source]) else []
+
+    def _clearing(
+        self, source: str, heir: str, costs: dict[str, float]
+    ) -> tuple[float, list[Move]]:
+        """The highest cost among the workers that it changes, and the moves."""
         heaviest = max(self.held[source], key=lambda index: self.cost_of(index, source))
-        fastest = min(self.held, key=self._pace_s.__getitem__)
-        if fastest == source:
-            return []
-        moves = [(heaviest, fastest)]
+        moves = [(heaviest, heir)]
         after = costs | {source: costs[source] - self.cost_of(heaviest, source)}
-        del after[fastest]
-        for index in sorted(self.held[fastest], key=lambda i: -self.cost_of(i, fastest)):
+        del after[heir]
+        for index in sorted(self.held[heir], key=lambda index: -self.cost_of(index, heir)):
             name = self._cheapest(index, after)
             after[name] += self.cost_of(index, name)
             moves.append((index, name))
         changed = {source, *(name for _, name in moves[1:])}
-        worst = max(self.cost_of(heaviest, fastest), *(after[name] for name in changed))
-        return moves if worst < min(bar, (1 - LEAST_GAIN_TO_REHOUSE) * costs[source]) else []
+        return max(self.cost_of(heaviest, heir), *(after[name] for name in changed)), moves
 
     def _cheapest(self, index: int, costs: Mapping[str, float]) -> str:
         return min(costs, key=lambda name: self._rank(index, name, costs[name]))

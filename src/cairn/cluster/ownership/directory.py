@@ -9,8 +9,8 @@ from cairn.storage.engine import Row, prefix_end
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.log import Change, Log, Span, read_key
 
-FORMAT_VERSION = 1
-"""Covers every value named here, log records, segments, snapshots and the rows inside them."""
+FORMAT_VERSION = 2
+"""Of every value named here. 2 adds ensembles, which a node of format 1 would overlook."""
 MAX_SHARDS = 250
 RETRY_S = 0.05
 
@@ -162,7 +162,7 @@ class View(msgspec.Struct, frozen=True):
 
 
 def check_format(stamp: bytes | None) -> None:
-    if stamp is not None and int(stamp) != FORMAT_VERSION:
+    if stamp is not None and int(stamp) > FORMAT_VERSION:
         raise UnknownFormat("The server's data", int(stamp), FORMAT_VERSION)
 
 

@@ -14,7 +14,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.runtime.clock import cpu_s, monotonic_s
 
 WINDOW_S = 1.0
-WORK_MEMORY_S, PACE_MEMORY_S = 10.0, 30.0
+WORK_MEMORY_S, PACE_MEMORY_S = 15.0, 45.0
 """Long enough that a burst, or a neighbour on the machine's host, moves no shard."""
 MOST_OVERHEAD = 4.0
 """Times the operations' own cost. What is beyond this would be spent with no shard at all."""

@@ -34,7 +34,8 @@ from cairn.storage.logs.etcd import is_leader
 logger = logging.getLogger(__name__)
 
 RETRY_S = 0.2
-MOST_LEDGER_BYTES = 256 << 20
+MOST_LEDGER_BYTES = 96 << 20
+"""Of records that wait for the vault. One shard's must fit in one message."""
 UPKEEP_INTERVAL_S = 1.0
 TESTIMONY_TIMEOUT_S = 30.0
 FIRST_PATIENCE_S, LAST_PATIENCE_S = 15.0, 120.0
