@@ -77,8 +77,9 @@ class Generator:
         await asyncio.sleep(stage.start - _CASTING_SECONDS - time.time())
         self._cast_servers()
         await asyncio.sleep(stage.start - time.time())
-        for reader in self._stragglers if stage.seconds > self._spec.straggle_seconds else ():
-            reader.away_until = stage.start + self._spec.straggle_seconds
+        for reader in self._stragglers:
+            away_s = self._spec.straggle_seconds
+            reader.away_until = stage.start + away_s if stage.seconds > away_s else 0.0
         cpu_before = time.process_time()
         offering = asyncio.gather(
             *(traffic.offer() for traffic in self._traffic),

@@ -8,7 +8,6 @@ from urllib.parse import quote
 from sim.clients import Client
 from sim.matrix.signing import Json
 from sim.wire.client import RefusedError
-from sim.workloads.tally import P99_LIMITS_SECONDS
 from sim.workloads.witness import Witness
 
 _FILTER = {"room": {"timeline": {"limit": 100}, "state": {"lazy_load_members": True}}}
@@ -34,7 +33,7 @@ class Reader:
     def __init__(self, member: int, client: Client, witness: Callable[[], Witness]) -> None:
         self.member = member
         self.away_until = 0.0
-        """A time. Until it has caught up after that, what it reads is checked but not timed."""
+        """For a straggler. What it reads is checked, and timed apart from the others."""
         self._client = client
         self._witness = witness
         self._filter_id = ""
@@ -47,12 +46,9 @@ class Reader:
         while True:
             if self.away_until > time.time():
                 await asyncio.sleep(self.away_until - time.time())
-            since, began = self._client.since, time.time()
+            since = self._client.since
             try:
                 await self._read(since)
-                if began > self.away_until > 0 and time.time() < began + P99_LIMITS_SECONDS["sync"]:
-                    self._witness().tally.catch_up.record(time.time() - self.away_until)
-                    self.away_until = 0.0
             except (OSError, RefusedError) as error:
                 self._client.since = since
                 self._witness().tally.trouble.record("sync failed", repr(error))
@@ -82,7 +78,7 @@ class Reader:
         if answered:
             witness.tally.gap_fill.record(now - answered)
         for room_id, events in timelines:
-            witness.member_got(self.member, room_id, events, now, is_timed=not self.away_until)
+            witness.member_got(self.member, room_id, events, now, self.away_until)
         for message in to_device.get("events", ()):
             witness.device_got(message["content"])
 

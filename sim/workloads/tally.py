@@ -101,7 +101,7 @@ class Tally(msgspec.Struct):
     gap_fill: Histogram = msgspec.field(default_factory=Histogram)
     """From a limited sync's reply until all its gaps are filled."""
     catch_up: Histogram = msgspec.field(default_factory=Histogram)
-    """From a straggler's return until it is within the limit for `/sync` again."""
+    """From a straggler's return until each event that reached it late."""
     lateness: Histogram = msgspec.field(default_factory=Histogram)
     sync_lag_by_minute: dict[int, float] = {}
     """The longest, in seconds."""

@@ -7,7 +7,7 @@ from sim.matrix.events import server_of
 from sim.matrix.signing import Json
 from sim.workloads.marker import TICKS_PER_SECOND, Marker, fingerprint, marked_text, read_marker
 from sim.workloads.spec import Stage
-from sim.workloads.tally import Tally, View
+from sim.workloads.tally import P99_LIMITS_SECONDS, Tally, View
 
 _MAX_EVENTS_PER_ROOM = 1 << 26
 
@@ -31,7 +31,7 @@ class Witness:
         self._to_device: set[str] = set()
 
     def member_got(
-        self, member: int, room_id: str, events: Iterable[Json], now: float, is_timed: bool = True
+        self, member: int, room_id: str, events: Iterable[Json], now: float, away_until: float = 0.0
     ) -> None:
         tally = self.tally
         elapsed, longest = now - self.stage.start, 0.0
@@ -44,7 +44,9 @@ class Witness:
                 tally.wrong.record("synced twice", f"{event['event_id']} to member {member}")
                 continue
             seen.digest += fingerprint(event["event_id"], event["sender"], text)
-            if not is_timed:
+            if away_until:
+                if elapsed - marker[2] / TICKS_PER_SECOND > P99_LIMITS_SECONDS["sync"]:
+                    tally.catch_up.record(now - away_until)
                 continue
             lag = tally.time(tally.sync, "sync", marker[2] / TICKS_PER_SECOND, elapsed)
             tally.last_read_seconds, longest = elapsed, max(longest, lag)
