@@ -3,15 +3,19 @@
 from cairn.rooms.client.alerts import has_stock_rules, level_in_line
 from cairn.rooms.client.news import MAX_UNREAD, Unread, View, Viewer
 from cairn.rooms.client.updates import MAIN_THREAD, Line, Receipt
-from cairn.services.sync.excerpts import position_of
+from cairn.services.sync.excerpts import Excerpt, position_of
 from cairn.services.sync.tail import Tail
 
 
-def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer) -> bool:
-    """Count what the tail holds past `unread.through`. False if only the shard can."""
+def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer, known: Excerpt) -> bool:
+    """Count what the tail holds past `unread.through`. False if only the shard can.
+
+    That is usually the excerpt which the reader is being sent.
+    """
     if unread.through >= tail.position:
         return tail.is_followed
-    if (excerpt := tail.excerpt(unread.through, view, viewer)) is None:
+    is_same = known.follows <= unread.through < known.first
+    if (excerpt := known if is_same else tail.excerpt(unread.through, view, viewer)) is None:
         return False
     if (
         viewer.user_id in excerpt.singled_out

@@ -29,6 +29,8 @@ class Excerpt:
     __slots__ = (
         "concerned",
         "ephemeral",
+        "first",
+        "follows",
         "is_eventful",
         "last_notifying",
         "memory_bytes",
@@ -41,6 +43,8 @@ class Excerpt:
 
     def __init__(self, news: News) -> None:
         self.news = news
+        self.follows = self.first = 0
+        """It is the news since any position from the one up to the other, if they are known."""
         self.senders: frozenset[str] | set[str] = _NOBODY
         self.concerned = _NOBODY
         """Users who see it otherwise, for a transaction ID or a private receipt."""

@@ -37,8 +37,9 @@ class Pacer:
 
     def hold_s(self, has_events: bool) -> float:
         """Nobody misses typing and receipts for a moment, so they give way first."""
-        pressure = load.hold_s(1.0)
-        return self._longest_s * (pressure**2 if has_events else min(1.0, 2 * pressure))
+        # The longest hold is reached halfway to a full load, which leaves the rest for writes.
+        pressure = min(1.0, 2 * load.hold_s(1.0))
+        return self._longest_s * (pressure**4 if has_events else pressure)
 
     def admits(self, has_events: bool) -> bool:
         """Whether a request that finds news waiting may be answered now."""

@@ -202,14 +202,16 @@ class RoomReader:
         view = self._scope.view_of(tail.room_id)
         try:
             excerpt = tail.excerpt(since, view, self.viewer)
-            return excerpt if excerpt and (view is QUIET or self._count(tail, view)) else None
+            return (
+                excerpt if excerpt and (view is QUIET or self._count(tail, view, excerpt)) else None
+            )
         except Exception:
             logger.exception("The latest events of %s could not be read", tail.room_id)
             return None
 
-    def _count(self, tail: Tail, view: View) -> bool:
+    def _count(self, tail: Tail, view: View, excerpt: Excerpt) -> bool:
         unread = self.unread.get(tail.room_id)
-        if unread is not None and catch_up_count(unread, tail, view, self.viewer):
+        if unread is not None and catch_up_count(unread, tail, view, self.viewer, excerpt):
             return True
         self.unread.pop(tail.room_id, None)
         return False

@@ -237,6 +237,9 @@ class Tail:
             if sum([len(chunk.lines) for chunk in self.chunks[index:]]) > MAX_EXCERPT_LINES:
                 return None
             shared = excerpt_of(self.room_id, self.after(since), view, NOBODY)
+            if since < (first := self.chunks[index].first):
+                earlier = self._ends[index - 1] if index else self.covers_from
+                shared.follows, shared.first = max(earlier, self.covers_from), first
             self._share(key, shared)
         if viewer.user_id in shared.concerned or (
             viewer.ignored and not viewer.ignored.isdisjoint(shared.senders)
