@@ -9,7 +9,6 @@ from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
 from cairn.cluster.budget.reservations import held
 from cairn.federation.outbound.absences import owed_to, write_off
 from cairn.rooms.compaction.operations import compact_room
-from cairn.rooms.remote import publishing  # noqa: F401 - It puts what is said in the log.
 from cairn.rooms.remote.lanes import LANES, Recipients, lane_of
 from cairn.rooms.remote.outbound import broadcast_edu
 from cairn.rooms.remote.outbound_log import CURSORS, ROWS, OutboundLog

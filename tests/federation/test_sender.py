@@ -7,11 +7,13 @@ import pytest
 
 from cairn.cluster.front import Front
 from cairn.federation.outbound import sender, sender_count
+from cairn.federation.outbound.absences import ABSENCES, FIRST_REST_MS, seen
 from cairn.federation.outbound.transmitter import Transmitter
 from cairn.protocol.signing import SigningKey
 from cairn.rooms.remote.outbound_log import ROWS, OutboundLog
 from cairn.rooms.remote.outbound_rows import DurableEdu
 from cairn.rooms.remote.subscribers import WINDOW_BYTES
+from cairn.runtime.batcher import LONGEST_BEAT_S
 from cairn.runtime.load import load
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
@@ -109,3 +111,23 @@ async def test_senders_are_added_under_load_and_dropped_after_it_and_nothing_is_
     monkeypatch.setattr(sender_count, "SHRINK_AFTER_S", 0.1)
     await eventually(partial(has_senders, 1))
     await eventually(partial(is_trimmed, local))
+
+
+async def test_one_failed_catch_up_doubles_the_rest_once_even_while_pushes_are_held(
+    local, monkeypatch
+):
+    attempts = []
+
+    async def fail(self, edus, pdus, patience_s):
+        attempts.append(edus)
+        return False
+
+    monkeypatch.setattr(Transmitter, "deliver", fail)
+    monkeypatch.setattr(load, "hold_s", lambda longest_s: longest_s)
+    await add(local, b"1")
+    await eventually(partial(is_trimmed, local))
+    await local.call(seen, "b.test")
+    await eventually(lambda: len(attempts) > 1)
+    await asyncio.sleep(3 * LONGEST_BEAT_S)
+    absence = await local.on_shard("b.test", lambda shard: ABSENCES.get(shard, "b.test"))
+    assert (attempts, absence.rest_ms) == ([[b"1"]] * 2, 2 * FIRST_REST_MS)

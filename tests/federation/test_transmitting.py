@@ -128,13 +128,13 @@ async def test_only_the_part_that_is_always_refused_is_dropped(network, caplog):
 
 
 def queue_for(deliver):
-    async def answer(*_):
+    async def answer(*_, **__):
         return None
 
     cluster = SimpleNamespace(call=answer, by_shard=lambda keys: {0: list(keys)})
     context = SimpleNamespace(
         front=SimpleNamespace(cluster=cluster),
-        sightings=SimpleNamespace(follow=answer, retry_at_ms={}),
+        sightings=SimpleNamespace(retry_time=answer),
         patience_s=0,
         pacer=Pacer(1.0),
         tasks=Tasks(),

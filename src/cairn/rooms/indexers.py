@@ -22,6 +22,7 @@ from cairn.rooms.client import (
 )
 from cairn.rooms.compaction import lapsing
 from cairn.rooms.relations import index as relations
+from cairn.rooms.remote import publishing
 from cairn.rooms.room import Room
 from cairn.rooms.store.indexing import INDEXERS, Indexers
 
@@ -35,12 +36,14 @@ _indexers.state_changed.indexers[:0] = [
     lapsing.revive,
     listings.doubt_listing,
     live.publish_resolution,
+    publishing.track_servers,
 ]
 _indexers.event_added.indexers[:0] = [
     cards.note_event,
     relations.add_relation,
     spans.note_event,
     live.publish_event,
+    publishing.publish_own_event,
 ]
 _indexers.gap_filled.indexers[:0] = [
     relations.add_relation,

@@ -115,6 +115,8 @@ def caught_up(shard: Shard, server: str, rooms: list[str], edus: list[int]) -> N
 @command
 def postpone(shard: Shard, server: str) -> None:
     absence = ABSENCES.get(shard, server) or Absence(now_ms())
+    if absence.retry_at_ms > now_ms():
+        return  # The caller's copy is old, or another sender has just done this.
     absence.rest_ms = min(max(absence.rest_ms * 2, FIRST_REST_MS), LONGEST_REST_MS)
     absence.retry_at_ms = now_ms() + absence.rest_ms
     _save(shard, server, absence, is_news=True)

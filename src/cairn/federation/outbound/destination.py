@@ -74,6 +74,7 @@ class Destination:
         """Set while the server is written off."""
         self._owed_rooms: set[str] = set()
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
+        self._has_begun = False
         self._task: asyncio.Task[None] | None = None
         self._alarm: asyncio.Future[None] | None = None
 
@@ -185,12 +186,12 @@ class Destination:
         return False
 
     async def _check_absence(self) -> None:
-        # A shard's push arrives before its reply, so this shows what was just written.
-        await self._context.sightings.follow(self.server)
-        self._retry_at_ms = self._context.sightings.retry_at_ms.get(self.server)
+        """Only the pushed copy is read. A reply could be older than a push that overtook it."""
+        sightings = self._context.sightings
+        self._retry_at_ms = await sightings.retry_time(self.server, has_changed=self._has_begun)
         if self._retry_at_ms is None:
             self._owed_rooms.clear()  # Another sender has caught the server up.
-        self._is_checked = True
+        self._is_checked = self._has_begun = True
 
     async def _send_queued(self) -> None:
         edus = _fitting(self._edus, MAX_EDUS)

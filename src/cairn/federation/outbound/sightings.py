@@ -17,7 +17,7 @@ FOLLOW_AGAIN_S = 0.5
 class Sightings:
     def __init__(self, front: Front) -> None:
         self.retry_at_ms: dict[str, int] = {}
-        """For each absent server. It is up to date only just after `follow`."""
+        """For each absent server. It may lag: see `retry_time`."""
         self.on_absence: Callable[[str, int], None] = lambda server, retry_at_ms: None
         self._front = front
         self._reported_at: dict[str, float] = {}
@@ -35,14 +35,17 @@ class Sightings:
                 self._reported_at[server] = now
                 self._front.tasks.spawn(self._front.cluster.call(seen, server))
 
-    async def follow(self, server: str | int) -> asyncio.Future[None]:
-        """Return once `retry_at_ms` is up to date for a server, or for a shard's servers.
+    async def retry_time(self, server: str, has_changed: bool) -> int | None:
+        """None unless the server is absent. `has_changed` waits for pushes that are being held."""
+        index = self._front.cluster.shard_of(server)
+        await self.follow(index)
+        if has_changed:
+            await self._front.feeds.flush([index])
+        return self.retry_at_ms.get(server)
 
-        The future is done when that shard has closed, or the link to it has broken.
-        """
-        cluster = self._front.cluster
-        index = cluster.shard_of(server)
-        await self._feed.follow([key_on_shard(index, cluster.shard_count)])
+    async def follow(self, index: int) -> asyncio.Future[None]:
+        """The future is done when the shard has closed, or the link to it has broken."""
+        await self._feed.follow([key_on_shard(index, self._front.cluster.shard_count)])
         if index not in self._lost:
             self._lost[index] = asyncio.get_running_loop().create_future()
         return self._lost[index]

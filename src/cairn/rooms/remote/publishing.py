@@ -14,7 +14,6 @@ from cairn.rooms.remote.outbound_log import OutboundLog
 from cairn.rooms.remote.outbound_rows import Pdu, ServerChange
 from cairn.rooms.remote.servers import REMOVALS
 from cairn.rooms.room import Room
-from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.stored_room import StoredRoom
 from cairn.runtime.clock import now_ms
 
@@ -33,14 +32,14 @@ def publish(room: Room, entry: Entry, skip: str = "") -> None:
         REMOVALS.put(shard, room.room_id, also, value=number)
 
 
-def _publish_own_event(room: Room, entry: Entry) -> None:
+def publish_own_event(room: Room, entry: Entry) -> None:
     if server_of(entry.event.sender) == room.shard.server_name and not _is_relayed(
         room, entry.event
     ):
         publish(room, entry)
 
 
-def _track_servers(room: Room, changes: list[StateChange]) -> None:
+def track_servers(room: Room, changes: list[StateChange]) -> None:
     gained: defaultdict[str, int] = defaultdict(int)
     for change in changes:
         if step := (change.new_membership == "join") - (change.old_membership == "join"):
@@ -98,6 +97,4 @@ def _removed_user(room: Room, entry: Entry) -> tuple[str, str]:
     return "", ""
 
 
-INDEXERS.state_changed.indexers.append(_track_servers)
-INDEXERS.event_added.indexers.append(_publish_own_event)
 pins.OWED.append(_kept_for_peers)
