@@ -30,6 +30,12 @@ def test_a_file_comes_back_whole(cairn, size):
     assert user.download(user.upload(data)).content == data
 
 
+def test_many_small_uploads_at_once_all_find_space(cairn):
+    user = register(cairn)
+    with ThreadPoolExecutor(24) as pool:
+        assert len(set(pool.map(user.upload, [b"%d" % number for number in range(48)]))) == 48
+
+
 def test_ranges_cross_chunks(cairn):
     user, data = register(cairn), random.Random(1).randbytes(5 * MIB)
     medium = user.upload(data)

@@ -7,12 +7,10 @@ from tests.operations.watching import Metrics, watcher_token
 from tests.rigs.waiting import eventually
 
 PLANTED_DAMAGE = """
-    import os, sys
+    import os
+    from cairn.rooms.compaction import verifying
 
-    if "cairn.node.shard_worker" in sys.orig_argv:
-        from cairn.rooms.compaction import verifying
-
-        verifying.problems = lambda *_: ["Planted"] * os.path.exists(os.environ["DAMAGE_FILE"])
+    verifying.problems = lambda *_: ["Planted"] * os.path.exists(os.environ["DAMAGE_FILE"])
 """
 
 

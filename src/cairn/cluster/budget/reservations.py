@@ -74,8 +74,9 @@ def is_full(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> b
 
 def make_room(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:
     """Like `has_room`, but waits for the loan. It may suspend, so call it before any write."""
-    ledger = shard.local(Ledger)
-    for _ in range(3):  # a call that was already under way did not ask for enough
+    ledger, deadline_s = shard.local(Ledger), clock.monotonic_s() + 3 * LOAN_PATIENCE_S
+    # Only a refusal ends it sooner, since each loan may go to another operation that was waiting.
+    while clock.monotonic_s() < deadline_s:
         if has_room(shard, budget_class, owner, size):
             return True
         if ledger.asking is None:
