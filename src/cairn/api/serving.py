@@ -18,8 +18,8 @@ def http_server(owner: Front, answer: Callable[[Request], Awaitable[Answer]]) ->
     class FrontRequest(HttpRequest, Request):
         front = owner
 
-    lanes = Lane("sends", 2), Lane("transactions", 2), Lane("syncs", 2), Lane("reads", 1)
-    sends, transactions, syncs, reads = lanes
+    sends, transactions, reads = Lane("sends", 2), Lane("transactions", 2), Lane("reads", 1)
+    syncs = Lane("syncs", 2, gives_way=True)
 
     def lane_of(request: FrontRequest) -> Lane:
         if request.path.endswith(LONG_POLL):
@@ -30,4 +30,4 @@ def http_server(owner: Front, answer: Callable[[Request], Awaitable[Answer]]) ->
             return transactions if request.method == "PUT" else reads
         return reads if request.method == "GET" else sends
 
-    return HttpServer(FrontRequest, answer, lanes, lane_of)
+    return HttpServer(FrontRequest, answer, (sends, transactions, syncs, reads), lane_of)

@@ -29,13 +29,20 @@ TURN_BYTES = 48 << 10
 """The signatures in this much take about a turn to check."""
 LEAST_COST_S = 0.0001
 AVERAGED_REQUESTS = 16
+MOST_MARKUP, MARKUP_AFTER_S = 16.0, 1.0
+"""A lane that gives way pays up to this many times its cost, as others' wait nears that time."""
+LONGEST_DEFERRAL_S = 15.0
+"""A request that has waited this long no longer gives way."""
 WINDOW_BYTES = 8 * MIB
 _SERVED = attrgetter("served_s")
 
 
 class Lane(Meter):
-    def __init__(self, name: str, share: int) -> None:
+    def __init__(self, name: str, share: int, gives_way: bool = False) -> None:
         self.share = share
+        self.gives_way = gives_way
+        """For long-polls. One that starts later brings more news in its reply, so that work is
+        saved, while any other request's is only put off."""
         self.served_s = 0.0
         """What it has been charged, over its share. The lane with the least goes next."""
         self._typical_s = 0.0
@@ -45,12 +52,12 @@ class Lane(Meter):
         self._window = MemoryClass(f"bodies of {name}", WINDOW_BYTES)
         self._at_window: dict[HttpRequest, asyncio.Future[None]] = {}
 
-    def charge(self, size: int) -> float:
+    def charge(self, size: int, markup: float) -> float:
         """A request's cost is known only once it ends, so it pays the lane's recent average."""
         self._typical_s += (self.used_s - self._typical_s) / AVERAGED_REQUESTS
         self.used_s = 0.0
         cost_s = max(self._typical_s, LEAST_COST_S, TURN_S * min(1.0, size / TURN_BYTES))
-        self.served_s += cost_s / self.share
+        self.served_s += cost_s * markup / self.share
         return cost_s
 
     async def enter_window(self, request: HttpRequest) -> None:
@@ -98,11 +105,13 @@ class AdmissionQueue(Generic[R]):
         """Of this turn. A new one begins only once it is used up, so a quiet loop has no timer."""
         self._served_s = 0.0
         """That of the lane that was served last."""
+        self._behind_s = 0.0
+        """How long the last request waited, of those that do not give way."""
 
     def enter(self, request: R) -> None:
         lane = request.lane = self._lane_of(request)
         if self._left_s > 0 and not self.waiting:
-            self._pass(request)
+            self._pass(request, 0.0)
             return
         if not lane.waiting:
             # Idleness earns no credit, and time that nobody else wanted is no debt.
@@ -115,16 +124,20 @@ class AdmissionQueue(Generic[R]):
             self._loop.call_soon(self._next_turn)
         self.waiting += 1
 
-    def _pass(self, request: R) -> None:
-        lane = request.lane
+    def _pass(self, request: R, waited_s: float) -> None:
+        lane, markup = request.lane, 1.0
+        if not lane.gives_way:
+            self._behind_s = waited_s
+        elif 0 < waited_s < LONGEST_DEFERRAL_S:
+            markup += (MOST_MARKUP - 1) * min(1.0, self._behind_s / MARKUP_AFTER_S)
         before_s = lane.used_s
         self._start(request)
         first_step_s = lane.used_s - before_s
-        cost_s = lane.charge(int(request.headers.get(b"content-length", 0)))
+        cost_s = lane.charge(int(request.headers.get(b"content-length", 0)), markup)
         self._left_s -= max(first_step_s, cost_s)
 
     def _next_turn(self) -> None:
-        self._left_s = TURN_S
+        self._left_s, now = TURN_S, monotonic_s()
         try:
             while self.waiting and self._left_s > 0:
                 lane = min((lane for lane in self._lanes if lane.waiting), key=_SERVED)
@@ -136,7 +149,7 @@ class AdmissionQueue(Generic[R]):
                 self.waiting -= 1
                 # A client that gave up will ask again, so working for it now would be wasted.
                 if request.connection.is_open:
-                    self._pass(request)  # type: ignore[arg-type]
+                    self._pass(request, now - request.arrived_s)  # type: ignore[arg-type]
         finally:
             if self.waiting:
                 self._loop.call_soon(self._next_turn)

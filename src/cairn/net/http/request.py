@@ -51,7 +51,8 @@ class HttpRequest:
         self.target = text
         self.path, _, self.query_string = text.partition("?")
         self.headers = headers
-        self.deadline_s = monotonic_s() + PATIENCE_S
+        self.arrived_s = monotonic_s()
+        self.deadline_s = self.arrived_s + PATIENCE_S
         self.unread: list[bytes] = []
 
     def header(self, name: str) -> str | None:
