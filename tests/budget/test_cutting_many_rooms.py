@@ -38,7 +38,7 @@ async def test_the_command_unpacks_a_block_of_many_rooms_once(tmp_path, monkeypa
         rows = await local.on_shard(0, fill)
         await local.reopen(0)
         monkeypatch.setattr(budget, "require_admin", admit)
-        monkeypatch.setattr(BLOCKS, "capacity_bytes", 700_000)
+        monkeypatch.setattr(BLOCKS.memory, "limit_bytes", 700_000)
         monkeypatch.setattr(tree.UNPACKER, "run", lambda work: unpacked.append(1) or run(work))
         listed = await budget.room_ids(SimpleNamespace(front=local))
         rooms = _rooms_not_exempt(SimpleNamespace(persist=lambda *_: listed))

@@ -167,10 +167,12 @@ async def test_a_body_is_refused_only_at_its_deadline(serve, monkeypatch):
     assert await status_of(first) == 200
 
 
-async def offer_at_once(serve, monkeypatch, requests):
+async def offer_at_once(serve, monkeypatch, requests, waited_s=0):
     """Each handler takes `us` on a made-up clock. Gives the requests as started, with the turn."""
     now_s, turn, started = 0.0, 0, []
     monkeypatch.setattr(eager, "monotonic_s", lambda: now_s)
+    monkeypatch.setattr(request, "monotonic_s", lambda: 1e9)
+    monkeypatch.setattr(admission_queue, "monotonic_s", lambda: 1e9 + waited_s)
 
     async def work(request):
         nonlocal now_s
@@ -207,6 +209,19 @@ async def test_polls_get_their_share_of_the_time_however_costly_they_turn_out(
     requests = [(1, b"PUT /x?us=2000")] * 300 + [(1, poll)] * 200
     methods = [each.method for _, each in await offer_at_once(serve, monkeypatch, requests)]
     assert fewest <= 200 - methods[::-1].index("PUT") <= most
+
+
+@pytest.mark.parametrize(
+    ("waited_s", "fewest", "most"),
+    [(0, 120, 180), (2, 10, 40), (admission_queue.LONGEST_DEFERRAL_S + 1, 120, 180)],
+)
+async def test_polls_give_way_to_writes_that_have_waited_but_not_for_ever(
+    serve, monkeypatch, waited_s, fewest, most
+):
+    requests = [(1, b"PUT /x?us=1000")] * 150 + [(1, b"GET /sync?us=1000")] * 300
+    started = await offer_at_once(serve, monkeypatch, requests, waited_s)
+    methods = [each.method for _, each in started]
+    assert fewest <= 300 - methods[::-1].index("PUT") <= most
 
 
 async def test_one_partys_flood_does_not_queue_anothers_request(serve, monkeypatch):

@@ -11,7 +11,7 @@ import tempfile
 import time
 
 from cairn.cluster.sealed import settle
-from cairn.cluster.sealed.cache import BLOCKS, Cache
+from cairn.cluster.sealed.cache import BLOCKS
 from cairn.node.assignment import GC_THRESHOLDS
 from cairn.rooms.compaction.digest import digest_of
 from cairn.rooms.compaction.operations import compact_room
@@ -22,14 +22,10 @@ from tests.rooms.room_benchmark import Bench, churn, report
 CHANGES, KEPT = 2000, 1000
 
 
-def empty(cache: Cache):
-    cache.__init__(cache.capacity_bytes)
-
-
 async def timed(bench, work):
     await bench.local.on_shard(0, settle)
     await asyncio.sleep(5)  # for the snapshot that follows
-    empty(BLOCKS)
+    BLOCKS.clear()
     cpu_s, wall_s = time.thread_time(), time.monotonic()
     await bench.on_room(work)
     return [round(time.thread_time() - cpu_s, 3), round(time.monotonic() - wall_s, 3)]
@@ -47,7 +43,7 @@ async def grow(bench, sizes):
         await bench.feed(events, CHANGES)
         figures["next_cut_s"] = await timed(bench, cut)
         await bench.feed(events, CHANGES)
-        empty(TALLIES)
+        TALLIES.clear()
         figures["new_owners_cut_s"] = await timed(bench, cut)
         figures["whole_digest_s"] = await timed(bench, lambda r: digest_of(r, r.checkpoint.state))
         report(f"{size} events", figures)

@@ -98,7 +98,7 @@ def test_a_first_sync_unpacks_a_block_of_many_rooms_once(on_shard, monkeypatch):
     def after_a_restart(shard):
         values = Unpacker.values
         monkeypatch.setattr(Unpacker, "values", lambda pack: unpacked.append(1) or values(pack))
-        monkeypatch.setattr(BLOCKS, "capacity_bytes", 400_000)
+        monkeypatch.setattr(BLOCKS.memory, "limit_bytes", 400_000)
         by_id = sorted(wants, key=lambda want: want.room_id)
         answer = catch_up(shard, 0, Question(Viewer(ADA), [View(10)], by_id, None))
         assert sorted(news.room_id for news in answer.joined) == [want.room_id for want in by_id]

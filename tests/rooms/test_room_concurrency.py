@@ -16,7 +16,7 @@ from tests.rooms.whole_state import state_and_chain
 
 
 async def test_readers_get_exact_answers_throughout(tmp_path, monkeypatch):
-    monkeypatch.setattr(BLOCKS, "capacity_bytes", 100_000)
+    monkeypatch.setattr(BLOCKS.memory, "limit_bytes", 100_000)
     chance, known, reads = random.Random(1), [], []
 
     def write(room):

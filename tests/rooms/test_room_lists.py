@@ -37,8 +37,7 @@ def seal_members(shard):
 def forget_events(caches=(BLOCKS, listing._sheets)):
     event_store._events.clear()
     for cache in caches:
-        for key in list(cache._items):
-            cache.discard(key)
+        cache.clear()
 
 
 def parsed(events):

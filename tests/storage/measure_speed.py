@@ -55,7 +55,7 @@ async def measure_sealed(directory, rng):
         timed("sealed: get, absent", lambda key: ANCHORS.get(shard, key[::-1]), some)
         timed("sealed: get, filling the cache", lambda key: ANCHORS.get(shard, key), some[:300])
         timed("sealed: get, cached", lambda key: ANCHORS.get(shard, key), some[:300] * 20)
-        BLOCKS.capacity_bytes = 0
+        BLOCKS.memory.limit_bytes = 0
         timed("sealed: get, from the vault", lambda key: ANCHORS.get(shard, key), some[-300:])
 
     async with LocalCluster(directory / "cluster", shards=1) as local:
@@ -67,7 +67,7 @@ async def measure_sealed(directory, rng):
 
 
 def main():
-    NEW_BLOBS.capacity_bytes = 0
+    NEW_BLOBS.memory.limit_bytes = 0
     with tempfile.TemporaryDirectory() as directory:
         for kind in ENGINES:
             measure_engine(kind, Path(directory), random.Random(1))

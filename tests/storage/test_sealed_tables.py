@@ -42,9 +42,9 @@ def small_parts(monkeypatch):
     monkeypatch.setattr(Limits, "of", lambda *_: Limits(4000, 700, 5000))
     monkeypatch.setattr("cairn.cluster.sealed.policy.SMALL_RUN_BYTES", 500)
     monkeypatch.setattr(rewriting, "MAX_PART_ROWS", 60)
-    monkeypatch.setattr(BLOCKS, "capacity_bytes", 5000)
-    monkeypatch.setattr(NEW_BLOBS, "capacity_bytes", 5000)
-    monkeypatch.setattr(INDEXES, "capacity_bytes", 20_000)
+    monkeypatch.setattr(BLOCKS.memory, "limit_bytes", 5000)
+    monkeypatch.setattr(NEW_BLOBS.memory, "limit_bytes", 5000)
+    monkeypatch.setattr(INDEXES.memory, "limit_bytes", 20_000)
     # The log's thread shares this process with a loop that is never idle.
     usual = sys.getswitchinterval()
     sys.setswitchinterval(0.0002)
@@ -181,7 +181,7 @@ async def test_a_dropped_range_frees_whole_parts_without_a_rewrite(local, small_
 
 
 async def test_reading_a_rooms_recent_rows_skips_old_runs(local, monkeypatch):
-    monkeypatch.setattr(NEW_BLOBS, "capacity_bytes", 0)
+    monkeypatch.setattr(NEW_BLOBS.memory, "limit_bytes", 0)
     rows = [(key_of(room, number), b"old") for room in range(3) for number in range(5)]
     await local.do(partial(write_all, table=TIMELINE, rows=rows))
     monkeypatch.setattr(local.vault, "read", None)
@@ -222,12 +222,12 @@ async def test_an_overwritten_value_leaves_the_vault_unprompted(local, monkeypat
 
 
 async def test_anchors_are_dense_cheap_to_miss_and_can_expire(local, monkeypatch):
-    monkeypatch.setattr(NEW_BLOBS, "capacity_bytes", 0)
+    monkeypatch.setattr(NEW_BLOBS.memory, "limit_bytes", 0)
     rng = random.Random(0)
     rows = {rng.randbytes(10): number.to_bytes(6) for number in range(40_000)}
     await local.do(partial(write_all, table=ANCHORS, rows=rows.items()))
     assert (await local.do(usage))[ANCHORS.name].sealed_bytes < 13 * len(rows)
-    monkeypatch.setattr(BLOCKS, "capacity_bytes", 0)
+    monkeypatch.setattr(BLOCKS.memory, "limit_bytes", 0)
     real_read, reads = local.vault.read, []
     local.vault.read = lambda *arguments: reads.append(arguments) or real_read(*arguments)
     assert not await local.do(lambda s: any(ANCHORS.get(s, rng.randbytes(10)) for _ in range(5000)))

@@ -1,6 +1,5 @@
 """The rooms of a shard: opening them, making them, and finding an event among them."""
 
-from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 from weakref import WeakValueDictionary
@@ -15,10 +14,14 @@ from cairn.rooms.store.event_store import Anchors
 from cairn.rooms.store.head import Head, load_head, save_head
 from cairn.rooms.store.schema import HEADS, PREFIX_BYTES, ROOM_PREFIXES
 from cairn.rooms.write import local_events
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 T = TypeVar("T")
 
-MAX_OPEN_ROOMS = 2048
+OPEN_ROOMS = MemoryClass("open rooms", 128 * MIB)
+ROOM_BYTES = 6000
+"""Without its settings and its resolvers, which `rooms.upkeep` keeps in bounds."""
 FEW_ROOMS = 16
 
 
@@ -26,13 +29,12 @@ class OpenRooms:
     """There is never more than one `Room` for a room: one in use outlives its eviction."""
 
     def __init__(self, shard: Shard) -> None:
-        self.recent: OrderedDict[str, Room] = OrderedDict()
+        self.recent: Cache[str, Room] = Cache(OPEN_ROOMS, lambda _, __: ROOM_BYTES)
         self._alive: WeakValueDictionary[bytes, Room] = WeakValueDictionary()
         self._shard = shard
 
     def by_id(self, room_id: str) -> Room | None:
         if (room := self.recent.get(room_id)) is not None:
-            self.recent.move_to_end(room_id)
             return room
         prefix = ROOM_PREFIXES.get(self._shard, room_id.encode())
         return None if prefix is None else self.by_prefix(prefix)
@@ -42,8 +44,6 @@ class OpenRooms:
         if room is None:
             room = self._alive[prefix] = Room(self._shard, prefix, load_head(self._shard, prefix))
         self.recent[room.room_id] = room
-        if len(self.recent) > MAX_OPEN_ROOMS:
-            self.recent.popitem(last=False)
         return room
 
 

@@ -57,7 +57,7 @@ def _count_tips(room: Room) -> int:
 
 @job(60.0)
 def release_resolvers(shard: Shard) -> None:
-    for room in list(shard.local(OpenRooms).recent.values()):
+    for room in shard.local(OpenRooms).recent.values():
         room.resolvers.forget_if_idle()
 
 
@@ -65,7 +65,7 @@ def release_resolvers(shard: Shard) -> None:
 def release_grounds(shard: Shard) -> None:
     """Reading a room's settings back unpacks several blocks, so even quiet rooms keep theirs."""
     room_left = MAX_GROUND_BYTES
-    for room in reversed(shard.local(OpenRooms).recent.values()):
+    for room in shard.local(OpenRooms).recent.values():
         room_left -= room.ground.json_bytes()
         if room_left < 0:
             room.ground.forget()

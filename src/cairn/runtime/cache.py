@@ -23,6 +23,7 @@ D = TypeVar("D")
 
 ENTRY_BYTES = 200
 """What a cache itself takes for an entry. It is added to every weight."""
+FREED_AT_ONCE = 16
 _UNLIMITED = 1 << 30
 
 _caches_of: WeakKeyDictionary[MemoryClass, WeakSet["Cache[Any, Any]"]] = WeakKeyDictionary()
@@ -68,7 +69,7 @@ class Cache(Generic[K, V]):
 
     def __init__(self, memory_class: MemoryClass, weigh: Callable[[K, V], int] = deep_size) -> None:
         self.used_bytes = 0
-        self._class = memory_class
+        self.memory = memory_class
         self._weigh = weigh
         self._values: LRU[K, V] = LRU(_UNLIMITED)
         self._sizes: dict[K, int] = {}
@@ -88,14 +89,14 @@ class Cache(Generic[K, V]):
     def put(self, key: K, value: V, size: int | None = None) -> None:
         """`size` stands in for `weigh`, where the caller knows it already."""
         size = ENTRY_BYTES + (self._weigh(key, value) if size is None else size)
-        memory = self._class
+        memory = self.memory
         if size > memory.limit_bytes:
             self.pop(key)
-            return
-        more = size - self._sizes.get(key, 0)
-        self._values[key], self._sizes[key] = value, size
-        self.used_bytes += more
-        memory.used_bytes += more
+        else:
+            more = size - self._sizes.get(key, 0)
+            self._values[key], self._sizes[key] = value, size
+            self.used_bytes += more
+            memory.used_bytes += more
         if memory.used_bytes > memory.limit_bytes:
             self._evict()
 
@@ -110,11 +111,11 @@ class Cache(Generic[K, V]):
         if (size := self._sizes.pop(key, None)) is None:
             return None
         self.used_bytes -= size
-        self._class.used_bytes -= size
+        self.memory.used_bytes -= size
         return self._values.pop(key)
 
     def clear(self) -> None:
-        self._class.used_bytes -= self.used_bytes
+        self.memory.used_bytes -= self.used_bytes
         self.used_bytes = 0
         self._values.clear()
         self._sizes.clear()
@@ -122,6 +123,10 @@ class Cache(Generic[K, V]):
     def items(self) -> list[tuple[K, V]]:
         """Most recently used first."""
         return self._values.items()
+
+    def values(self) -> list[V]:
+        """Most recently used first."""
+        return self._values.values()
 
     def __getitem__(self, key: K) -> V:
         return self._values[key]
@@ -133,11 +138,11 @@ class Cache(Generic[K, V]):
         return len(self._sizes)
 
     def __del__(self) -> None:
-        self._class.used_bytes -= self.used_bytes
+        self.memory.used_bytes -= self.used_bytes
 
     def _evict(self) -> None:
         """From this cache while it has more than an even share, and else from the largest."""
-        memory, siblings = self._class, self._siblings
+        memory, siblings = self.memory, self._siblings
         while memory.used_bytes > memory.limit_bytes:
             victim = self
             if len(self._sizes) < 2 or self.used_bytes * len(siblings) < memory.limit_bytes:
@@ -146,6 +151,47 @@ class Cache(Generic[K, V]):
             if (oldest := victim._values.peek_last_item()) is None:
                 return
             victim.pop(oldest[0])
+
+
+class GenerationalCache(Generic[K, V]):
+    """For the path of every event, where a put costs a third of `Cache`'s. It has its own class.
+
+    It is two generations of a dictionary, and eviction is wholesale. What is evicted is freed
+    over the next puts, since freeing it at once would take 10 to 20 ms.
+    """
+
+    __slots__ = ("_evicted", "_old", "_room_left", "_weigh", "_weight", "_young")
+
+    def __init__(self, memory_class: MemoryClass, weigh: Callable[[V], int]) -> None:
+        self._weigh = weigh
+        self._weight = self._room_left = memory_class.limit_bytes // 2
+        self._young: dict[K, V] = {}
+        self._old: dict[K, V] = {}
+        self._evicted: dict[K, V] = {}
+
+    def get(self, key: K) -> V | None:
+        value = self._young.get(key)
+        if value is None and (value := self._old.pop(key, None)) is not None:
+            self.put(key, value)
+        return value
+
+    def put(self, key: K, value: V, weight: int = 0) -> None:
+        """`weight` stands in for `weigh`, where the caller knows it."""
+        self._young[key] = value
+        self._room_left -= weight or (self._weigh(value))
+        if self._evicted:
+            for _ in range(min(FREED_AT_ONCE, len(self._evicted))):
+                self._evicted.popitem()
+        if self._room_left < 0:
+            self._evicted = self._old
+            self._old, self._young, self._room_left = self._young, {}, self._weight
+
+    def charge(self, weight: int) -> None:
+        """For a value that has grown since it was put."""
+        self._room_left -= weight
+
+    def clear(self) -> None:
+        self._old, self._young, self._room_left = {}, {}, self._weight
 
 
 FixedCache = LRU

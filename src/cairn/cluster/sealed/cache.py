@@ -1,46 +1,12 @@
 """What a process remembers of the vault, bounded in bytes."""
 
-from collections import OrderedDict
 from collections.abc import Hashable
 from dataclasses import dataclass
-from typing import Generic, Protocol, TypeVar
 
 from cairn.cluster.sealed.blocks import Block
 from cairn.cluster.sealed.index import Index
-
-
-class Weighed(Protocol):
-    def memory_bytes(self) -> int: ...
-
-
-T = TypeVar("T", bound=Weighed)
-
-
-class Cache(Generic[T]):
-    """Least recently used out first."""
-
-    def __init__(self, capacity_bytes: int) -> None:
-        self.capacity_bytes = capacity_bytes
-        self.used_bytes = 0
-        self._items: OrderedDict[Hashable, tuple[T, int]] = OrderedDict()
-
-    def get(self, key: Hashable) -> T | None:
-        if (found := self._items.get(key)) is None:
-            return None
-        self._items.move_to_end(key)
-        return found[0]
-
-    def add(self, key: Hashable, item: T) -> None:
-        self.discard(key)
-        size = item.memory_bytes()
-        self._items[key] = item, size
-        self.used_bytes += size
-        while self.used_bytes > self.capacity_bytes:
-            self.discard(next(iter(self._items)))
-
-    def discard(self, key: Hashable) -> None:
-        if (found := self._items.pop(key, None)) is not None:
-            self.used_bytes -= found[1]
+from cairn.runtime.cache import Cache, own_size
+from cairn.runtime.memory import MIB, MemoryClass
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,10 +17,10 @@ class Blob:
         return len(self.data)
 
 
-NEW_BLOBS = Cache[Blob](16 << 20)
+NEW_BLOBS = Cache[Hashable, Blob](MemoryClass("new blobs", 16 * MIB), own_size)
 """What this process has lately written. Ingest reads recent rows, and should not wait for them."""
-BLOCKS = Cache[Block](32 << 20)
-ABRIDGED_BLOCKS = Cache[Block](4 << 20)
+BLOCKS = Cache[Hashable, Block](MemoryClass("blocks", 32 * MIB), own_size)
+ABRIDGED_BLOCKS = Cache[Hashable, Block](MemoryClass("abridged blocks", 4 * MIB), own_size)
 """Enough for a few long reads under way. Decoding one again is cheap."""
-INDEXES = Cache[Index](384 << 20)
+INDEXES = Cache[Hashable, Index](MemoryClass("indexes of runs", 384 * MIB), own_size)
 """Apart from blocks, so that a long scan cannot push out the filters that ingest relies on."""

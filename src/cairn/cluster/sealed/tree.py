@@ -1,15 +1,15 @@
 """One sealed table on one shard: hot rows in the engine, above runs in the vault."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Hashable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
-from typing import Any
+from typing import Any, TypeVar
 
 from cairn.cluster.sealed.blocks import Block, Codec, ColumnCodec, Decode, Entry, decode_block
 from cairn.cluster.sealed.bloom import PASSES_ALL, sift
-from cairn.cluster.sealed.cache import ABRIDGED_BLOCKS, BLOCKS, INDEXES, NEW_BLOBS, Blob, Cache, T
+from cairn.cluster.sealed.cache import ABRIDGED_BLOCKS, BLOCKS, INDEXES, NEW_BLOBS, Blob
 from cairn.cluster.sealed.index import Index, decode_index
 from cairn.cluster.sealed.manifest import Manifest, Part, Run
 from cairn.cluster.sealed.packer import UNPACKER
@@ -17,9 +17,12 @@ from cairn.cluster.sealed.packing import RowTest
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS
 from cairn.runtime.background import back_lane
+from cairn.runtime.cache import Cache, Weighed
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import prefix_end
 from cairn.storage.vault import BlobMissing
+
+T = TypeVar("T", bound=Weighed)
 
 PRESENT, DELETED = b"\1", b""
 """A hot row's value is the first followed by the real value, or else just the second."""
@@ -136,7 +139,7 @@ class Tree:
         return BLOCKS.get((self._number, part.blob, index.offsets[number]))
 
     def forget_block(self, part: Part, index: Index, number: int) -> None:
-        BLOCKS.discard((self._number, part.blob, index.offsets[number]))
+        BLOCKS.pop((self._number, part.blob, index.offsets[number]))
 
     def index(self, part: Part) -> Index:
         async def decode(data: bytes) -> Index:
@@ -175,14 +178,14 @@ class Tree:
     def change_parts(self, added: list[Part], removed: list[Part]) -> None:
         self.manifest.change(added, removed)
         for part in removed:
-            INDEXES.discard((self._number, part.blob, part.index_offset))
-            NEW_BLOBS.discard((self._number, part.blob))
+            INDEXES.pop((self._number, part.blob, part.index_offset))
+            NEW_BLOBS.pop((self._number, part.blob))
 
     def prime(self, part: Part, data: bytes) -> None:
         """Cache a new part, so that no read waits for it."""
-        NEW_BLOBS.add((self._number, part.blob), Blob(data))
+        NEW_BLOBS.put((self._number, part.blob), Blob(data))
         index = decode_index(data[part.index_offset :])
-        INDEXES.add((self._number, part.blob, part.index_offset), index)
+        INDEXES.put((self._number, part.blob, part.index_offset), index)
 
     async def read(self, part: Part, start: int, end: int) -> bytes:
         if (blob := NEW_BLOBS.get((self._number, part.blob))) is not None:
@@ -191,7 +194,7 @@ class Tree:
 
     def _load(
         self,
-        cache: Cache[T],
+        cache: Cache[Hashable, T],
         part: Part,
         start: int,
         end: int,
@@ -207,7 +210,7 @@ class Tree:
 
     def _fetching(
         self,
-        cache: Cache[T],
+        cache: Cache[Hashable, T],
         part: Part,
         start: int,
         end: int,
@@ -224,7 +227,7 @@ class Tree:
                 return None
             finally:
                 del self._loading[place]
-            cache.add((self._number, part.blob, start), item)
+            cache.put((self._number, part.blob, start), item)
             return item
 
         if (place := (cache, part.blob, start)) not in self._loading:

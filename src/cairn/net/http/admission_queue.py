@@ -29,7 +29,7 @@ TURN_BYTES = 48 << 10
 """The signatures in this much take about a turn to check."""
 LEAST_COST_S = 0.0001
 AVERAGED_REQUESTS = 16
-MOST_MARKUP, MARKUP_AFTER_S = 16.0, 1.0
+MOST_MARKUP, MARKUP_AFTER_S = 8.0, 1.0
 """A lane that gives way pays up to this many times its cost, as others' wait nears that time."""
 LONGEST_DEFERRAL_S = 15.0
 """A request that has waited this long no longer gives way."""

@@ -7,8 +7,6 @@ public room they would be most of the traffic, and nobody would use them.
 
 from collections.abc import Callable, Iterator
 
-from lru import LRU
-
 from cairn.accounts.device_lists import LISTENERS, Change
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import job, operation, postable
@@ -23,10 +21,11 @@ from cairn.rooms.hooks import Hook
 from cairn.rooms.model import StateChange
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 SMALL_ROOM_MEMBERS = 16
-MAX_CACHED_USERS = MAX_CACHED_CHANGES = 4096
-MAX_CACHED_ROOMS = 256
+CACHED = MemoryClass("rooms shared with users", 48 * MIB)
 PRESENT = ("join", "invite")
 
 _RETENTION = Retention(Keep.FLOOR, "A row for each member of an encrypted or small room.")
@@ -48,10 +47,10 @@ on_shared: Hook[Callable[[Shard, str, str], None]] = Hook()
 
 class _Cache:
     def __init__(self, shard: Shard) -> None:
-        self.rooms: LRU[str, list[str]] = LRU(MAX_CACHED_USERS)
-        self.changed_at: LRU[str, int] = LRU(MAX_CACHED_CHANGES)
+        self.rooms: Cache[str, list[str]] = Cache(CACHED)
+        self.changed_at: Cache[str, int] = Cache(CACHED)
         """By room, the position of its last device change."""
-        self.outgrown: LRU[str, bool] = LRU(MAX_CACHED_ROOMS)
+        self.outgrown: Cache[str, bool] = Cache(CACHED)
 
 
 @operation
@@ -75,7 +74,7 @@ def shared_rooms_of(shard: Shard, index: int, user_ids: list[str]) -> dict[str, 
 @postable("rooms.client.companions.set_shared")
 @operation
 def set_shared(shard: Shard, user_id: str, room_id: str, is_shared: bool) -> None:
-    shard.local(_Cache).rooms.pop(user_id, None)
+    shard.local(_Cache).rooms.pop(user_id)
     if is_shared:
         SHARED.put(shard, user_id, room_id, value=True)
         for observer in on_shared.observers:
@@ -134,7 +133,7 @@ def track_members(room: Room, changes: list[StateChange]) -> None:
     if room.room_id in outgrown or OUTGROWN.get(shard, room.room_id) is not None:
         outgrown[room.room_id] = True
         if any(change.key == ENCRYPTION_KEY for change in changes):
-            del outgrown[room.room_id]
+            outgrown.pop(room.room_id)
             OUTGROWN.delete(shard, room.room_id)
             ENROLLING.put(shard, room.room_id, value=True)
             shard.tasks.spawn(_enrol_soon(shard))
@@ -183,5 +182,5 @@ async def _enrol_soon(shard: Shard) -> None:
 
 def _announce(room: Room, user_id: str, *, has_left: bool) -> None:
     change = DeviceChange(room.shard.next_position(), user_id, has_left)
-    room.shard.local(_Cache).changed_at.pop(room.room_id, None)
+    room.shard.local(_Cache).changed_at.pop(room.room_id)
     DEVICE_CHANGES.publish(room, user_id.encode(), change)

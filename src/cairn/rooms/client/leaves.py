@@ -24,8 +24,10 @@ from cairn.rooms.model import EMPTY_STATE, START, Cursor, Entry, StateVersion
 from cairn.rooms.registry import open_room
 from cairn.rooms.relations.index import bundle_of, on_bundle_change
 from cairn.rooms.room import Room
-from cairn.rooms.store.cache import Cache, new_owner
+from cairn.rooms.store.cache import new_owner
 from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.runtime.cache import GenerationalCache
+from cairn.runtime.memory import MIB, MemoryClass
 
 LEAF_SLOTS = 64
 MAX_LEAF_ROWS = 2 * LEAF_SLOTS
@@ -72,7 +74,9 @@ class _Leaf:
         return _LEAF_BYTES + prints + _PRINT_BYTES * len(self.exceptions)
 
 
-_leaves: Cache[tuple[int, int, int], _Leaf] = Cache(48 << 20, _Leaf.weight)
+_leaves: GenerationalCache[tuple[int, int, int], _Leaf] = GenerationalCache(
+    MemoryClass("pages of timelines", 48 * MIB), _Leaf.weight
+)
 _owners: WeakKeyDictionary[Room, int] = WeakKeyDictionary()
 
 

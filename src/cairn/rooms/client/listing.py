@@ -7,14 +7,13 @@ member, in sheets of neighbouring event numbers. An event's form is the same in 
 
 from array import array
 from bisect import bisect_left
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
 import msgspec
 import zstandard
 
-from cairn.cluster.sealed.cache import Cache
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.client_format import state_fields, state_json
@@ -22,6 +21,8 @@ from cairn.rooms.client.gists import replaced_gist
 from cairn.rooms.client.rendering import render_state, state_redactions, with_replaced
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
+from cairn.runtime.cache import Cache, own_size
+from cairn.runtime.memory import MIB, MemoryClass
 
 SHEET_NUMBERS = 512
 MAX_SHEET_BYTES = 1 << 20
@@ -64,7 +65,7 @@ _decode_member = msgspec.json.Decoder(_Member).decode
 _encode = msgspec.json.Encoder().encode
 _compress = zstandard.ZstdCompressor(level=1).compress
 _decompress = zstandard.ZstdDecompressor().decompress
-_sheets = Cache[_Sheet](24 << 20)
+_sheets = Cache[Hashable, _Sheet](MemoryClass("listed state", 24 * MIB), own_size)
 
 
 def listed_events(room: Room, numbers: list[int], *, with_room_id: bool) -> Batches:
@@ -108,7 +109,7 @@ def _from_sheet(room: Room, wanted: list[int], form: _Form) -> Batches:
         if size <= MAX_SHEET_BYTES and redactions.count == redacted_before:
             # Copied, since the compressor's result holds on to a buffer as long as its input.
             lines = bytes(memoryview(_compress(b"\n".join(known.values()))))
-            _sheets.add(key, _Sheet(array("Q", known), lines))
+            _sheets.put(key, _Sheet(array("Q", known), lines))
     yield [known[number] for number in wanted]
 
 
@@ -120,7 +121,7 @@ def _key(room: Room, number: int, form: _Form) -> tuple[int, int, _Form]:
 def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
     if target.event.state_key is not None:
         room.shard.local(_Redactions).count += 1
-        _sheets.discard(_key(room, target.number, _profile))
+        _sheets.pop(_key(room, target.number, _profile))
 
 
 def _event_with_past(room: Room, number: int, event_id: str, json: bytes) -> bytes:

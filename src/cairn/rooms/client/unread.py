@@ -10,7 +10,6 @@ from dataclasses import dataclass
 from operator import itemgetter
 
 import msgspec
-from lru import LRU
 
 from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.shard.operations import operation
@@ -29,10 +28,11 @@ from cairn.rooms.client.updates import Alert
 from cairn.rooms.model import Entry
 from cairn.rooms.registry import open_room, peek_head
 from cairn.rooms.room import Room
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 MAX_SCANNED = 2 * MAX_UNREAD
-MAX_CACHED_ROOMS = 12_288
-"""Over all shards, so that a server with few shards remembers as many as any other."""
+RECENT = MemoryClass("recent alerts", 64 * MIB)
 MAX_MENTIONS_KEPT = 20
 EVERYONE = ""
 """Stands for all members among mentions, and for all threads among receipts."""
@@ -70,9 +70,13 @@ class _Recent:
     alerts: list[Alert]
 
 
+def _weigh(room_id: str, recent: _Recent) -> int:
+    return 300 + sum(300 + len(each.sender) + 300 * len(each.mentions) for each in recent.alerts)
+
+
 class _Cache:
     def __init__(self, shard: Shard) -> None:
-        self.rooms: LRU[str, _Recent] = LRU(MAX_CACHED_ROOMS // shard.host.shard_count + 1)
+        self.rooms: Cache[str, _Recent] = Cache(RECENT, _weigh)
         self.redactions = 0
 
 
@@ -88,7 +92,7 @@ def remember_mentions(room: Room, alert: Alert) -> None:
 def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
     cache = room.shard.local(_Cache)
     cache.redactions += 1
-    cache.rooms.pop(room.room_id, None)
+    cache.rooms.pop(room.room_id)
 
 
 def unread_in(sight: Sight, through: int) -> Unread:

@@ -13,9 +13,11 @@ from cairn.protocol.names import StateKey
 from cairn.rooms.model import StateVersion
 from cairn.rooms.resolution.resolver import LARGE, Resolver, long_absence
 from cairn.rooms.store.auth_graph import AuthGraph
-from cairn.rooms.store.cache import Cache, new_owner
+from cairn.rooms.store.cache import new_owner
 from cairn.rooms.store.event_store import EventStore
 from cairn.rooms.store.history import Difference, StateHistory
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 T = TypeVar("T")
 
@@ -31,8 +33,15 @@ FAR_VERSIONS = 1000
 FEW_BYSTANDERS = 5000
 MAX_RESTARTS = 6
 
-_by_states: Cache[tuple[int, frozenset[StateVersion]], StateVersion] = Cache(4096)
-_by_events: Cache[tuple[int, frozenset[int]], StateVersion] = Cache(8192)
+_RESULTS = MemoryClass("results of resolution", 12 * MIB)
+
+
+def _weigh(key: tuple[int, frozenset[int]], _: StateVersion) -> int:
+    return 350 + 80 * len(key[1])
+
+
+_by_states: Cache[tuple[int, frozenset[StateVersion]], StateVersion] = Cache(_RESULTS, _weigh)
+_by_events: Cache[tuple[int, frozenset[int]], StateVersion] = Cache(_RESULTS, _weigh)
 
 
 class _Overtaken(Exception):

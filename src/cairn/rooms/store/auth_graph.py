@@ -18,10 +18,10 @@ from cairn.cluster.shard.tables import PAGE_ROWS, key_of_texts
 from cairn.protocol.events import Event
 from cairn.protocol.names import POWER_LEVELS_KEY, StateKey
 from cairn.protocol.resolution import is_power_event
-from cairn.rooms.store.cache import Cache, new_owner
+from cairn.rooms.store.cache import new_owner
 from cairn.rooms.store.event_store import MissingEventError
 from cairn.rooms.store.schema import CITATIONS, CITED_ACROSS, NODES
-from cairn.runtime.cache import FixedCache, fixed_cache
+from cairn.runtime.cache import FixedCache, GenerationalCache, fixed_cache
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.storage.engine import prefix_end
 
@@ -48,7 +48,9 @@ class _Keyed(Struct, array_like=True, gc=False):
 _decode_key = msgspec.msgpack.Decoder(_Keyed).decode
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Node).decode
-_nodes: Cache[int, Node] = Cache(12 << 20, lambda node: 400 + len(node.key[0]) + len(node.key[1]))
+_nodes: GenerationalCache[int, Node] = GenerationalCache(
+    MemoryClass("auth graph", 12 * MIB), lambda node: 400 + len(node.key[0]) + len(node.key[1])
+)
 _counts: "FixedCache[int, int]" = fixed_cache(MemoryClass("auth chain counts", 8 * MIB), 80)
 _cited_keys: "FixedCache[tuple[int, StateKey], bool]" = fixed_cache(
     MemoryClass("cited keys", 14 * MIB), 800

@@ -13,7 +13,7 @@ from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.model import Cursor, Entry, StateVersion
 from cairn.rooms.packs.abridging import abridge
 from cairn.rooms.store import schema
-from cairn.rooms.store.cache import Cache, new_owner
+from cairn.rooms.store.cache import new_owner
 from cairn.rooms.store.head import Head
 from cairn.rooms.store.horizon import HORIZONS, SPARED
 from cairn.rooms.store.record import (
@@ -31,7 +31,7 @@ from cairn.rooms.store.record import (
 )
 from cairn.rooms.store.schema import NUMBER_BYTES, PREFIX_BYTES
 from cairn.runtime import clock
-from cairn.runtime.cache import FixedCache, fixed_cache
+from cairn.runtime.cache import FixedCache, GenerationalCache, fixed_cache
 from cairn.runtime.memory import MIB, MemoryClass
 
 FINGERPRINT_BYTES = 10
@@ -46,7 +46,9 @@ _EVENT_BYTES = 900
 _AUTH_TYPES = AUTH_TYPES | {HISTORY_VISIBILITY}
 
 
-_events: Cache[int, Event] = Cache(24 << 20, lambda event: len(event.json) + _EVENT_BYTES)
+_events: GenerationalCache[int, Event] = GenerationalCache(
+    MemoryClass("events", 24 * MIB), lambda event: len(event.json) + _EVENT_BYTES
+)
 _records: "FixedCache[int, Record]" = fixed_cache(MemoryClass("event records", 16 * MIB), 350)
 _numbers: "FixedCache[tuple[int, str], int]" = fixed_cache(
     MemoryClass("event numbers", 14 * MIB), 450

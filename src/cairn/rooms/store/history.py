@@ -20,7 +20,7 @@ from cairn.cluster.shard.tables import PAGE_ROWS, key_of, key_of_texts, parts_of
 from cairn.protocol.names import MEMBER, StateKey
 from cairn.rooms.model import StateChange, StateVersion
 from cairn.rooms.store.auth_graph import AuthGraph
-from cairn.rooms.store.cache import Cache, new_owner
+from cairn.rooms.store.cache import new_owner
 from cairn.rooms.store.head import Head, head_saver
 from cairn.rooms.store.schema import (
     CHANGES,
@@ -30,7 +30,7 @@ from cairn.rooms.store.schema import (
     pack_numbers,
     unpack_numbers,
 )
-from cairn.runtime.cache import FixedCache, fixed_cache
+from cairn.runtime.cache import FixedCache, GenerationalCache, fixed_cache
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.storage.engine import prefix_end
 
@@ -81,7 +81,9 @@ class _Line:
         return min(_LINE_BYTES + _VALUE_BYTES * len(self.values), 1 << 20)
 
 
-_lines: Cache[int, _Line] = Cache(8 << 20, _Line.weight)
+_lines: GenerationalCache[int, _Line] = GenerationalCache(
+    MemoryClass("lines of state", 8 * MIB), _Line.weight
+)
 _recent_changes: "FixedCache[int, list[int]]" = fixed_cache(
     MemoryClass("state changes", 10 * MIB), 500
 )
