@@ -53,7 +53,6 @@ async def test_an_edit_is_bundled(ada, bob, gap):
     edit = {"msgtype": "m.text", "body": "zero"}
     relation = {"rel_type": "m.replace", "event_id": sent[0]}
     await ada.send(room, {**edit, "m.new_content": edit, "m.relates_to": relation})
-    await bob.now(SHORT)
     assert "m.replace" in (await fill(bob, *gap[0]))[0][-1]["unsigned"]["m.relations"]
 
 

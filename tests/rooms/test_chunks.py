@@ -110,7 +110,7 @@ def test_nothing_is_made_again_across_a_gap_or_for_a_lost_future(on_shard):
         assert not read_past(
             shard, 0, [Span(room.room_id, era_of(shard) ^ 1, since, room.position)]
         )
-        missing = branch.say()
+        missing = branch.say(body="never sent")
         with room.writing():
             room.receive(branch.say(), {missing.event_id: state})
         assert not read_past(shard, 0, [Span(room.room_id, era_of(shard), since, room.position)])

@@ -24,6 +24,7 @@ from tests.rooms.room_rig import ADA, Branch, new_room, receive
 from tests.rooms.whole_state import state_and_chain
 
 MEMBER = "m.room.member"
+REPLACEMENT = {"prev_content", "prev_sender", "replaces_state"}
 BY_ID = itemgetter("event_id")
 USERS = [f"@u{number}:s{number % 3}.test" for number in range(600)]
 ODD_CONTENT = [{}, {"displayname": "Zoë", "avatar_url": "mxc://a/b"}, {"displayname": [1]}]
@@ -41,7 +42,12 @@ def forget_events(caches=(BLOCKS, listing._sheets)):
 
 
 def parsed(events):
-    return [orjson.loads(json) | {"unsigned": None} for json in events]
+    """Without what they replaced."""
+    found = [orjson.loads(json) for json in events]
+    for event in found:
+        unsigned = event.get("unsigned", {})
+        event["unsigned"] = {name: unsigned[name] for name in unsigned.keys() - REPLACEMENT}
+    return found
 
 
 def replaced_ids(events):

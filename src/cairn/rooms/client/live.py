@@ -71,7 +71,7 @@ def publish_redaction(room: Room, target: Entry, redaction: Entry) -> None:
 @on_bundle_change
 def _publish_bundle(room: Room, event_id: str) -> None:
     if ROOM.is_followed(room.shard, room.room_id) and (record := room.events.find(event_id)):
-        ROOM.add(room.shard, room.room_id, Stale(record.position, is_redacted=False))
+        ROOM.add(room.shard, room.room_id, Stale(record.position, is_redacted=False), urgent=True)
 
 
 def _has_just_arrived(room: Room, number: int) -> bool:

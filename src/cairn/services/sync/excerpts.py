@@ -191,6 +191,7 @@ def _add_state(
         for key, line in state.items()
         if line.json and view.wants_state(*key, line.sender)
     ]
+    excerpt.memory_bytes += sum(map(len, excerpt.news.state))
     return shown
 
 

@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from cairn.services.sync.watcher import Watcher
 
 UNKNOWN = 1 << 63
-MAX_EXCERPT_LINES = 4000
+MAX_EXCERPT_LINES = 20_000
 """A longer stretch would hold up the loop. The shard reads only what the reply needs of it."""
 EXCERPTS = MemoryClass("shared excerpts", 32 * MIB)
 NOBODY = Viewer("")

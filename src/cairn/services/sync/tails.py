@@ -16,8 +16,8 @@ from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.sync.archive import SHEET_OVERHEAD_BYTES, Archive, Sheet
 from cairn.services.sync.tail import UNKNOWN, Tail
 
-GENERATION_S = 2.0
-MAX_GENERATIONS = 15
+GENERATION_S = 1.0
+MAX_GENERATIONS = 30
 ARCHIVED_S = 600.0
 CHUNKS = MemoryClass("room chunks", 96 * MIB)
 SHEETS = MemoryClass("archived room chunks", 160 * MIB)
@@ -97,7 +97,7 @@ class Tails:
     async def _mend(self, shard: int) -> None:
         try:
             while broken := self._broken(shard):
-                await self._feed.follow([tail.room_id for tail in broken], self.rooms)
+                await self.follow([tail.room_id for tail in broken])
                 asked = {tail: replace(tail.hole) for tail in broken if tail.hole is not None}
                 chunks = await self._front.cluster.call(read_past, shard, list(asked.values()))
                 for tail, span in asked.items():
@@ -146,9 +146,9 @@ class Tails:
         CHUNKS.used_bytes -= size
         for tail, position in reached.items():
             since = tail.held_from
-            if sheet := tail.archive.add(since, tail.trim(position)):
+            for sheet in tail.archive.add(since, tail.trim(position)):
                 self._keep(tail, sheet)
-            elif tail.movers or tail.archive.stale:
+            if not tail.archive.sheets:
                 tail.forget_marks()
 
     def _keep(self, tail: Tail, sheet: Sheet) -> None:
