@@ -42,7 +42,7 @@ def test_a_request_leaves_no_cycle(kind):
         server = http_server(front, Gate(front, Router(routes), usher).answer)
         address = listener.getsockname()
         server.serve(listener, None)
-        gc.collect()
+        gc.freeze()  # What earlier tests left may still turn into garbage.
         gc.disable()
         clients = [socket.create_connection(address) for _ in range(100)]
         await eventually(lambda: len(server.connections) == len(clients))
@@ -59,4 +59,5 @@ def test_a_request_leaves_no_cycle(kind):
     try:
         assert uvloop.run(garbage()) < 100
     finally:
+        gc.unfreeze()
         gc.enable()
