@@ -29,3 +29,7 @@ async def refusal(server, *arguments):
     assert result.returncode == 1
     assert "Traceback" not in result.stderr
     return " ".join(result.stderr.split())
+
+
+async def say(member, room_id, text):
+    return await member.send(room_id, {"msgtype": "m.text", "body": text})

@@ -13,6 +13,8 @@ from cairn.cluster.deployment.certificates import issue
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.settings import Settings
 from cairn.federation.settings import FederationSettings
+from cairn.node.directories import NodeDirectory
+from cairn.node.etcd.binary import Release, stored_obstacle
 from cairn.node.settings import ProcessSettings
 from cairn.node.settings_file import known_sections, load_settings
 from sim.clients import Client
@@ -136,6 +138,19 @@ def test_parts_of_two_clusters_are_not_run_as_one(start_cairn):
         result = one.run("node", "run", check=False)
         assert result.returncode == 1
         assert reason in result.stderr
+
+
+@pytest.mark.parametrize("damaged", [b"", bytes(34), b"node1 of cluster 4e"])
+def test_a_damaged_mark_keeps_no_node_out(tmp_path, damaged):
+    directory = NodeDirectory(Home(tmp_path), "node1")
+    (wal := directory.etcd / "member" / "wal").mkdir(parents=True)
+    (wal / "0.wal").touch()
+    for path in (directory.path / "belongs-to", directory.etcd_release):
+        path.write_bytes(damaged)
+    directory.check_belonging("4e76")
+    assert stored_obstacle(directory, Release(3, 6, 9)) is None
+    with pytest.raises(SetupError, match="node1 of cluster 4e76, but"):
+        directory.check_belonging("ffff")
 
 
 def test_internal_ports_admit_only_members(start_cairn, authority):

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import time
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from cairn.cluster.deployment.home import Home, SetupError, write_whole
 MAX_SOCKET_PATH_BYTES = 100
 LOCK_PATIENCE_S = 1.0
 """Others take the lock for an instant, to see whether it is held."""
+_MARK = re.compile(r"[\w-]+ of cluster \w+\n")
 
 
 class RunDirectory:
@@ -70,11 +72,15 @@ class NodeDirectory:
         self.process_logs = self.path / "process-logs"
 
     def check_belonging(self, cluster_id: str) -> None:
-        """Refuse another cluster's or another node's data. An unmarked directory becomes ours."""
+        """Refuse another cluster's or another node's data. An unmarked directory becomes ours.
+
+        So does one whose mark is damaged, as a loss of power can leave a copied file empty.
+        """
         mark, own = self.path / "belongs-to", f"{self.path.name} of cluster {cluster_id}"
-        if not mark.exists():
+        found = mark.read_text(errors="replace") if mark.exists() else ""
+        if not _MARK.fullmatch(found):
             write_whole(mark, f"{own}\n".encode())
-        elif (found := mark.read_text(errors="replace").strip()) != own:
+        elif (found := found.strip()) != own:
             raise SetupError(
                 f"{self.path} holds the data of {found}, but this is {own}. Put the right "
                 "directory there, or empty this one, which the other nodes will then refill."

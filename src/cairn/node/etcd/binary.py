@@ -91,11 +91,11 @@ def stored_obstacle(directory: NodeDirectory, new: Release) -> str | None:
     if not wal.files(directory.etcd):
         return None
     try:
-        earlier = Release.parse(directory.etcd_release.read_text())
+        earlier = Release.parse(directory.etcd_release.read_text(errors="replace"))
     except FileNotFoundError:
-        earlier = None
-    # Until Cairn 0.4 nothing was noted, and only etcd 3.4 could start.
-    return succession_obstacle(earlier or OLDEST_RELEASES[4], new)
+        earlier = OLDEST_RELEASES[4]  # Until Cairn 0.4, which notes it, only etcd 3.4 could start.
+    # A damaged note must not keep the node out for good. etcd still makes its own check.
+    return succession_obstacle(earlier, new) if earlier else None
 
 
 def note_release(directory: NodeDirectory, release: Release) -> None:
