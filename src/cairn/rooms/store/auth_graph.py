@@ -107,12 +107,6 @@ class AuthGraph:
             _counts[self._owner + number] = count
         return count
 
-    def unusual_counts(self, first: int, last: int) -> dict[int, int]:
-        """Those in a short range of the graph that are not `USUAL_COUNT`, past the cache."""
-        start, end = (self._prefix + number.to_bytes(8) for number in (first, last + 1))
-        rows = CITATIONS.scan(self._shard, start, end, last + 1 - first)
-        return {int.from_bytes(key[-8:]): int.from_bytes(count) for key, count in rows}
-
     def is_cited_across(self, key: StateKey) -> bool:
         """Whether any event under this key is cited by a state event under another."""
         is_cited = _cited_keys.get((self._owner, key))

@@ -280,13 +280,6 @@ class StateHistory:
             distance += version & _PLACE
         return distance
 
-    def towards(self, start: StateVersion, goal: StateVersion, stride: int) -> StateVersion:
-        """A version on the way. Only the trunk is taken in strides."""
-        here, there = self.ancestry(start)[0], self.ancestry(goal)[0]
-        if abs(there - here) <= stride:
-            return goal
-        return here + stride if there > here else here - stride
-
     # Writing.
 
     def advance(
