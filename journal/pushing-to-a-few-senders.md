@@ -49,7 +49,8 @@ On the owner of a room, for a local event with its receipt or typing, in commits
 
 The cost no longer follows the room's size, because a sender is told a room's servers only when they change. The old figures
 leave out the calls themselves. About two fifths of what is left is storing and deleting rows. One row for each commit could save
-that, some 4 µs for the average event, and was not built.
+that, some 4 µs for the average event, and was not built. Building one push for each beat, not each commit, took the measurement's shards from 0.47 and 0.43
+cores to 0.44 and 0.42, which is within its noise, and could cost a second frame beside the beat's other pushes. It was dropped.
 
 The whole server, `sim run everyday --scale 0.05` on one node with eight fronts, before and after, in the two rounds that the host left alone:
 

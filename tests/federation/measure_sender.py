@@ -102,7 +102,7 @@ async def shards(options, folder, start):
         (folder / "address").write_text(local._address("w0"))
         owned = [await local.shard(index) for index in range(SHARDS)]
         await asyncio.sleep(start - time.monotonic())
-        made = acknowledged = 0
+        made, acknowledged, began_s = 0, 0, time.thread_time()
         while (now := time.monotonic() - start) < WARMUP_S + options.seconds:
             due = int(now * options.rate / 4) - made
             made += due
@@ -114,6 +114,7 @@ async def shards(options, folder, start):
                 for shard in owned:
                     shard.run(partial(acknowledge_for_others, shard))
             await asyncio.sleep(TICK_S)
+        print(f"shards: {(time.thread_time() - began_s) / now:.3f} cores")
         await asyncio.sleep(4)
 
 

@@ -6,11 +6,12 @@ from functools import partial
 import pytest
 
 from cairn.cluster.front import Front
+from cairn.cluster.ownership.directory import View
 from cairn.federation.outbound import sender, sender_count
 from cairn.federation.outbound.absences import ABSENCES, FIRST_REST_MS, seen
 from cairn.federation.outbound.transmitter import Transmitter
 from cairn.protocol.signing import SigningKey
-from cairn.rooms.remote.outbound_log import ROWS, OutboundLog
+from cairn.rooms.remote.outbound_log import CURSORS, ROWS, OutboundLog
 from cairn.rooms.remote.outbound_rows import DurableEdu
 from cairn.rooms.remote.subscribers import WINDOW_BYTES
 from cairn.runtime.batcher import LONGEST_BEAT_S
@@ -39,7 +40,7 @@ async def local(tmp_path, monkeypatch):
             Front(each.node, local.server_name, key, local.settings, each) for each in clusters
         ]
         local.senders = [front.service(sender.Sender) for front in fronts]
-        local.clusters = clusters
+        local.clusters, local.fronts = clusters, fronts
         yield local
         for front in fronts:
             front.stop()
@@ -131,3 +132,20 @@ async def test_one_failed_catch_up_doubles_the_rest_once_even_while_pushes_are_h
     await asyncio.sleep(3 * LONGEST_BEAT_S)
     absence = await local.on_shard("b.test", lambda shard: ABSENCES.get(shard, "b.test"))
     assert (attempts, absence.rest_ms) == ([[b"1"]] * 2, 2 * FIRST_REST_MS)
+
+
+async def test_what_a_dead_sender_held_is_sent_by_the_next(local, monkeypatch):
+    await add(local, b"1")
+    await eventually(partial(is_trimmed, local))
+    local.gate.clear()
+    await add(local, b"2")
+    await eventually(
+        lambda: local.on_shard(0, lambda shard: any(c.behind for c in CURSORS.get(shard)))
+    )
+    dead, heir = local.fronts if local.senders[0]._assignment else local.fronts[::-1]
+    dead.stop()
+    monkeypatch.setattr(View, "fronts", lambda view: [heir.name])
+    await eventually(lambda: heir.service(sender.Sender)._assignment)
+    local.gate.set()
+    await eventually(partial(is_trimmed, local))
+    assert local.delivered == [b"1", b"2"]

@@ -29,7 +29,7 @@ LOOKUP_TIMEOUT_S = 5.0
 OTHER_FAMILY_WAIT_S = 0.05
 """For IPv6 addresses, once the IPv4 ones are known."""
 MAX_ADDRESSES = 8
-CACHED_S = 60
+CACHED_S, FAILURE_CACHED_S = 60, 10
 ADDRESSES = MemoryClass("addresses of hosts", 4 * MIB)
 
 
@@ -60,9 +60,11 @@ class Resolver(AbstractResolver):
         if listed := self._listed.get(host.rstrip(".")):
             return listed
         expires_at, addresses = self._found.get(host) or (0.0, [])
-        if expires_at > monotonic_s():
-            return addresses
-        return await self._lookups.run(host, lambda: self._look_up(host))
+        if expires_at <= monotonic_s():
+            addresses = await self._lookups.run(host, lambda: self._look_up(host))
+        if not addresses:
+            raise socket.gaierror(socket.EAI_NONAME, f"DNS gave no address for {host}")
+        return addresses
 
     async def services(self, name: str) -> list[ServiceRecord]:
         try:
@@ -117,9 +119,7 @@ class Resolver(AbstractResolver):
         finally:
             for query in queries:
                 query.cancel()
-        if not addresses:
-            raise socket.gaierror(socket.EAI_NONAME, f"DNS gave no address for {host}")
-        self._found[host] = monotonic_s() + CACHED_S, addresses
+        self._found[host] = monotonic_s() + (CACHED_S if addresses else FAILURE_CACHED_S), addresses
         return addresses
 
     async def _records(self, host: str, kind: str) -> list[str]:
