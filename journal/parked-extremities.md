@@ -1,0 +1,45 @@
+# Extremities that nobody merges, and parents past the horizon
+
+## Extremities
+
+**Problem.** We merge forward extremities with an empty event, which in an announcement room no member of ours may send. Each event then
+cost more than the last, each wrote the whole list, and every compacted answer carried it.
+
+| Option | Outcome |
+|---|---|
+| Merge with a member's own join, sent again | Reasoned. It is always allowed, but is a state event that stays for ever. An outsider could grow the floor with it |
+| Forget extremities that share a state with another | Reasoned. The state is the same now, but not once the one that was kept is replaced |
+| Resolve any number of states incrementally | Reasoned. Each fork is held as its difference from the current state, so n forks take n² of memory |
+| **Park the oldest, and fold their states when there are too many** | Built |
+
+A parked extremity is a row, and the head counts how many share each state. That is exact: twins that do and do not park agree after every
+event of the generated rooms (`tests/rooms/test_room_extremities.py`).
+
+No bound on *different* states can be exact, since the specification resolves them all. Past 32, the parked ones are taken to have the current
+state, which is what a server has that sent one event citing them. The current state does not change at that moment, and the state at every
+event stays exact. Later resolutions can differ from those of a server that neither merged nor folded, because resolution is not associative.
+They agree again once real events cover the parked ones.
+
+| One run each, on a busy machine | 0.3.1 | Now |
+|---|---|---|
+| CPU for an event, with 100 / 300 / 600 extremities that each set another key | 0.7 / 4.2 / 10.9 ms | 0.6 / 0.9 / 1.0 ms |
+| The compacted answer after 5,000 extremities | Over 50 kB | 3 kB |
+
+The first design moved parked extremities back into the head when a member could speak again. That changed the set of states without resolving
+it, and could have left a folded state current for good. Our events now cite parked ones where they are.
+
+## Parents past the horizon
+
+**Problem.** A late event's parents are fetched until a known one is reached. Past the anchor horizon the old messages are unknown again, so they were
+shown a second time, and one that had been redacted was shown whole.
+
+Nothing that we keep can tell an expired message from one that we never had.
+
+| Option | Why not |
+|---|---|
+| Treat everything that old as history | The late event itself would be acknowledged and never shown |
+| Cross the gap on the peer's word | Backfill would then bring the same messages back, and the state would rest on trust |
+| **Treat as history what we fetched, if it is old enough and all its known parents are behind the horizon** | Built |
+
+Such a message gets an anchor and a state but no body. The price is that a message which we really had missed, and which is older than
+the horizon, counts as compacted. A server that *sends* an expired message again still gets it shown.

@@ -1,0 +1,60 @@
+"""A server that was away for longer than the anchor horizon sends a message."""
+
+import asyncio
+from urllib.parse import quote
+
+from cairn.cluster.client import Cluster
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home
+from cairn.cluster.ownership import directory
+from cairn.rooms.compaction.operations import expire_anchors
+from sim.remote import hosting
+from sim.remote.room import Room
+from tests.federation.scenes import COMPACTED, bodies, text
+from tests.rigs.waiting import eventually
+
+EVERYTHING = '{"room":{"timeline":{"limit":1000}}}'
+
+
+async def expire_now(cairn, room_id):
+    """What the governor does once anchors outgrow their share."""
+    access = Access(Home(cairn.data))
+    cluster = Cluster("", access.charter.shard_count, access.dialer)
+    cluster.adopt(directory.parse_view((await access.log.read([directory.VIEW_SPAN]))[0]))
+    await cluster.call(expire_anchors, room_id, 2**62)
+    await access.close()
+
+
+async def test_its_ancestors_are_not_shown_again(cairn, peers, new_user):
+    alice, host = await new_user(cairn), await peers.add_server()
+    bob, link = host.user("bob"), peers.link(host)
+    room = hosting.found(Room, host.signer, bob, 11, {alice.user_id: 100})
+    peers.commons.rooms[room.id] = room
+    (await alice.request("POST", f"/join/{quote(room.id)}?via={host.name}", {})).ok()
+    old = [room.add(host.signer, bob, "m.room.message", text(f"old {n}")) for n in range(10)]
+    await link.send(old)
+    late = room.build(host.signer, bob, "m.room.message", text("late"))
+    await alice.call("PUT", "rooms", room.id, "redact", old[4].id, "1", body={})
+    for n in range(20):
+        await alice.send(room.id, text(n))
+
+    async def status_of(event):
+        reply = await alice.request("GET", f"/rooms/{quote(room.id)}/event/{quote(event.id)}")
+        return reply.json().get(COMPACTED, {}).get("status")
+
+    async def has_expired():
+        """The redaction's parent is kept until the peer is known to have the redaction."""
+        await alice.send(room.id, text("new"))
+        await asyncio.to_thread(cairn.run, "compact", "--room", room.id, "--keep-newest", "1")
+        await expire_now(cairn, room.id)
+        return await status_of(old[-1]) == "unknown_or_expired"
+
+    await eventually(has_expired, 60)
+    await alice.sync(0, EVERYTHING)
+    await link.send([late])
+    await alice.wait_for_event(room.id, late.id, 30)
+    timeline = (await alice.sync(0, EVERYTHING))["rooms"]["join"][room.id]["timeline"]
+    assert [event["event_id"] for event in timeline["events"]] == [late.id]
+    assert await bodies(alice, room.id) == ["new", "late"]
+    assert await status_of(old[4]) == "compacted"
+    await asyncio.to_thread(cairn.run, "verify", "--room", room.id)
