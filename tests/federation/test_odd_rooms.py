@@ -88,3 +88,14 @@ async def test_the_auth_chain_of_an_event_that_cites_a_rejected_one(cairn, peers
     await scene.link.send([grab, citing])
     scene.link.patience_seconds = 1
     assert (await scene.link.read("event_auth", room.id, citing.id)).status in (200, 404)
+
+
+async def test_a_reaction_cannot_be_repeated_as_state(cairn, new_user):
+    alice = await new_user(cairn)
+    room = await alice.create_room()
+    relation = {"rel_type": "m.annotation", "event_id": await alice.send(room, text(1)), "key": "x"}
+    for path, status in (("send/m.reaction/1", 200), ("state/m.reaction/", 400)):
+        reply = await alice.request(
+            "PUT", f"/rooms/{quote(room)}/{path}", {"m.relates_to": relation}
+        )
+        assert reply.status == status

@@ -66,6 +66,7 @@ def set_state(room: Room, sender: str, type: str, state_key: str, content: JsonO
         raise MatrixError(400, "M_BAD_JSON", "A room has only one create event")
     known = room.state_event((type, state_key))
     if known is None or known.sender != sender or not is_same_json(known.content, content):
+        check_relation(room, sender, type, content)
         return room.send(sender, type, content, state_key).event.event_id
     if content.get("membership") != "leave":
         room.build(sender, type, content, state_key)  # refuses a sender who has lost the right

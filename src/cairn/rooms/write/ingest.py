@@ -185,6 +185,8 @@ def _judge(
 def _resolve_parents(room: StoredRoom, arrival: Arrival, states: set[StateVersion]) -> Lag | None:
     if states and (lag := room.lags.union(states)):
         arrival.lag, arrival.before = lag, room.lags.name(lag)
+        # The name is whole, so an error in judging the event need not close the shard.
+        room.shard.pause()
     else:
         parents = (parent.number for parent in arrival.parents)
         recalled = None if arrival.absent_parents else room.resolvers.recall(parents)
