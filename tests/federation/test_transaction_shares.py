@@ -5,8 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from cairn.federation.inbound import receiver
-from cairn.federation.inbound.receiver import MANY_EVENTS, Receiver
+from cairn.federation.inbound.receiver import Receiver
 from cairn.federation.inbound.receiving import version_of
 from cairn.federation.inbound.verifier import Verifier
 from cairn.protocol.canonical import decode_object, encode_canonical
@@ -32,9 +31,9 @@ def front():
     async def call(operation, *arguments):
         if operation is version_of:
             return "11", True
-        shard, _, events, _, is_pressing = arguments
+        shard, _, events, _ = arguments
         # As a connection does.
-        asyncio.get_running_loop().call_soon(front.sent.append, (shard, len(events), is_pressing))
+        asyncio.get_running_loop().call_soon(front.sent.append, (shard, len(events)))
         await asyncio.sleep(0)
         return {}
 
@@ -56,23 +55,6 @@ async def test_small_shares_leave_before_a_large_one_is_checked(front, monkeypat
     forged = messages(3, 1, SigningKey("a.test", KEY.key_id, bytes(32)))
     pdus = [*messages(0, 40), *messages(1, 3), *messages(2, 1), *forged]
     results = await Receiver(front).receive("a.test", {"pdus": pdus})
-    assert [share[:2] for share in front.sent] == [(2, 1), (1, 3), (0, 40)]
+    assert front.sent == [(2, 1), (1, 3), (0, 40)]
     assert sent_before["!0:a.test"] == 2
     assert sorted(map(bool, results.values())) == [False] * 44 + [True]
-
-
-async def test_only_a_server_that_keeps_sending_many_events_is_pressing(front, monkeypatch):
-    taker = Receiver(front)
-
-    async def is_pressing(origin, count):
-        await taker.receive(origin, {"pdus": list(messages(0, count))})
-        return front.sent[-1][2]
-
-    monkeypatch.setattr(receiver, "PRESSING_S", 600)
-    assert not await is_pressing("a.test", 1)
-    assert not await is_pressing("a.test", MANY_EVENTS)
-    assert not await is_pressing("a.test", 1)
-    assert not await is_pressing("c.test", MANY_EVENTS)
-    monkeypatch.setattr(receiver, "PRESSING_S", 0)
-    assert await is_pressing("a.test", MANY_EVENTS)
-    assert not await is_pressing("a.test", MANY_EVENTS)

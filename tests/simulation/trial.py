@@ -174,9 +174,11 @@ class Trial(logging.Handler):
         self.kept.append(tasks := Tasks())
         seeds = [f"unix:{worker}" for worker in WORKERS]
         tasks.repeat(ViewFollower(cluster, name, seeds).keep_up, POLL_INTERVAL_S)
-        steps = [self.transfer, self.watcher(cluster), *[self.read] * 12]
+        steps = [self.watcher(cluster), *[self.read] * 12]
         clients = [self.repeat(step, cluster) for step in steps]
+        # The other only reads, as a read waits behind any write that is stuck.
         if name == FRONTS[0]:
+            clients += [self.repeat(self.transfer, cluster) for _ in range(2)]
             clients += [self.repeat(self.count, cluster, counter) for counter in COUNTERS]
             clients += [self.speak(cluster, room_id) for room_id in self.sent]
         await asyncio.gather(*clients)

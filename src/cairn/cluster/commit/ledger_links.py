@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from statistics import fmean, median
 
 from msgspec import Raw
 
@@ -22,6 +23,9 @@ PATIENCE_S = LATE_REVIEWS * REVIEW_INTERVAL_S
 AVOID_S = 10.0
 CROWDED_REVIEWS = 20
 """A ledger that stays crowded this long while most are not is replaced."""
+ANSWERS_REMEMBERED = 50
+SLOWER_FACTOR, SLOWER_S, AVOID_SLOW_S = 1.5, 0.005, 120.0
+"""One that is slower than most by both gives way to another node. Two would hold up every round."""
 QUIET_S = 2.0
 """After this a ledger is called anyway. One that has restarted unnoticed would be of no use."""
 
@@ -38,6 +42,12 @@ class Link:
         self._has_failed = False
         self._reviews = self._crowded_reviews = 0
         self._asked_at: deque[int] = deque()
+        self._answers_s: deque[float] = deque(maxlen=ANSWERS_REMEMBERED)
+
+    @property
+    def usual_s(self) -> float:
+        """Its time to answer. Zero until that is known."""
+        return fmean(self._answers_s) if len(self._answers_s) == ANSWERS_REMEMBERED else 0.0
 
     def passes_review(self, are_most_crowded: bool) -> bool:
         self._reviews += 1
@@ -58,13 +68,14 @@ class Link:
                 heard(None)
                 return
             receipt = append.decode_result(reply.result())
+            self._answers_s.append(monotonic_s() - sent_at)
             self.is_crowded = receipt.is_crowded
             heard(None if self._has_failed else receipt.fenced)
 
         if self._has_failed:
             heard(None)
             return
-        self.used_at = monotonic_s()
+        sent_at = self.used_at = monotonic_s()
         self._asked_at.append(self._reviews)
         self._connection.call(append.name, pack((self.boot, entries))).add_done_callback(note)
 
@@ -110,6 +121,7 @@ class Recruiter:
         self._dialer = dialer
         self._links: dict[str, Link] = {}
         self._avoid_until: dict[str, float] = {}
+        self._slow_until: dict[str, float] = {}
 
     async def crew(self, addresses: Mapping[str, str], alive: set[str]) -> Crew | None:
         """One link more than is needed, so that the slowest holds nothing up. None if too few."""
@@ -121,17 +133,32 @@ class Recruiter:
                 del self._links[node]
             elif link.is_crowded or now > link.used_at + QUIET_S:
                 link.send(pack([]), lambda _: None)
-        if len(self._links) <= needed:
-            # Each worker starts at its own node, so that every ledger has as many writers.
-            ring = sorted(addresses, key=lambda node: (node < self._node, node))
-            free = (node for node in ring if node in alive and node not in self._links)
-            wanted = [node for node in free if self._avoid_until.get(node, 0) < now]
-            found = await asyncio.gather(*(self._call_on(n, addresses[n]) for n in wanted))
-            links = [link for link in found if link]
-            self._links |= {link.node: link for link in links}
+        # Each worker starts at its own node, so that every ledger has as many writers.
+        ring = sorted(alive & addresses.keys(), key=lambda node: (node < self._node, node))
+        is_short = len(self._links) < needed
+        free = [
+            node
+            for node in ring
+            if node not in self._links
+            and self._avoid_until.get(node, 0) < now
+            and (is_short or self._slow_until.get(node, 0) < now)
+        ]
+        slow = self._slowest() if len(self._links) > needed else None
+        if free and (slow or len(self._links) <= needed):
+            found = await asyncio.gather(*(self._call_on(node, addresses[node]) for node in free))
+            if slow and any(found):
+                self._slow_until[slow.node] = now + AVOID_SLOW_S
+                del self._links[slow.node]
+            self._links |= {link.node: link for link in found if link}
         links = list(self._links.values())[: needed + 1]
         self._links = {link.node: link for link in links}
         return Crew(tuple(links), needed) if len(links) >= needed else None
+
+    def _slowest(self) -> Link | None:
+        usual_s = {link: link.usual_s for link in self._links.values()}
+        slowest, middle_s = max(usual_s, key=usual_s.__getitem__), median(usual_s.values())
+        is_slow = usual_s[slowest] > max(SLOWER_FACTOR * middle_s, middle_s + SLOWER_S)
+        return slowest if middle_s and is_slow else None
 
     async def _call_on(self, node: str, address: str) -> Link | None:
         with suppress(Unavailable, MatrixError, TimeoutError):

@@ -76,8 +76,6 @@ class Call:
     cleanups: list[Callable[[], None]] = field(default_factory=list)
     """Run when the operation has ended and its writes are committed."""
     is_background: bool = False
-    is_pressing: bool = False
-    """Its caller has much more to send after the reply, so it is worth a commit of its own."""
 
 
 @dataclass(slots=True)
@@ -89,7 +87,6 @@ class Batch:
     position: int = 0
     callbacks: list[Callable[[], None]] = field(default_factory=list)
     replies: list[tuple[Call, Any, BaseException | None]] = field(default_factory=list)
-    is_pressing: bool = False
 
 
 class _Local(Protocol):
@@ -421,7 +418,6 @@ class Shard:
             call.done(None, error or Unavailable("The shard closed"))
         elif self.store.pending or self.batch.callbacks:
             self.batch.replies.append((call, value, error))
-            self.batch.is_pressing |= call.is_pressing
             self.host.wants_commit(self)
         elif self._in_flight:
             self._in_flight[-1].replies.append((call, value, error))

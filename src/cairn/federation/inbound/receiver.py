@@ -43,18 +43,16 @@ from cairn.protocol.parsing import UnverifiedEvent, claimed_event_id, parse_pdu
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.client.receipts import ByRoom
 from cairn.runtime.cache import Cache
-from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
 
 logger = logging.getLogger(__name__)
 
 VERSIONS = MemoryClass("versions of rooms", 24 * MIB)
-PRESSING = MemoryClass("pressing origins", MIB)
 KEY_PATIENCE_S = 3.0
 """After this an event waits for its keys in the inbox, and no longer holds up its neighbours."""
 MAX_ESCORT_BYTES = 32 << 10
-MANY_EVENTS, PRESSING_S = 16, 0.25
-"""A server that sends so many again so soon has more waiting, which each reply's delay holds up."""
+MANY_EVENTS = 16
+"""In a transaction. Checking more takes long enough that other work should go first."""
 _BY_DEPTH = attrgetter("depth")
 
 _Parsed = tuple[UnverifiedEvent, RoomVersion, JsonObject]
@@ -82,7 +80,6 @@ class _Delivery(NamedTuple):
     verifier: Verifier
     results: JsonObject
     ahead: _Ahead | None
-    is_pressing: bool
 
 
 class Receiver:
@@ -90,7 +87,6 @@ class Receiver:
         self._front = front
         self._cluster = front.cluster
         self._versions: Cache[str, RoomVersion] = Cache(VERSIONS, lambda key, _: 50 + len(key))
-        self._pressing_until: Cache[str, float] = Cache(PRESSING)
         self._finishing: set[str] = set()
 
     async def receive(self, origin: str, transaction: JsonObject) -> JsonObject:
@@ -199,13 +195,9 @@ class Receiver:
             shares[self._cluster.shard_of(room_id)].receipts[room_id] = of_room
         for each in parsed:
             shares[self._cluster.shard_of(each[0].room_id)].pdus.append(each)
-        is_large = len(parsed) >= MANY_EVENTS
-        is_pressing = is_large and monotonic_s() < self._pressing_until.get(origin, 0.0)
-        delivery = _Delivery(origin, verifier, results, ahead, is_pressing)
+        delivery = _Delivery(origin, verifier, results, ahead)
         smallest_first = sorted(shares, key=lambda index: len(shares[index].pdus))
         await _all([self._store(index, shares[index], delivery) for index in smallest_first])
-        if is_large:
-            self._pressing_until[origin] = monotonic_s() + PRESSING_S
         return results
 
     async def _verify(self, pdus: list[_Parsed], delivery: _Delivery) -> list[Event]:
@@ -265,7 +257,7 @@ class Receiver:
         return ROOM_VERSIONS.get(known.room_version) if known else None
 
     async def _store(self, index: int, share: _Share, delivery: _Delivery) -> None:
-        origin, _, results, ahead, is_pressing = delivery
+        origin, _, results, ahead = delivery
         events, receipts = await self._verify(share.pdus, delivery), share.receipts
         if not events and not receipts:
             return
@@ -275,9 +267,7 @@ class Receiver:
             if is_aside:
                 self._front.tasks.spawn(self._let_through(index, ahead.escort))
                 return
-        errors = await self._cluster.call(
-            receive_events, index, origin, events, receipts, is_pressing
-        )
+        errors = await self._cluster.call(receive_events, index, origin, events, receipts)
         for event in events if errors else ():
             error = errors.get(event.event_id)
             if error and not (error == NOT_IN_ROOM and await self._ends_invite(event)):

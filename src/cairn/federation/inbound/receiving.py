@@ -47,13 +47,11 @@ def receive_events(
     origin: str,
     events: list[Event],
     receipts: ByRoom | None = None,
-    is_pressing: bool = False,
 ) -> dict[str, str]:
     """Errors by event ID. A rejected event is no error: it is stored, as its children need it.
 
     Receipts come last, since one of the events may be their reader's join.
     """
-    shard.call.is_pressing = is_pressing
     errors: dict[str, str] = {}
     by_room: dict[str, deque[Event]] = {}
     for event in events:
