@@ -55,6 +55,9 @@ shows how the parts fit.
 | [one-busy-room](one-busy-room.md) | A flat profile that would not shrink, and the queues and cliffs that were the real limit |
 | [cheaper-events](cheaper-events.md) | Taking work off a busy room's owner |
 | [what-grew-with-age](what-grew-with-age.md) | Cuts, surveys and reclaiming that cost more the longer a server had run |
+| [one-straight-pass](one-straight-pass.md) | Fewer instructions and rows for an ordinary event, with no second copy of the rules |
+| [half-done-writes](half-done-writes.md) | A refusal that corrupted rooms, what a failing write does now, and the repair |
+| [parked-extremities](parked-extremities.md) | Bounding extremities where nobody may merge them, and messages that return from past the horizon |
 | [lagging-states](lagging-states.md) | Skipping resolution where senders only lag |
 | [bystanders](bystanders.md) | Leaving the members that a long fork only missed out of its resolution |
 | [lapsed-state](lapsed-state.md) | Dropping old topics without changing any resolution |
