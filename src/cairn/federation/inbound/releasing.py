@@ -42,13 +42,20 @@ def verdict_on(
     """
     shard, states = room.shard, parent_states or {}
     passed_over = shard.local(Inbox).passed_over
+    unstored: dict[str, StateVersion] = {}
     if passed_over:
         known = {p: passed_over.get((room.room_id, p)) for p in event.prev_events}
-        states = {**states, **{p: state for p, state in known.items() if state is not None}}
+        unstored = {p: known[p] or 0 for p in absent_parents(room, event) if known[p] is not None}
+        states = {**states, **unstored}
+
+    def keeps_refused() -> bool:
+        # It would open a gap, and a reader's backfill would then show what had been refused.
+        return not unstored and spend(shard, origin, len(event.json))
+
     if room.head.has_left_out:
         restore(room, event.auth_events)
     try:
-        outcome = room.receive_in_turn(event, states, lambda: spend(shard, origin, len(event.json)))
+        outcome = room.receive_in_turn(event, states, keeps_refused)
     except MatrixError as refusal:
         if is_passing(refusal):
             raise

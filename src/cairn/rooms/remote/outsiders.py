@@ -7,7 +7,7 @@ bounds the rate at which outsiders grow the floor.
 
 from cairn.cluster.budget.classes import DAY_MS, STRANGERS
 from cairn.cluster.budget.payers import Payer
-from cairn.cluster.budget.reservations import charge, deletes, has_room, release
+from cairn.cluster.budget.reservations import charge, deletes, make_room, release
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.events import Event
@@ -24,8 +24,11 @@ SPENT = Records(
 
 
 def spend(shard: Shard, origin: str, size: int) -> bool:
-    """Count what is about to be stored for good, unless the origin has had its share."""
-    if is_allowed := has_room(shard, STRANGERS, origin, size):
+    """Count what is about to be stored for good, unless the origin has had its share.
+
+    It may suspend, so call it before any write.
+    """
+    if is_allowed := make_room(shard, STRANGERS, origin, size):
         count(shard, origin, size)
     return is_allowed
 
