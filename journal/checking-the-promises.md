@@ -153,3 +153,49 @@ are gone. Seeds 5, 25, 35 and 45 then passed two at a time at c16c180.
   Waking it while all others were paused still missed one of six. The plant now also answers a lapsed worker's heartbeats a second late (c16c180), and was caught in six of six, each time
   with lost writes. That delay alone, with fencing intact, passed one run. A second reader found the assertion, the load and the length of the pause unchanged. The test accepts any of three broken promises, so
   only the doctored records prove `fresh` by itself.
+
+## Searching the ledgers
+
+Ledgers replaced etcd's data path, so promises 1 and 5 came to rest on new code of our own. It was read, and then searched, by someone who had not written it.
+
+| Way to search | Outcome |
+|---|---|
+| A model beside the code | Not built. It would prove the model |
+| A state machine with effects, as for the cutover | Not built. The commit path is coroutines, and would have had to be rewritten |
+| The real coroutines, replayed from their inputs on a loop with no clock | Chosen. A worker and a ledger are each a numbered state, and each step is worked out once. Thirteen scenarios have about 230,000 states, and take a little over a minute |
+
+In each state the real `recover` is also tried with every set of ledgers that might answer. So a loss is found in the state that makes it possible,
+and no scenario needs to spend steps on the takeover that would show it.
+
+**The search found no violation.** The planted faults found a hole in the search: with a new member sent none of the old records, the scenario for replacement
+still passed. A restart is noticed only by a write, and that script had no write between the restart and the review. With one, the fault is found.
+
+It leaves out several shards in one round, crowding, the roster, leases, and more than three faults in a run. Two workers count as equal if they have had
+the same answers, in any order, and agree in their calls and in the fields that we compare. That is an assumption.
+
+**Reading found five faults, all outside what is searched.** They were reasoned, not reproduced, and fixed in bba9106.
+
+| Fault | Would have cost |
+|---|---|
+| The log's format stayed at 1, so a node of 0.3.1 could claim a shard and overlook its ensemble | Acknowledged writes |
+| `cairn node remove` did not wait for ensembles to leave the nodes, and any number of members could count as lost | Acknowledged writes |
+| One ledger that could not release its records stopped all who wrote to it | A stall |
+| A ledger could hold more of one shard than a reply can carry | A shard that never opens |
+| A file's version byte had no check | A node that cannot start |
+
+## Other servers' troubles
+
+Crashes lost nothing at bcea580, but dead servers, outages and crossing messages gave wrong answers, and the checker passed it. It now has those kinds, and a flood for promise 7.
+Each has rooms of its own, so the oracle's checks are as they were. Expired anchors come after the audit, since the governor drops anchors only once every room has lost its history.
+
+Each new check was run against bcea580, and that was what showed the checker's own mistakes:
+
+- **The outage probe passed bcea580 at first.** A TLS connection that is still in its handshake outlives the closing of its listener, which is the likely reason: once the server
+  also refused on such connections, bcea580 lost the ban and one withdrawn invite. One that outlived the proxy probably explains a ban that the new server once never fetched. 64 patterns of failing requests did not reproduce that.
+- The flood's first transaction was larger than a stranger's whole share, so none was ever taken. They now start small and double.
+- Uploads no longer make anchors expire, as their share is set aside. State events do.
+- To-device messages that came again after a cutover, with their IDs, were counted against the next outage.
+- A re-keyed founder that disowns its old key outranks the host, so a later event under that key stays unverified. That is meant, and the manual now says so.
+- The judge's test dropped an event from a timeline in which an earlier marked gap could excuse it, which is the likely cause of one miss. It now picks one that no gap covers.
+
+The faults also found a node that could never start again. Its directory had been copied back, and lost power before the copy was synced, which left the mark of its cluster empty.

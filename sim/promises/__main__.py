@@ -38,6 +38,9 @@ def _load_options(command: Any) -> Any:
         click.option("--scale", default=0.001, help="Of its world."),
         click.option("--processes", type=click.IntRange(min=1), default=1, help="That offer it."),
         click.option("--press", is_flag=True, help="Fill the budget, so that the governor works."),
+        click.option(
+            "--write-off/--no-write-off", default=True, help="Keep a remote server away for 110 s."
+        ),
     ):
         command = option(command)
     return command
@@ -64,6 +67,7 @@ def cli() -> None:
 @click.option(
     "--hosts", is_flag=True, help="Give each node a network, a disk and a clock. Needs root."
 )
+@click.option("--expire", is_flag=True, help="End with expired anchors. Needs --hosts.")
 @click.option("--seconds", default=math.inf, help="Start no fault later than this.")
 @click.option("--program", type=_EXISTING, help="Another build's `cairn` command.")
 def local(
@@ -74,6 +78,7 @@ def local(
     draw: int,
     seconds: float,
     hosts: bool,
+    expire: bool,
     program: Path | None,
     **given: Any,
 ) -> None:
@@ -83,10 +88,19 @@ def local(
     load = _load(**given)
     if hosts:
         isolate()
-    elif HOST_FAULTS.keys() & {name.removeprefix(f"{MOVE}+") for name in faults}:
-        raise click.UsageError("faults of networks, disks and clocks need --hosts")
+    elif expire or HOST_FAULTS.keys() & {name.removeprefix(f"{MOVE}+") for name in faults}:
+        raise click.UsageError("--expire and faults of networks, disks and clocks need --hosts")
     schedule = faults or draw_faults(load.seed, draw, hosts)
-    trial = Trial(load, schedule, nodes, engine, program=program, seconds=seconds, has_hosts=hosts)
+    trial = Trial(
+        load,
+        schedule,
+        nodes,
+        engine,
+        program=program,
+        seconds=seconds,
+        has_hosts=hosts,
+        expire=expire,
+    )
     click.echo(f"Faults: {trial.faults}", err=True)
     _conclude(run_trial(trial, out))
 

@@ -76,15 +76,28 @@ class Doors:
     async def peer(
         self, signer: Signer, method: str, path: str, body: Json | None = None, **options: Any
     ) -> Answer:
-        """`path` follows `/_matrix/federation/v1`."""
-        path = f"/_matrix/federation/v1{path}"
-        content = b"" if body is None else canonical(body)
-        header = signer.authorization(method, path, self.server_name, content)
-        return await self._ask(method, path, content, header, **options)
+        """`path` follows `/_matrix/federation/v1`, unless it starts with `/_`."""
+        return await self._ask(method, *self._signed(signer, method, path, body), **options)
+
+    async def peer_once(self, signer: Signer, method: str, path: str, body: Json) -> int:
+        """One attempt, for a request that may rightly be refused. Gives its status."""
+        pool, request = (
+            self._pool(random.choice(self.urls)),
+            self._signed(signer, method, path, body),
+        )
+        async with asyncio.timeout(_LATER_WAIT_SECONDS):
+            return (await pool.request(method, *request, _LATER_WAIT_SECONDS + 1)).status
 
     def close(self) -> None:
         for pool in self._pools.values():
             pool.close()
+
+    def _signed(
+        self, signer: Signer, method: str, path: str, body: Json | None
+    ) -> tuple[str, bytes, str]:
+        path = path if path.startswith("/_") else f"/_matrix/federation/v1{path}"
+        content = b"" if body is None else canonical(body)
+        return path, content, signer.authorization(method, path, self.server_name, content)
 
     async def _ask(
         self,

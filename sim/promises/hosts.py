@@ -154,7 +154,8 @@ class HostedCairn(Cairn):
         hosts = [Host(self.directory, first + number) for number in range(nodes)]
         self.hosts = {host.name: host for host in hosts}
         self.server_name = f"{hosts[0].address}:8448"
-        identity = authority.issue(*(host.address for host in hosts))
+        # A standby is to take the name of the first cluster, so its certificate needs that too.
+        identity = authority.issue(*sorted({f"{NETWORK}.1", *(host.address for host in hosts)}))
         self.settings |= {
             "tls.certificate": str(identity.certificate),
             "tls.key": str(identity.key),
@@ -164,8 +165,8 @@ class HostedCairn(Cairn):
     def run(
         self, *arguments: str, check: bool = True, timeout_seconds: float = 300.0
     ) -> subprocess.CompletedProcess[str]:
-        """`cairn compact` works only on a node's own machine. The rest run beside the load."""
-        if arguments[0] != "compact":
+        """`compact` and `budget` work only on a node's machine. The rest run beside the load."""
+        if arguments[0] not in ("compact", "budget"):
             return super().run(*arguments, check=check, timeout_seconds=timeout_seconds)
         host = random.choice(list(self.hosts.values()))
         return subprocess.run(

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
+from sim.promises import expiry
 from sim.promises.everyday import MIN_AGE_SECONDS, roaming
 from sim.promises.faults import FAULTS, UNDRAWN_FAULTS, Fault
 from sim.promises.host_faults import HOST_FAULTS
@@ -45,6 +46,8 @@ class Trial:
     """No fault starts later than this."""
     has_hosts: bool = False
     """Give each node a host of its own. The process must have been isolated."""
+    expire: bool = False
+    """After the audit, make anchors expire and send a late event. It needs hosts."""
 
 
 def draw_faults(seed: int, count: int, has_hosts: bool) -> list[str]:
@@ -78,8 +81,11 @@ def run_trial(trial: Trial, directory: Path) -> Path:
             identity = stage.authority.issue(LOAD_ADDRESS)
             site = Site(roamer, identity, LOAD_ADDRESS, LOAD_ADDRESS, _BASE_PORT)
         session = Session(trial.load, site, rig, recorder)
+        afterwards = partial(expiry.probe_expired_anchors, rig) if trial.expire else None
         try:
-            asyncio.run(session.run(lambda: asyncio.to_thread(stage.play, rig, session)))
+            asyncio.run(
+                session.run(lambda: asyncio.to_thread(stage.play, rig, session), afterwards)
+            )
         except LaunchError as error:
             recorder.note("broken", what=str(error))
     return path
@@ -106,6 +112,7 @@ class _Stage:
             settings={
                 **_WORKERS,
                 **(_UNDER_PRESSURE if trial.load.press else {}),
+                **(expiry.SETTINGS if trial.expire else {}),
                 **trial.settings,
             },
             standby=standby,

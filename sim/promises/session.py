@@ -6,14 +6,18 @@ import dataclasses
 import itertools
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Protocol
 
 from sim.promises.audit import Audit
 from sim.promises.ballast import ROOM_MESSAGES, Ballast
+from sim.promises.dead_servers import DeadServers
 from sim.promises.doors import ADMIN_API, Doors, WrongAnswerError, path_of
 from sim.promises.everyday import Crowd, Everyday, RoamingTarget
+from sim.promises.flood import Flood
 from sim.promises.gateway import Gateway
 from sim.promises.holes import Holes
+from sim.promises.outages import WRITTEN_OFF_SECONDS, Outages
 from sim.promises.probes import Probes
 from sim.promises.readers import Reader, SlidingReader
 from sim.promises.record import Recorder, now
@@ -25,7 +29,7 @@ from sim.remote.server import RemoteServer
 from sim.servers.authority import Identity
 from sim.servers.ports import free_port
 from sim.target import trusting
-from sim.wire.server import HttpServer
+from sim.wire.server import Handler, HttpServer
 
 _COMPACTION_PAUSE_SECONDS = 3.0
 _MAX_OPEN_PROBES = 100
@@ -55,6 +59,8 @@ class Load:
     everyday: Everyday | None = None
     press: bool = False
     """Keep the disks full, so that the governor compacts too."""
+    write_off: bool = True
+    """Keep a remote server away until it is written off. The run lasts at least that long."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -97,7 +103,11 @@ class Session:
         self.doors.urls = list(urls)
         self._site.target.point_to(urls)
 
-    async def run(self, faults: Callable[[], Awaitable[object]]) -> None:
+    async def run(
+        self,
+        faults: Callable[[], Awaitable[object]],
+        afterwards: Callable[[World, RemoteServer], Coroutine[Any, Any, None]] | None = None,
+    ) -> None:
         """The load lasts until `faults` returns, which must leave the cluster able to serve."""
         world = self._world
         with self._federation, contextlib.closing(self.doors), contextlib.ExitStack() as ports:
@@ -133,17 +143,36 @@ class Session:
                 for task in (*following, *lasting, *world.tasks):
                     task.cancel()
                 world.note("retries", counts=self.doors.retries)
+            if afterwards:
+                await world.guarded(afterwards(world, await self._add_server()))
 
     async def _add_server(self) -> RemoteServer:
         return await self._federation.add_server(next(self._names))
 
     async def _open_gateway(self, ports: contextlib.ExitStack) -> Gateway:
-        address, tls = next(self._names), self._site.identity.server_context()
-        gateway = Gateway(self._world, address)
-        listener = HttpServer(gateway.answer, self._site.bind, int(address.rpartition(":")[2]), tls)
+        gateway = Gateway(self._world, address := next(self._names))
+        listener = self._listener(address, gateway.answer)
         await listener.start()
         ports.callback(listener.stop)
         return gateway
+
+    def _listener(self, address: str, answer: Handler) -> HttpServer:
+        port, tls = int(address.rpartition(":")[2]), self._site.identity.server_context()
+        return HttpServer(answer, self._site.bind, port, tls)
+
+    async def _start_troubled_servers(self) -> DeadServers:
+        world, is_loading = self._world, lambda: self._is_loading
+
+        async def outages() -> Outages:
+            server = await self._add_server()
+            return Outages(world, server, partial(self._listener, server.name))
+
+        world.spawn((await outages()).keep_probing(is_loading))
+        if self._load.write_off:
+            world.spawn((await outages()).keep_probing(is_loading, WRITTEN_OFF_SECONDS))
+        flooder, stranger, host, rekeyed = [await self._add_server() for _ in range(4)]
+        world.spawn(Flood(world, flooder, stranger, self._operator.token).keep_flooding(is_loading))
+        return DeadServers(world, host, rekeyed, dead=next(self._names))
 
     def _start(self, *work: Coroutine[Any, Any, object]) -> list[asyncio.Task[None]]:
         return [asyncio.create_task(self._world.guarded(each)) for each in work]
@@ -157,6 +186,7 @@ class Session:
     ) -> None:
         world, probes, load = self._world, self._probes, self._load
         world.note("load_began", **dataclasses.asdict(load))
+        dead_servers = await self._start_troubled_servers()
         self._start_compacting()
         for register in probes.registers:
             world.spawn(probes.write_registers(register, lambda: self._is_loading))
@@ -176,6 +206,7 @@ class Session:
             self._repeat(probes.redact, 0.5),
             self._repeat(holes.probe, 0.2),
             self._repeat(visits.probe, 0.2),
+            self._repeat(dead_servers.probe, 0.2),
         )
         try:
             await (self._under_pressure(faults) if load.press else faults())

@@ -12,16 +12,28 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from sim.matrix.events import MEMBER, POWER_LEVELS, Event, server_of
-from sim.matrix.signing import Json, encode_base64
+from sim.matrix.signing import Json, Signer, encode_base64
+from sim.promises import doors
 from sim.promises.doors import Answer, Doors, WrongAnswerError, path_of
 from sim.promises.peers import GrudgingRoom, Peer
-from sim.promises.record import Recorder
+from sim.promises.record import Recorder, now
 from sim.remote import hosting
 from sim.remote.federation import Federation
+from sim.remote.room import Room
 from sim.remote.server import RemoteServer
 
 _MEMBERS_PER_ROOM = 4
-_ENCRYPTION = {"type": "m.room.encryption", "content": {"algorithm": "m.megolm.v1.aes-sha2"}}
+ENCRYPTION: Json = {"type": "m.room.encryption", "content": {"algorithm": "m.megolm.v1.aes-sha2"}}
+
+
+async def until(holds: Callable[[], Awaitable[bool]]) -> bool:
+    """Whether it came to hold within a request's patience. The judge gets the last look."""
+    began = now()
+    while not await holds():
+        if (waited := now() - began) > doors.PATIENCE_SECONDS:
+            return False
+        await asyncio.sleep(min(0.3 + waited / 10, 3.0))
+    return True
 
 
 @dataclass(frozen=True, slots=True)
@@ -119,6 +131,20 @@ class World:
             if not answer.lost_attempts:
                 self.note("wrong", request="POST /register", status=400, body=str(answer.json))
 
+    async def invite(self, signer: Signer, room: Room, invite: Event) -> Event:
+        """Returns the invite with the cluster's signature."""
+        path = "/_matrix/federation/v2" + path_of("invite", room.id, invite.id)
+        body = {"event": invite.pdu, "room_version": str(room.version), "invite_room_state": []}
+        answer = await self.doors.peer(signer, "PUT", path, body)
+        return Event.parse(answer.json["event"], room.version)
+
+    async def await_invite(self, promise: str, who: Member, room_id: str) -> None:
+        async def is_shown() -> bool:
+            reply = (await self.ask(who, "GET", "/sync?timeout=0")).json
+            return room_id in reply.get("rooms", {}).get("invite", {})
+
+        self.note("invited", promise=promise, room=room_id, is_shown=await until(is_shown))
+
     def record_event(self, graph: GrudgingRoom, event: Event, **marks: bool) -> None:
         if event.id not in self._recorded:
             self._recorded.add(event.id)
@@ -169,7 +195,7 @@ class World:
             "preset": "public_chat",
             "room_version": str(version),
             "topic": "The first topic",
-            "initial_state": [_ENCRYPTION] if encrypted else [],
+            "initial_state": [ENCRYPTION] if encrypted else [],
         }
         room_id = (await self.ask(members[0], "POST", "/createRoom", options)).json["room_id"]
         for member in members[1:]:

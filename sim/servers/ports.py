@@ -1,12 +1,14 @@
 """Ports that stay free until their server binds them, even with many test runs at once.
 
 Asking the kernel for port 0 and closing it is a race: the port goes back to the pool that every
-outgoing connection draws from. These ports lie below that pool, and each is claimed by binding an
+outgoing connection draws from. These ports lie outside that pool, and each is claimed by binding an
 abstract Unix socket named after it, which lasts as long as the claiming process.
 """
 
 import random
 import socket
+from functools import cache
+from pathlib import Path
 
 _RANGE = range(10_000, 28_000)
 _claims: dict[int, socket.socket] = {}
@@ -14,9 +16,10 @@ _claims: dict[int, socket.socket] = {}
 
 def free_port() -> int:
     """A port that nothing listens on and that no other caller on this machine will get."""
-    start = random.SystemRandom().randrange(len(_RANGE))
-    for offset in range(len(_RANGE)):
-        port = _RANGE[(start + offset) % len(_RANGE)]
+    ports = _candidates()
+    start = random.SystemRandom().randrange(len(ports))
+    for offset in range(len(ports)):
+        port = ports[(start + offset) % len(ports)]
         if _claim(port):
             return port
     raise OSError("no free port is left")
@@ -27,12 +30,19 @@ def release_port(port: int) -> None:
         claim.close()
 
 
+@cache
+def _candidates() -> list[int]:
+    """Some kernels start their pool as low as 16000."""
+    low, high = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+    return [port for port in _RANGE if not low <= port <= high] or list(_RANGE)
+
+
 def _claim(port: int) -> bool:
     claim = socket.socket(socket.AF_UNIX)
     try:
         claim.bind(f"\0cairn-sim-port-{port}")
         with socket.socket() as probe:
-            probe.bind(("127.0.0.1", port))
+            probe.bind(("", port))  # A server may want it on every address.
     except OSError:
         claim.close()
         return False

@@ -5,6 +5,7 @@ import copy
 import pytest
 
 from sim.promises.judge.verdict import judge
+from sim.promises.record import COMPACTED
 from tests.faults.trials import record_of
 
 
@@ -22,18 +23,20 @@ def last_compacted_lookup(record):
 
 
 def long_timeline(record):
-    """Its first two events are parent and child."""
+    """Its first two events are parent and child, and no marked gap could hide the parent."""
     pdus = {entry["id"]: entry["pdu"] for entry in record["event"]}
-    sent = {entry["id"] for entry in record["sent"]}
+    sent = {entry["id"]: entry["began"] for entry in reversed(record["sent"])}
+    marked = {}
 
     def suits(entry):
-        ids = [event_id for event_id, _ in entry["events"]]
-        compacted = entry["fill"] and entry["fill"]["compacted"]
+        ids, view = [event_id for event_id, _ in entry["events"]], (entry["reader"], entry["room"])
+        if entry["fill"] and (entry["fill"]["compacted"] or entry["fill"]["gaps"]):
+            marked[view] = entry["at"]
         return (
             len(ids) > 1
             and ids[0] in sent
             and ids[0] in pdus[ids[1]]["prev_events"]
-            and not compacted
+            and sent[ids[0]] > marked.get(view, 0)
         )
 
     return first(record, "synced", suits)["events"]
@@ -225,8 +228,47 @@ def outlast_a_limit(record):
     record["fault"].append({"name": "cutover", "began": began + 1, "limit_s": 0.1})
 
 
+def altered(kind, **fields):
+    def doctor(record):
+        first(record, kind).update(fields)
+
+    doctor.__name__ = f"{kind} with {fields}"
+    return doctor
+
+
+def stop_at_a_lost_key(record):
+    look = first(record, "old_room")
+    look.update(shown=look["said"][4:], is_cut=False)
+
+
+def hide_an_invite(promise):
+    def doctor(record):
+        first(record, "invited", lambda entry: entry["promise"] == promise)["is_shown"] = False
+
+    return doctor
+
+
+def send_in_clear(record):
+    record["sent_in_clear"].append({"status": 200, "shows_encryption": False})
+
+
+def expired_with(**fields):
+    """The honest record has no such part, as it needs hosts."""
+
+    def doctor(record):
+        entry = {"room": "!r", "has_expired": True, "old": ["$old"], "late": "$late"}
+        entry |= {"synced": ["$late"], "history": ["$late"], "states": [[], []]}
+        record["expiry_began"].append({})
+        record["expired"].append(entry | {"redacted": {COMPACTED: {}}} | fields)
+
+    doctor.__name__ = f"expired with {fields}"
+    return doctor
+
+
 DOCTORINGS = {
     "saved": [
+        hide_an_invite("saved"),
+        expired_with(history=[]),
         acknowledge_a_ghost,
         damage_an_upload,
         forget_a_remote_join,
@@ -238,12 +280,19 @@ DOCTORINGS = {
         change_old_state,
         cut_at_other_state,
         import_less_state,
+        altered("old_room", state={}),
+        altered("banned_joined", status=200),
+        altered("outage", is_still_joined=True),
+        send_in_clear,
+        expired_with(states=[[], ["$other"]]),
     ],
     "compacted": [
         say_plain_not_found,
         forge_the_answer,
         end_history_silently,
         drop_the_first_checkpoint,
+        expired_with(has_expired=False),
+        expired_with(redacted={"content": {"body": "secret"}}),
     ],
     "timelines": [
         show_twice,
@@ -252,6 +301,9 @@ DOCTORINGS = {
         hide_a_gap_in_sync,
         hide_a_gap_in_history,
         put_late_ancestors_last,
+        stop_at_a_lost_key,
+        expired_with(synced=["$old", "$late"]),
+        expired_with(history=["$old", "$late"]),
     ],
     "one_signer": [number_two_checkpoints_alike, answer_a_repeat_anew],
     "fresh": [
@@ -262,12 +314,18 @@ DOCTORINGS = {
         lose_a_remote_receipt,
         leave_out_a_join,
     ],
-    "to_device": [repeat_a_device_message, drop_a_device_message, overtake_a_device_message],
+    "to_device": [
+        repeat_a_device_message,
+        drop_a_device_message,
+        overtake_a_device_message,
+        altered("outage", device_got=[]),
+    ],
     "one_time_keys": [hand_out_a_key_again],
-    "delivery": [starve_a_peer, withhold_from("host")],
+    "delivery": [starve_a_peer, withhold_from("host"), altered("outage", lacks=["a ban"])],
     "push": [withhold_from("gateway")],
     "answers": [refuse_with_no_time_to_retry, outlast_a_limit],
     "bounded": [overspend, press_without_a_cut],
+    "isolated": [altered("flood", taken=10**9), hide_an_invite("isolated")],
     "everyday": [
         everyday_with(correct=False),
         everyday_with(complete=False),
@@ -279,6 +337,8 @@ DOCTORINGS = {
 def test_the_judge_passes_an_honest_record_and_no_doctored_one(honest):
     verdict = judge(honest)
     assert verdict["passed"], verdict["examples"]
+    expired_with()(extended := copy.deepcopy(honest))
+    assert judge(extended)["passed"]
     for promise, doctorings in DOCTORINGS.items():
         for doctor in doctorings:
             record = copy.deepcopy(honest)

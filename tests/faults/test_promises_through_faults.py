@@ -35,17 +35,17 @@ def can_make_hosts():
 
 @pytest.mark.skipif(not can_make_hosts(), reason="needs root, namespaces and loop devices")
 @pytest.mark.parametrize(
-    "faults",
+    ("faults", "options"),
     [
-        ["partition-leader", "power-all"],
+        (["partition-leader", "power-all"], ["--no-write-off", "--expire"]),
         # A replacement made from the operator's directory once kept the standby's placeholder name.
-        ["move", "erase-twice"],
+        (["move", "erase-twice"], []),
     ],
     ids=["partition-and-power-cut", "replace-after-a-move"],
 )
-def test_every_promise_holds_on_separate_hosts(tmp_path, faults):
+def test_every_promise_holds_on_separate_hosts(tmp_path, faults, options):
     command = [sys.executable, "-m", "sim.promises", "local", "--hosts", "--nodes=3", "--seed=4"]
     command += ["--rate=30", "--rooms=6", "--keep-newest=40", f"--out={tmp_path / 'trial'}"]
-    command += [f"--fault={fault}" for fault in faults]
+    command += [f"--fault={fault}" for fault in faults] + options
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr

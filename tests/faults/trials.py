@@ -9,7 +9,7 @@ from sim.promises.session import Load
 
 
 def record_of(directory, faults, *, seed=1, nodes=3, engine="rocksdb", everyday=None, **options):
-    load = Load(seed=seed, rate=30, rooms=6, keep_newest=40, everyday=everyday)
+    load = Load(seed=seed, rate=30, rooms=6, keep_newest=40, everyday=everyday, write_off=False)
     return read_record(run_trial(Trial(load, faults, nodes, engine, **options), directory))
 
 

@@ -95,9 +95,9 @@ async def test_a_damaged_byte_never_gives_a_wrong_record(tmp_path):
         await write(ledger, each)
     (path,) = tmp_path.iterdir()
     data = path.read_bytes()
-    for at in range(1, len(data)):
+    for at in range(len(data)):
         path.write_bytes(data[:at] + bytes([data[at] ^ 0xFF]) + data[at + 1 :])
-        assert on_disk(tmp_path) in (entries[:0], entries[:1], entries[:2])
+        assert on_disk(tmp_path) in ([entries] if at < 2 else [[], entries[:1], entries[:2]])
 
 
 async def test_a_newer_format_is_refused_and_left_alone(tmp_path, monkeypatch):
@@ -154,3 +154,20 @@ async def test_a_quiet_shard_keeps_its_record_while_the_files_stay_small(tmp_pat
         assert size_of(tmp_path) < 4 * module.FILE_BYTES
         assert on_disk(tmp_path, shard=1) == [entry(1, shard=1)]
         assert entry(sequence, size=200) in on_disk(tmp_path)
+
+
+async def test_files_that_are_written_over_lose_nothing_and_invent_nothing(tmp_path, monkeypatch):
+    monkeypatch.setattr(module, "FILE_BYTES", 2000)
+    ledger, rng, written, inodes = Ledger(tmp_path, ROOMY), random.Random(1), [], {}
+    for sequence in range(1, 200):
+        # Mostly of one size, so that old frames line up behind the new ones.
+        written.append(entry(sequence, size=rng.choice((200, 200, 200, 700))))
+        await write(ledger, written[-1])
+        await ledger.release({0: sequence - 3})
+        assert set(written[-3:]) <= set(on_disk(tmp_path)) <= set(written)
+        inodes |= {path.name: path.stat().st_ino for path in tmp_path.iterdir()}
+    assert len(set(inodes.values())) < len(inodes)
+    await ledger.release({0: 200})
+    await write(ledger, entry(200))
+    await ledger.release({0: 200})
+    assert size_of(tmp_path) == 0

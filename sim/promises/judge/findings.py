@@ -16,6 +16,7 @@ PROMISES = (
     "delivery",
     "push",
     "bounded",
+    "isolated",
     "answers",
 )
 _EXAMPLES = 6

@@ -2,6 +2,7 @@
 
 from sim.matrix.signing import Json
 from sim.promises.judge.accounts import judge_accounts
+from sim.promises.judge.federation import judge_federation
 from sim.promises.judge.findings import Findings
 from sim.promises.judge.graph import graphs_of
 from sim.promises.judge.outside import judge_outside
@@ -35,6 +36,7 @@ def judge(record: Record) -> Json:
     judge_timelines(record, graphs, findings)
     judge_accounts(record, findings)
     judge_outside(record, findings)
+    judge_federation(record, findings)
     faults = time_faults(record)
     for fault in faults:
         if "limit_s" in fault:

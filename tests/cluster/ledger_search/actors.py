@@ -343,6 +343,7 @@ def stop_time(monkeypatch):
     clock = SimpleNamespace(now=0.0)
     for module in (committer, ledger_links, ledger_writer):
         monkeypatch.setattr(module, "monotonic_s", lambda: clock.now)
+    monkeypatch.setattr("cairn.storage.ledger.SYNC_SPACING_S", 0.0)
     monkeypatch.setattr(ledger_links, "AVOID_S", -1.0)
     monkeypatch.setattr(ledger_links, "QUIET_S", float("inf"))
     return clock

@@ -1,0 +1,121 @@
+"""A late event whose parent is behind the anchor horizon, from a server that missed a redaction.
+
+It runs after the audit, as the governor drops anchors only when every room has lost its history.
+"""
+
+import asyncio
+import base64
+
+from sim.matrix.events import Event
+from sim.matrix.signing import Json
+from sim.promises import readers
+from sim.promises.doors import path_of
+from sim.promises.hosts import HostedCairn
+from sim.promises.record import COMPACTED
+from sim.promises.rig import NODE_BUDGET_BYTES, Rig, wait_healthy
+from sim.promises.world import Member, World, until
+from sim.remote.room import Room
+from sim.remote.server import RemoteServer
+
+SETTINGS = {"history.anchor_min_age": "3h"}
+"""Longer than any jump of the clocks during the faults."""
+_HOURS_LATER = 8
+"""The parents of a join are kept for six."""
+_STATE_BYTES, _BURST, _BURSTS_PER_NODE = 45_000, 30, 50
+_EVERYTHING = '{"room":{"timeline":{"limit":100}}}'
+
+
+async def probe_expired_anchors(rig: Rig, world: World, server: RemoteServer) -> None:
+    world.note("expiry_began")
+    who, link, user = await world.register(), world.federation.link(server), server.user("late")
+    options = {"preset": "public_chat", "room_version": "11"}
+    room_id = (await world.ask(who, "POST", "/createRoom", options)).json["room_id"]
+    room = await link.join(room_id, user)
+    texts = [{"msgtype": "m.text", "body": world.fresh_name()} for _ in range(11)]
+    old = [room.add(server.signer, user, "m.room.message", text) for text in texts[:-1]]
+    await link.send(old)
+    late = room.build(server.signer, user, "m.room.message", texts[-1])
+    await world.ask(who, "PUT", path_of("rooms", room_id, "redact", old[4].id, "redaction"), {})
+    for _ in range(20):
+        await _send(world, who, room)
+
+    await asyncio.to_thread(_shift_clocks, rig, _HOURS_LATER)
+    await _send(world, who, room)
+    has_expired = await _press_until_expired(rig, world, who, room, old[-1])
+    first = (await world.ask(who, "GET", path_of("sync", filter=_EVERYTHING))).json
+    state = (await world.ask(who, "GET", path_of("rooms", room_id, "state"))).json
+    await asyncio.to_thread(_restart_all, rig)
+    await link.send([late])
+
+    async def has_come() -> bool:
+        return (await _look_up(world, who, room, late)).get("event_id") == late.id
+
+    await until(has_come)
+    path = path_of("sync", filter=_EVERYTHING, since=first["next_batch"])
+    synced = (await world.ask(who, "GET", path)).json.get("rooms", {}).get("join", {})
+    after = (await world.ask(who, "GET", path_of("rooms", room_id, "state"))).json
+    history = await readers.page_back(world, who, room_id)
+    world.note(
+        "expired",
+        room=room_id,
+        has_expired=has_expired,
+        old=[event.id for event in old],
+        late=late.id,
+        synced=[
+            e["event_id"] for e in synced.get(room_id, {}).get("timeline", {}).get("events", ())
+        ],
+        history=[event_id for event_id, _ in history["events"]],
+        redacted=await _look_up(world, who, room, old[4]),
+        states=[sorted(event["event_id"] for event in each) for each in (state, after)],
+    )
+
+
+async def _press_until_expired(
+    rig: Rig, world: World, who: Member, room: Room, event: Event
+) -> bool:
+    """State cannot be freed, so under a lower budget the history goes, and then the anchors."""
+    nodes = len(await asyncio.to_thread(rig.cluster.nodes))
+    await asyncio.to_thread(rig.set_budget, 10 * nodes * NODE_BUDGET_BYTES)
+    heavy = (await world.ask(who, "POST", "/createRoom", {})).json["room_id"]
+
+    async def add_state() -> None:
+        path = path_of("rooms", heavy, "state", "org.example.ballast", world.fresh_name())
+        text = base64.b64encode(world.rng.randbytes(_STATE_BYTES)).decode()
+        await world.ask(who, "PUT", path, {"text": text})
+
+    for _ in range(nodes * _BURSTS_PER_NODE):
+        await asyncio.gather(*(add_state() for _ in range(_BURST)))
+    await asyncio.to_thread(rig.set_budget, nodes * NODE_BUDGET_BYTES)
+
+    async def has_expired() -> bool:
+        answer = await _look_up(world, who, room, event)
+        return bool(answer.get(COMPACTED, {}).get("status") == "unknown_or_expired")
+
+    try:
+        return await until(has_expired)
+    finally:
+        await asyncio.to_thread(rig.set_budget, 10 * nodes * NODE_BUDGET_BYTES)
+
+
+async def _look_up(world: World, who: Member, room: Room, event: Event) -> Json:
+    path = path_of("rooms", room.id, "event", event.id)
+    return dict((await world.ask(who, "GET", path, allowed=(200, 404))).json)
+
+
+async def _send(world: World, who: Member, room: Room) -> None:
+    path = path_of("rooms", room.id, "send", "m.room.message", name := world.fresh_name())
+    await world.ask(who, "PUT", path, {"msgtype": "m.text", "body": name})
+
+
+def _shift_clocks(rig: Rig, hours: int) -> None:
+    if not isinstance(rig.cluster, HostedCairn):
+        raise TypeError("only hosts have clocks of their own")
+    for host in rig.cluster.hosts.values():
+        host.shift_clock(hours * 3600)
+
+
+def _restart_all(rig: Rig) -> None:
+    nodes = rig.cluster.nodes()
+    rig.cluster.kill(*nodes)
+    rig.cluster.restart(*nodes)
+    wait_healthy(rig.cluster)
