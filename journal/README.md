@@ -4,7 +4,7 @@ One file for each design decision: the problem, the options with their numbers, 
 guesses. Each says which options were run and which were only reasoned about.
 
 The figures are those of the time, and most were taken on a busy shared machine, so compare them only within
-an entry. The [manual](../README.md#manual) has the current ones, and [Architecture](../docs/architecture.md)
+an entry. The [manual](../README.md#manual) has the current ones, and [Architecture](../docs/developers/architecture.md)
 shows how the parts fit.
 
 ## The log and the cluster

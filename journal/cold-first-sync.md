@@ -25,7 +25,7 @@ A room's newest event, name and speaker lie in different packs, and each takes 3
 
 Warming moves the work, and does not remove it. It helps because lists are sorted by activity. A member whose newest
 rooms are not among the server's 192 most active, or who asks in the first second or two, still pays the cold price.
-[Endpoints](../docs/endpoints.md) has the final figures.
+[Endpoints](../docs/developers/endpoints.md) has the final figures.
 
 **Wrong guess.** The packs looked like the whole cost. With all of them cached, a cold `/sync` keeps three quarters of
 its CPU: about 50 engine reads and 13 parsed events for each room, with no function above 7%.

@@ -2,7 +2,7 @@
 
 **Problem.** `tests/endpoints/measure.py` failed: member lists and first syncs cost 14 to 22 times as much on a
 server ten times the size. The figures here are CPU time on 2 cores of a machine whose load average was 70 to 190,
-where one build's times vary by a factor of two. [Endpoints](../docs/endpoints.md) has the final ones.
+where one build's times vary by a factor of two. [Endpoints](../docs/developers/endpoints.md) has the final ones.
 
 ## Members for clients
 

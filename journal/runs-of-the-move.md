@@ -3,7 +3,7 @@
 The runs behind the first figures in [the manual](../docs/moving.md#figures). Its table of faults was taken at 09b1a7a.
 
 Unless it says otherwise, each row is one run at 2,000 events/s, from SQLite to RocksDB, on virtual machines of 4 AMD EPYC cores whose speed varies.
-Beside the [workload](../docs/simulator.md#the-workloads), a large room took 100 events/s and a member sent 20. Every room was
+Beside the [workload](../docs/developers/simulator.md#the-workloads), a large room took 100 events/s and a member sent 20. Every room was
 being compacted, over and over. The load used the old cluster's addresses throughout. In no run was a request refused,
 retried or lost, and neither cluster passed a fifth of its budget.
 

@@ -1,6 +1,6 @@
 # Runs of the promise checker, up to 0.3.1
 
-[The manual](../docs/faults.md) says what is checked and how.
+[The manual](../docs/developers/faults.md) says what is checked and how.
 
 All had `everyday` and compaction running.
 

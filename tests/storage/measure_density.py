@@ -1,4 +1,4 @@
-"""Prints the sealed bytes per row and the packing rates that docs/storage.md quotes.
+"""Prints the sealed bytes per row and packing rates that docs/developers/storage.md quotes.
 
 Run it with `python -m tests.storage.measure_density`.
 """

@@ -1,4 +1,4 @@
-"""Prints the engine and sealed-table timings that docs/storage.md quotes.
+"""Prints the engine and sealed-table timings that docs/developers/storage.md quotes.
 
 Run it with `python -m tests.storage.measure_speed`.
 """
