@@ -41,6 +41,8 @@ is restricted.
 
 ## Holding replies
 
+Replies are now [held by load](room-chunks.md#how-long-to-hold). This is the first version.
+
 A reply costs about the same with one event or ten. Both ways were run side by side, once each, on a shared 32-core
 AMD EPYC machine with a load average over 100, using
 `python -m sim run everyday --scale 0.005 --rate 100 --seconds 15`, two fronts and three shard workers:

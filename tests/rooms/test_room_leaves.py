@@ -111,3 +111,27 @@ def test_a_gap_is_read_twice_however_many_members_fill_it(on_shard):
         assert max(counts[2:]) < 4 * leaves.LEAF_SLOTS
 
     on_shard(work)
+
+
+@pytest.mark.parametrize("is_read_ahead", [False, True])
+def test_a_gap_up_to_a_token_is_shared_from_its_first_reader(on_shard, is_read_ahead):
+    def work(shard):
+        room = new_room(shard)
+        for user in LOCALS[:2]:
+            send(room, user, "m.room.member", {"membership": "join"}, user)
+        since, branch = room.position, Branch(room)
+        receive(room, *(branch.say(body=str(number)) for number in range(1000)))
+
+        def fill(user):
+            return pages(room, Viewer(user), EVERYTHING, 300, stop=f"p{since}")[0]
+
+        if is_read_ahead:
+            leaves.grow_leaves(shard, room.room_id, Viewer(LOCALS[0]), since, room.position)
+        else:
+            fill(LOCALS[0])
+        read, entry = [], room.events.entry
+        room.events.entry = lambda number: read.append(number) or entry(number)
+        assert len(fill(LOCALS[1])) == 1000
+        assert len(read) < 4 * leaves.LEAF_SLOTS
+
+    on_shard(work)

@@ -21,7 +21,9 @@ def figures(process):
     return json.loads(output)
 
 
-@pytest.mark.parametrize(("workload", "rate", "readers"), [("everyday", 50, 20), ("bulk", 300, 1)])
+@pytest.mark.parametrize(
+    ("workload", "rate", "readers"), [("everyday", 50, 20), ("sliding", 50, 20), ("bulk", 300, 1)]
+)
 def test_every_event_is_delivered(workload, rate, readers):
     result = figures(start("run", workload, "--rate", rate, "--drain", 60, *SMALL, *FEW_WORKERS))
 
