@@ -49,5 +49,5 @@ share one, and only then is a body read.
 ## The property test
 
 `tests/federation/test_any_content_is_safe.py` replaces one or two values in 23 kinds of real content, and reads the result in every way.
-It found no reader that failed on content. It found another fault by accident, as its first version went on building on
+Its first two seeds passed, and ten found that upgrading a room failed on a malformed level. It found another fault by accident, as its first version went on building on
 events that had been rejected: `/event_auth` for an event that cites a rejected one gave a 500, on which Synapse backs off from us.

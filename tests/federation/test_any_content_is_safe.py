@@ -179,6 +179,7 @@ async def test_every_reader_takes_any_accepted_content(
 ):
     member, outsider = await new_user(cairn), await new_user(cairn)
     odd = OddRoom(peers, await peers.add_server(), version, random.Random(f"{version} {seed}"))
+    member.patience_seconds = outsider.patience_seconds = 5
     await member.call("PUT", "pushrules", "global", "override", "odd", body=RULE)
     word = {"pattern": "hello", "actions": ["notify"]}
     await member.call("PUT", "pushrules", "global", "content", "word", body=word)

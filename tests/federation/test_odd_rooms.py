@@ -99,3 +99,21 @@ async def test_a_reaction_cannot_be_repeated_as_state(cairn, new_user):
             "PUT", f"/rooms/{quote(room)}/{path}", {"m.relates_to": relation}
         )
         assert reply.status == status
+
+
+async def test_an_upgrade_leaves_out_malformed_levels(cairn, peers, new_user):
+    alice, host = await new_user(cairn), await peers.add_server()
+    owner = host.user("owner")
+    room = hosting.found(Room, host.signer, owner, 9, {alice.user_id: 100})
+    odd = {"notifications": [], "events": {"x": "7"}, "kick": "60"}
+    users = {"users": {owner: 100, alice.user_id: 100}}
+    room.add(host.signer, owner, "m.room.power_levels", users | odd, "")
+    peers.commons.rooms[room.id] = room
+    (await alice.request("POST", f"/join/{quote(room.id)}?via={host.name}", {})).ok()
+    upgraded = await alice.call("POST", "rooms", room.id, "upgrade", body={"new_version": "11"})
+    for room_id, more in (
+        (upgraded["replacement_room"], {}),
+        (room.id, {"events_default": 50, "invite": 50}),
+    ):
+        levels = await alice.call("GET", "rooms", room_id, "state", "m.room.power_levels", "")
+        assert levels == users | {"events": {"x": 7}, "kick": 60} | more

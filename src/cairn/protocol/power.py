@@ -1,9 +1,11 @@
 """Power levels: reading them, and the rules for changing them."""
 
+from collections.abc import Iterator
+from contextlib import suppress
 from typing import Any
 
 from cairn.protocol import names
-from cairn.protocol.canonical import JsonObject
+from cairn.protocol.canonical import MAX_INTEGER, JsonObject
 from cairn.protocol.events import Event, StateLookup
 from cairn.protocol.versions import RoomVersion
 
@@ -19,6 +21,7 @@ _DEFAULTS = {
     "state_default": 50,
     "users_default": 0,
 }
+_TABLES = ("events", "notifications", "users")
 _NOTHING: JsonObject = {}
 
 
@@ -146,11 +149,27 @@ def check_new_levels(
 
 
 def has_integer_levels(content: JsonObject) -> bool:
-    tables = [content.get(name, _NOTHING) for name in ("events", "notifications", "users")]
+    tables = [content.get(name, _NOTHING) for name in _TABLES]
     return all(
         isinstance(table, dict) and all(type(level) is int for level in table.values())
         for table in (_named_levels(content), *tables)
     )
+
+
+def with_integer_levels(content: JsonObject) -> JsonObject:
+    """A copy that any room version accepts. A malformed level is left out, and so unset."""
+
+    def converted(levels: JsonObject) -> Iterator[tuple[str, int]]:
+        for name, level in levels.items():
+            with suppress(MalformedLevelsError):
+                yield name, max(-MAX_INTEGER, min(_level(level), MAX_INTEGER))
+
+    copy = {name: value for name, value in content.items() if name not in (*_DEFAULTS, *_TABLES)}
+    copy.update(converted(_named_levels(content)))
+    for name in _TABLES:
+        if isinstance(content.get(name), dict):
+            copy[name] = dict(converted(content[name]))
+    return copy
 
 
 def _named_levels(content: JsonObject) -> JsonObject:

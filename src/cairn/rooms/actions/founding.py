@@ -10,7 +10,7 @@ from cairn.protocol import names
 from cairn.protocol.canonical import decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
-from cairn.protocol.power import privileged_creators
+from cairn.protocol.power import privileged_creators, with_integer_levels
 from cairn.protocol.versions import room_version
 from cairn.rooms.actions.sending import room_of_member, set_state
 from cairn.rooms.registry import create_room, open_room, require_room
@@ -104,7 +104,8 @@ def retire_room(shard: Shard, room_id: str, sender: str, replacement: str) -> No
         levels = room.power_levels()
         floor = max(50, levels.needed("users_default") + 1)
         raised = {key: max(floor, levels.needed(key)) for key in ("events_default", "invite")}
-        changes = {names.POWER_LEVELS: (levels.event.content if levels.event else {}) | raised}
+        old = with_integer_levels(levels.event.content if levels.event else {})
+        changes = {names.POWER_LEVELS: old | raised}
         if room.state_number((CANONICAL_ALIAS, "")):
             changes = {CANONICAL_ALIAS: {}} | changes
         for type, content in changes.items():

@@ -4,6 +4,7 @@ from cairn.cluster.front import Front
 from cairn.protocol import names
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject, decode_object, encode_canonical
 from cairn.protocol.identifiers import is_user_id
+from cairn.protocol.power import with_integer_levels
 from cairn.protocol.versions import RoomVersion
 from cairn.rooms.actions import founding
 from cairn.rooms.actions.aliases import Alias, aliases_of, read_alias, swap_alias
@@ -60,11 +61,7 @@ def _inherited_levels(old: JsonObject, legacy: Legacy, version: RoomVersion) -> 
 
     Where the new room can have creators, only those whom the upgrader names keep their power.
     """
-    levels = dict(old)
-    levels.update({key: int(old[key]) for key in _LEVELS if old.get(key) is not None})
-    for table in _TABLES:
-        if table in old or table == "users":
-            levels[table] = {key: int(level) for key, level in (old.get(table) or {}).items()}
+    levels: JsonObject = {"users": {}} | with_integer_levels(old)
     users = {user: level for user, level in levels["users"].items() if is_user_id(user)}
     creators = legacy.creators or ([] if old else [legacy.create.sender])
     if legacy.creators and version.privileged_creators:
