@@ -81,3 +81,16 @@ async def test_an_unreadable_room_gets_a_gap_and_later_comes_whole(session, unre
     unreadable.clear()
     assert await resumed() == {"!quick": (False, True), "!slow": (False, False)}
     assert session.token.owed == []
+
+
+async def test_a_strict_sync_waits_for_a_room_whose_feed_is_lost_meanwhile(session):
+    await harvested(session)
+    watcher, lost = session._watcher, Tail("!quick", 0)
+    watcher.hub.front.feeds = SimpleNamespace(is_leased=lambda _: True)
+    watcher.changed.clear()
+    session.send_whole("!slow")
+    strict = asyncio.create_task(session.harvest(is_strict=True))
+    await asyncio.sleep(0)
+    watcher.notice(lost)
+    watcher.hub.tails.mending.add(0)
+    assert {excerpt.news.room_id for excerpt in (await strict).joined} == {"!quick", "!slow"}

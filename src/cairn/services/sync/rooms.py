@@ -145,9 +145,12 @@ class RoomReader:
             self._doubt_unleased()
         self._is_strict = is_strict
         plan = self._plan()
-        if self._asking:
+        while self._asking:
             await self._wait_for_shards(is_strict)
             plan = self._plan()
+            # A tail may have been lost meanwhile, with news that a strict sync must show.
+            if not is_strict or all(task.done() for task in self._asking.values()):
+                break
         return self._take(plan)
 
     def _can_use(self, tail: Tail | None) -> bool:
@@ -179,11 +182,15 @@ class RoomReader:
                 self._ask(shard)
         plan, mending = [], watcher.hub.tails.mending
         for tail in watcher.changed:
-            if tail.shard not in asking and tail.shard not in mending:
-                if excerpt := self._excerpt(tail, positions.get(tail.shard, 0)):
-                    plan.append((tail, excerpt))
-                else:
+            if tail.shard in asking:
+                continue
+            if tail.shard in mending:
+                if self._is_strict:
                     self._ask(tail.shard)
+            elif excerpt := self._excerpt(tail, positions.get(tail.shard, 0), is_counted=True):
+                plan.append((tail, excerpt))
+            else:
+                self._ask(tail.shard)
         return [step for step in plan if step[0].shard not in asking] if asking else plan
 
     def _take_counts(self) -> None:
@@ -196,15 +203,15 @@ class RoomReader:
                     if self._watcher.reader.tails.get(tail.room_id) is tail:
                         self._watcher.watch(tail, self.token.shards.get(shard, 0))
 
-    def _excerpt(self, tail: Tail, since: int) -> Excerpt | None:
+    def _excerpt(self, tail: Tail, since: int, is_counted: bool) -> Excerpt | None:
         if not self._can_use(tail):
             return None
         view = self._scope.view_of(tail.room_id)
         try:
             excerpt = tail.excerpt(since, view, self.viewer)
-            return (
-                excerpt if excerpt and (view is QUIET or self._count(tail, view, excerpt)) else None
-            )
+            if excerpt and is_counted and view is not QUIET:
+                return excerpt if self._count(tail, view, excerpt) else None
+            return excerpt
         except Exception:
             logger.exception("The latest events of %s could not be read", tail.room_id)
             return None
@@ -341,7 +348,7 @@ class RoomReader:
                 return False
             await hub.tails.extend(tails, question.era, since)
         view_of, viewer = self._scope.view_of, question.viewer
-        if not all(tail.excerpt(since, view_of(tail.room_id), viewer) for tail in tails):
+        if not all(self._excerpt(tail, since, is_counted=False) for tail in tails):
             return False
         uncounted = [
             tail.room_id
