@@ -164,6 +164,14 @@ async def test_a_full_class_takes_space_from_the_heaviest_sender(local):
     assert await inbox(local) == ["0", "1", "2", "room key"]
 
 
+async def test_an_unused_device_does_not_get_all_who_write_to_it_refused(local):
+    """Equal senders fill the class, and none of them is over its own share."""
+    for number in range(300):
+        await send(local, f"{number % 6}.test", str(number), 1000)
+    assert (await inbox(local))[-6:] == [str(number) for number in range(294, 300)]
+    assert await held(local, TO_DEVICE) <= 100_000
+
+
 async def test_one_message_for_many_devices_reaches_each_once(local, monkeypatch):
     monkeypatch.setattr(to_device, "MAX_STEP_BYTES", 1500)
     await local.call(sign_in, ADA, NewDevice("B", b"B", None, ""), None)

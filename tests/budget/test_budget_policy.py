@@ -1,3 +1,4 @@
+from itertools import product
 from types import SimpleNamespace
 
 from cairn.cluster.deployment.allowances import MIN_ETCD_NODE_BUDGET_BYTES, snapshot_entries
@@ -20,7 +21,10 @@ def test_only_lasting_growth_costs_history():
 
 
 def test_sends_go_on_with_every_class_full_and_a_minority_lost():
-    assert gauge(gauge(0).room(), reserved=SHARES, passing=OUTAGE).pace(COSTS, False)[1] > 0
+    steps = [range(0, most + 1, most // 50) for most in (SPACE, SHARES, OUTAGE)]
+    for lasting, reserved, passing in product(*steps):
+        left = lasting - gauge(lasting, reserved, passing).excess()
+        assert gauge(left, reserved, passing).pace(COSTS, False)[1] > 0
 
 
 def test_the_floor_cannot_take_what_is_set_aside_for_an_outage_or_for_the_largest_snapshot():

@@ -115,7 +115,7 @@ def _deliver(
     shard: Shard, user_id: str, transaction: bytes, messages: dict[str, bytes], payer: Payer
 ) -> None:
     if not is_repeat(shard, transaction):
-        _find_room(shard, payer, _cost_of_all(user_id, messages, payer))
+        _find_room(shard, user_id, messages, payer)
     # Finding room may have let other operations run.
     if is_repeat(shard, transaction):
         shard.await_effects()
@@ -131,14 +131,15 @@ def _deliver(
                 overfull.append(device_id)
     remember(shard, transaction, payer)
     for device_id in overfull:
-        _thin_inbox(shard, user_id, device_id)
+        _thin_inbox(shard, user_id, device_id, MAX_INBOX_BYTES)
 
 
-def _find_room(shard: Shard, payer: Payer, size: int) -> None:
+def _find_room(shard: Shard, user_id: str, messages: dict[str, bytes], payer: Payer) -> None:
     """Or refuse. Messages for devices that nobody uses any more must not shut out new ones."""
     budget_class, owner = payer.budget_class, payer.owner
+    size, most = _cost_of_all(user_id, messages, payer), reservations.most_for_one(shard, TO_DEVICE)
     # A stranger is told to retry even then, as it has more space once it shares a room.
-    if budget_class is TO_DEVICE and size > reservations.most_for_one(shard, budget_class):
+    if budget_class is TO_DEVICE and size > most:
         raise too_large("The message is larger than one sender's share of this server's disk")
     if reservations.make_room(shard, budget_class, owner, size):
         return
@@ -149,6 +150,12 @@ def _find_room(shard: Shard, payer: Payer, size: int) -> None:
         if holders.get(heaviest, 0) <= holders.get(owner, 0) + 2 * size:
             heaviest, before_ms = owner, now_ms() - PROTECTED_MS
         if _drop_sent_by(budget_class, shard, heaviest, before_ms, size) >= size:
+            return
+        # Or else one unused device would have the transactions of all who write to it refused.
+        for device_id in messages if holders.get(owner, 0) + size <= most else ():
+            if (stored := INBOX_SIZES.get(shard, user_id, device_id) or 0) > most:
+                _thin_inbox(shard, user_id, device_id, stored - size)
+        if reservations.has_room(shard, budget_class, owner, size):
             return
     raise reservations.no_room(budget_class, owner)
 
@@ -175,8 +182,8 @@ for _each in _CLASSES:
     reservations.deletes(_each)(partial(_free, _each))
 
 
-def _thin_inbox(shard: Shard, user_id: str, device_id: str) -> None:
-    """It makes an eighth of the inbox free, since it has to read all of it."""
+def _thin_inbox(shard: Shard, user_id: str, device_id: str, limit: int) -> None:
+    """It goes an eighth below the limit, since it has to read all of it."""
     sizes: Counter[Payer | None] = Counter()
     queues: dict[Payer | None, list[tuple[int, int]]] = {}
     for key, message in MESSAGES.under(shard, user_id, device_id):
@@ -184,7 +191,7 @@ def _thin_inbox(shard: Shard, user_id: str, device_id: str) -> None:
         queues.setdefault(message.payer, []).append((int.from_bytes(key), len(message.event)))
         shard.pause()
     oldest_first = {payer: iter(queue) for payer, queue in queues.items()}
-    excess = sizes.total() - (MAX_INBOX_BYTES - MAX_INBOX_BYTES // 8)
+    excess = sizes.total() - (limit - limit // 8)
     while excess > 0:
         [(heaviest, _)] = sizes.most_common(1)
         position, size = next(oldest_first[heaviest])
