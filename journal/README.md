@@ -41,6 +41,7 @@ shows how the parts fit.
 | [sealed-tables](sealed-tables.md) | One merge tree in the vault for everything that grows |
 | [rewriting-what-was-about-to-die](rewriting-what-was-about-to-die.md) | Why repeated compaction packed each row three times over |
 | [budget-governor](budget-governor.md) | Measuring the disks, and not cutting too much |
+| [classes-of-the-budget](classes-of-the-budget.md) | Shares, loans to shards, and cutting history only for what lasts |
 
 ## Rooms and compaction
 

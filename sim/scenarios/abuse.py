@@ -20,6 +20,7 @@ from sim.scenarios.abusers import abusing, junk
 from sim.scenarios.rig import Outcome, Setting
 from sim.servers.cairn import Cairn
 from sim.servers.ports import free_port
+from sim.servers.processes import allocated_bytes
 from sim.target import Target
 from sim.workloads.bench import Bench
 from sim.workloads.fleet import Fleet
@@ -29,6 +30,8 @@ from sim.workloads.world import Census
 
 LEAST_HISTORY = 0.9
 """Of what a run without abuse, faults or a move keeps."""
+LOG_RESERVE_MB = 300
+"""For each node, as the manual gives it."""
 ARCHIVE_ROOMS = 24
 SAMPLE_SECONDS, DRAIN_SECONDS, REST_SECONDS = 0.5, 60.0, 8.0
 KILLED = "was killed for its memory"
@@ -224,14 +227,28 @@ class Trial:
                     server.kill(node)
             return max(used[pid or 0] for pid in nodes)
 
+        def data_bytes() -> int:
+            parts = (
+                node.directory / part for node in nodes.values() for part in ("vault", "engines")
+            )
+            return sum(map(allocated_bytes, parts))
+
         with (
+            rig.sampling(data_bytes, SAMPLE_SECONDS) as data,
             rig.sampling(server.disk_bytes, SAMPLE_SECONDS) as disks,
             rig.sampling(largest_node, SAMPLE_SECONDS) as memories,
         ):
             yield
         over = sum(sample > size.budget_mb * 1_000_000 for sample in disks)
         self._outcome.require(not over, f"{name}: {over} of {len(disks)} samples are over budget")
-        peaks = {"disk_bytes": max(disks), "node_memory_bytes": max(memories)}
+        # Logs seldom use all that they are given, which would hide an excess of data.
+        space = (size.budget_mb - LOG_RESERVE_MB * size.nodes) * 1_000_000
+        self._outcome.require(max(data) <= space, f"{name}: {max(data)} bytes of data in {space}")
+        peaks = {
+            "disk_bytes": max(disks),
+            "data_bytes": max(data),
+            "node_memory_bytes": max(memories),
+        }
         self._figures["peaks"][name] = peaks | {"samples": len(disks)}
 
 
