@@ -97,5 +97,6 @@ def _report(plan: Plan, stage: Stage, words: list[bytes]) -> Json:
     return report(stage, combine(result.tally for result in results if result.tally)) | {
         "machines": usage_report({each.host: each.usages for each in results if each.usages}),
         "compaction_exit_codes": [code for each in results for code in each.compactions],
+        "started_at": stage.start,
         "status": cluster.status(plan),
     }

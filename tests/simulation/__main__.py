@@ -35,7 +35,7 @@ def main(seed, mutation=None):
     if mutation:
         getattr(mutations, mutation)()
     ledger_writer.COPYING_S, ledger_links.AVOID_S, ledger.FILE_BYTES = 3, 2, 2000
-    ledger.sync_directory = lambda _: None
+    ledger.sync_directory, os.O_DSYNC = lambda _: None, 0
     with tempfile.TemporaryDirectory() as directory:
         trial = Trial(Path(directory))
         trial.world.run(trial.run())

@@ -163,10 +163,10 @@ class Trial(logging.Handler):
         process.is_frozen = False
 
     async def partition(self, name):
-        self.world.cut_off = {name, *rng.sample(FRONTS[1:], rng.randint(0, 1))}
+        self.world.cut_off = {name, *rng.sample(FRONTS[1:], rng.random() < 0.8)}
         # With most ledgers on its side, only their fences stop a deposed owner.
         self.world.cut_off |= {f"l{n}" for n in rng.sample(range(5), rng.choice([0, 1, 2, 4]))}
-        await asyncio.sleep(rng.uniform(0.5, 8))
+        await asyncio.sleep(rng.uniform(2, 9))
         self.world.cut_off = set()
 
     async def front(self, name):
