@@ -44,10 +44,10 @@ class TlsSettings(Section, frozen=True):
     """A PEM file with the public port's certificate chain. Empty means self-signed."""
     key: str = ""
     """A PEM file with that certificate's key."""
-    group: Literal["system", "X25519", "P-256", "P-384"] = "system"
+    group: Literal["system", "P-256", "P-384"] = "system"
     """The only key exchange that the public port offers, in place of the system's list.
 
-    Where that list begins with P-384, X25519 makes a handshake nine times cheaper. It is not the
+    Where that list begins with P-384, P-256 makes a handshake seven times cheaper. It is not the
     default, since the system's policy is its owner's choice. See journal/no-native-module.md.
     """
 

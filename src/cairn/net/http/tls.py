@@ -16,7 +16,8 @@ from cairn.net.http.handshakes import handshakes
 RECORD_BYTES = 16 << 10
 MAX_HELLO_BYTES = 20 << 10
 WRITE_SLICE_BYTES = 4 << 10
-_OPENSSL_NAMES = {"X25519": "X25519", "P-256": "prime256v1", "P-384": "secp384r1"}
+_OPENSSL_NAMES = {"P-256": "prime256v1", "P-384": "secp384r1"}
+"""Debian 12's Python cannot select X25519."""
 
 
 def server_context(certificate: Path, key: Path, group: str = "system") -> ssl.SSLContext:
