@@ -43,3 +43,10 @@ which rooms that were joined over federation already pay. Every room gets one, e
 Matrix has no request for a room's extremities. The template from `make_join` lists them, so the server asks for one and never sends it. Against Synapse that brought
 back every event of the lost time, our own included, with nobody speaking (`tests/backup/test_after_a_restore.py`). Sends are not held until then:
 a dead peer would hold them for good, and the fork that can result is one that Matrix merges.
+
+## A message that seemed lost
+
+About one run in fifty of the test with matrix-js-sdk never showed one message from after the restore. The server had it, and the client had its key. The client
+had sent a message of its own while its sync was still backing off. On finding that message in a `limited` timeline, the SDK takes the timeline to be
+continuous and throws away all before it. Forcing that order lost the message in 2 runs of 3, and in none of 3 with `pendingEventOrdering: "detached"`,
+which keeps unsent messages out of the timeline. The test's client now sets that. The server cannot help, since the timeline must be `limited`.

@@ -51,7 +51,13 @@ await serve({
     await client.initRustCrypto({ useIndexedDB: false });
     crypto = client.getCrypto();
     sliding = windowSize ? slidingSync(baseUrl, windowSize) : undefined;
-    await client.startClient({ lazyLoadMembers: true, initialSyncLimit: 5, slidingSync: sliding });
+    await client.startClient({
+      lazyLoadMembers: true,
+      initialSyncLimit: 5,
+      slidingSync: sliding,
+      // Otherwise the SDK drops what precedes its own message in a limited timeline.
+      pendingEventOrdering: "detached",
+    });
     await until(() => client.isInitialSyncComplete());
     return [login.user_id, login.device_id];
   },
