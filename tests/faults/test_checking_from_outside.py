@@ -24,6 +24,7 @@ def test_a_running_cluster_is_loaded_audited_and_timed(start_cairn, authority, t
         "--until": done,
     }
     command = [*checker, "external", *(f"{name}={value}" for name, value in options.items())]
+    command.append("--no-write-off")
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     with subprocess.Popen(command, env=environment(), text=True, **pipes) as load:
         try:
