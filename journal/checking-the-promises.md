@@ -162,15 +162,15 @@ Ledgers replaced etcd's data path, so promises 1 and 5 came to rest on new code 
 |---|---|
 | A model beside the code | Not built. It would prove the model |
 | A state machine with effects, as for the cutover | Not built. The commit path is coroutines, and would have had to be rewritten |
-| The real coroutines, replayed from their inputs on a loop with no clock | Chosen. A worker and a ledger are each a numbered state, and each step is worked out once. Thirteen scenarios have about 230,000 states, and take a little over a minute |
+| The real coroutines, replayed from their inputs on a loop with no clock | Chosen. A worker and a ledger are each a numbered state, and each step is worked out once. Fourteen scenarios have about 240,000 states, and take a little over a minute |
 
 In each state the real `recover` is also tried with every set of ledgers that might answer. So a loss is found in the state that makes it possible,
 and no scenario needs to spend steps on the takeover that would show it.
 
-**The search found no violation.** The planted faults found a hole in the search: with a new member sent none of the old records, the scenario for replacement
+**The search found no violation,** nor did four larger scenarios of 124,000 to 187,000 states, which were run once. The planted faults found a hole in the search: with a new member sent none of the old records, the scenario for replacement
 still passed. A restart is noticed only by a write, and that script had no write between the restart and the review. With one, the fault is found.
 
-It leaves out several shards in one round, crowding, the roster, leases, and more than three faults in a run. Two workers count as equal if they have had
+It leaves out several shards in one round, crowding, the roster, leases, and more than four faults in a run. Two workers count as equal if they have had
 the same answers, in any order, and agree in their calls and in the fields that we compare. That is an assumption.
 
 **Reading found five faults, all outside what is searched.** They were reasoned, not reproduced, and fixed in bba9106.

@@ -51,6 +51,10 @@ SCENARIOS = {
         Scenario(3, ("review write copy", ""), seals=1),
         {"1 acknowledged", "seal"},
     ),
+    "an even number of nodes": (
+        Scenario(4, ("review write",), restarts=3, losses=1),
+        {"1 acknowledged"},
+    ),
     "five nodes and a takeover": (
         Scenario(5, ("review write", ""), restarts=1),
         {"1 acknowledged"},
