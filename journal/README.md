@@ -11,10 +11,14 @@ shows how the parts fit.
 
 | Entry | Subject |
 |---|---|
-| [commit-log](commit-log.md) | etcd against a quorum log of our own. Both were built, and the slower one runs |
+| [ledgers](ledgers.md) | Records on a majority of ledgers, with etcd for ownership: half the median, and no less CPU |
+| [commit-log](commit-log.md) | The first quorum log of our own, which lost writes on an old disk |
 | [one-scribe](one-scribe.md) | Why twelve machines were slower than three, and one etcd transaction for all workers |
 | [overlapping-commits](overlapping-commits.md) | Why a full transaction waited two commits for its reply, and what removing that gained |
-| [placing-by-lateness](placing-by-lateness.md) | Moving shards off a busy or slow worker |
+| [placing-by-load](placing-by-load.md) | Placing shards by their cost and each machine's speed, and how many workers to run |
+| [placing-by-lateness](placing-by-lateness.md) | The quotas that it replaced |
+| [holds-by-load](holds-by-load.md) | One measure of load for every batch, priorities, and where twelve machines' cores go |
+| [deterministic-simulation](deterministic-simulation.md) | The cluster core on a seeded clock, network and disk |
 | [slow-links](slow-links.md) | A node that is alive behind a slow link, and why it falls silent |
 | [where-a-failover-goes](where-a-failover-goes.md) | Age, not SQLite, and what else delayed recovery |
 | [a-dead-nodes-clients](a-dead-nodes-clients.md) | Why a kill at peak took so long: its clients, and not its shards |
