@@ -49,6 +49,7 @@ It is not kept. Fronts are under half of a cluster's CPU, so both parts save abo
 - rustls does not read the system's TLS policy. It could not be the default, which leaves 7% of a front.
 - Installing must work without Rust, and the project publishes no wheels. So there would be two verifiers, and two nodes of one cluster might run different ones.
 - The large gain, in handshakes, comes from OpenSSL 3.0's slow P-384. An operator who wants it can set `tls.group`, which needs no new code.
+  1,000 new connections with a request each cost fronts 4.6 s of CPU under the system's policy (4.8 s in 0.3.1), and 1.5 s with P-256: one run each, on a busy machine.
   It offered X25519 too, until a run on Debian's Python 3.11.2 showed that its `set_ecdh_curve` refuses that. Only P-256 had been tested.
 
 HTTP parsing was not built, as there is under 1% to win. The code is in [alternatives/native-edge](alternatives/native-edge/), and last ran at ffb4f2f.
