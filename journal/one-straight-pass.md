@@ -29,6 +29,28 @@ Two parts of the rewrite were turned off again, one at a time, in `bulk`:
 | A verdict serves every sender whom the room's settings do not name, where it used to serve one sender's messages. The real rules still give the first | 20 |
 | A member event that cites the one it replaces walks no auth chain, and writes no count only to delete it | 15, and 0.3 rows |
 
+## One room, on a running server
+
+69d5814 and 35ccba8 took turns, three times, on a quiet 32-core AMD EPYC virtual machine. The later commit also has other work, on pushes and calls.
+The two workloads ran at once, each with its load on 16 cores, for 9 s at each rate:
+
+```
+python -m sim run WORKLOAD --rooms 1 --scale 0.001 --processes 6 --set processes.fronts=6 --set processes.shard_workers=1 \
+    --compact 10s --warmup 2 --rate LOW --rate HIGH --seconds 9 --drain 4
+```
+
+| In each run | Before | After |
+|---|---|---|
+| `bulk` at 4,000/s: the worker's cores | 0.91, 0.83, 0.98 | 0.68, 0.78, 0.83 |
+| The same: runs within the limits | None | One |
+| `bulk` at 6,000/s: readable a second | 4,152, 4,877, 4,366 | 5,673, 4,744, 4,531 |
+| `everyday` at 2,500/s: the worker's cores | 0.98, 0.93, 0.91 | 0.83, 0.80, 0.91 |
+| The same: runs within the limits | Two | Two |
+| `everyday` at 3,500/s: readable a second | 2,543, 2,677, 2,754 | 3,135, 2,782, 2,713 |
+
+**Both targets are missed:** no run held 6,000/s of `bulk` or 3,500/s of `everyday`. No answer was wrong. The host took CPU from the second run of the
+later commit, and the ranges at the high rates overlap, so only the fall in cores is shown with any confidence. Runs this short also understate the cost.
+
 ## Why rows count for more than these figures show
 
 In a real worker with all of `bulk` in one room, compacting what was 10 s old, sampled for 24 s on a crowded machine before the last step:
