@@ -66,6 +66,7 @@ def test_verify_finds_anchors_and_heads_that_disagree_with_records(on_shard, fau
         else:
             room.head.last, room.head.last_slot = before.last, before.last_slot
             room.save_head()
+            # As 0.3.1 left it. The newest slots are now in the head, so they cannot outrun it.
             TIMELINE.put(shard, room.prefix + room.end + b"\xff", b"")
             assert any("head" in each for each in verify_room(shard, room.room_id).problems)
         (problem,) = verify_anchors(shard, 0)
