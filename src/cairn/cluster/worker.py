@@ -209,23 +209,23 @@ class Worker:
         for keeper in self.keepers:
             keeper.note_absence()
 
-    async def beat(self) -> None:
+    async def beat(self, can_wait: bool = False) -> None:
         """Renew the lease and follow the plan. Call it to act on a change without delay."""
         async with self._beating:
-            await self._beat()
+            await self._beat(can_wait)
 
     async def _beat_in_step(self) -> None:
         """Workers whose clocks agree beat together, and so share their calls to the log."""
         with suppress(Unavailable):
-            await self.beat()
+            await self.beat(can_wait=True)
         await asyncio.sleep(BEAT_INTERVAL_S - wall_s() % BEAT_INTERVAL_S)
 
-    async def _beat(self) -> None:
+    async def _beat(self, can_wait: bool) -> None:
         if elapsed_s() > self._heartbeat.lease_end + CUT_OFF_S:
             self._close_shards()
         if elapsed_s() < self._silent_until:
             return
-        view = await self._heartbeat.beat(self._describe)
+        view = await self._heartbeat.beat(self._describe, can_wait)
         self.cluster.adopt(view)
         for callback in self.on_view:
             callback()

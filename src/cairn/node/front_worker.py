@@ -33,6 +33,7 @@ from cairn.node.garbage import collect_garbage
 from cairn.node.ports import bind_address
 from cairn.node.settings import ProcessSettings, TlsSettings
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.priority import give_way_to_shards
 from cairn.runtime.tasks import Tasks
 from cairn.runtime.ticks import Ticks
 from cairn.services.sync.homes import Host, abandon, host_address, sync_here
@@ -42,6 +43,7 @@ DRAIN_PATIENCE_S, STOP_PATIENCE_S = 5.0, 0.5
 
 
 async def serve(assignment: Assignment) -> None:
+    give_way_to_shards()
     access = assignment.access()
     usher = Usher(access, partial(bind_address, access.charter))
     await usher.open()

@@ -95,6 +95,10 @@ class Ledger:
                 self._keep(entry)
         self._start_file()
 
+    @property
+    def is_empty(self) -> bool:
+        return not any(file.size or file.live for file in self._files) and len(self._files) == 1
+
     async def append(self, boot: str, entries: list[Entry]) -> Receipt:
         """Return once these, and all that came before them, are on disk."""
         if boot != self.boot:

@@ -31,8 +31,8 @@ def late_news():
     from cairn.cluster.ownership import heartbeat
     from cairn.runtime import clock
 
-    async def late(beating, ask, request):
-        answer = await ask(request)
+    async def late(beating, ask, *request):
+        answer = await ask(*request)
         if beating.is_member and clock.elapsed_s() > beating.lease_end:
             await asyncio.sleep(1)
         return answer

@@ -55,6 +55,8 @@ async def fence(ledger: Ledger, shard: int, epoch: int, after: int) -> Testimony
 
 def serve_ledger(server: Server, ledger: Ledger, log: Log, tasks: Tasks) -> None:
     async def release() -> None:
+        if ledger.is_empty:
+            return
         # Heads only rise, so an old view of them is safe.
         (rows,) = await log.glance([directory.HEAD_SPAN])
         heads = {directory.shard_in(k): directory.decode(v, type=Head).sequence for k, v in rows}

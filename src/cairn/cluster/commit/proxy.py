@@ -30,12 +30,17 @@ async def commit_in_group(groups: GroupCommit, changes: Sequence[Change]) -> lis
 
 
 @remote
+async def commit_with_others(groups: GroupCommit, changes: Sequence[Change]) -> list[bool]:
+    return await groups.commit_with_others(changes)
+
+
+@remote
 async def read_in_group(groups: GroupRead, spans: Sequence[Span]) -> list[list[Row]]:
     return await groups.read(spans)
 
 
 def serve_as_scribe(server: Server, log: Log) -> None:
-    server.provide(GroupCommit(log), commit_in_group)
+    server.provide(GroupCommit(log), commit_in_group, commit_with_others)
     server.provide(GroupRead(log), read_in_group)
 
 
@@ -58,10 +63,11 @@ class ScribeRoute:
         nodes = [worker.node for worker in view.workers.values() if worker.is_beside_leader]
         self._address = self._address_of(nodes[0]) if len(set(nodes)) == 1 else ""
 
-    async def commit(self, changes: Sequence[Change]) -> list[bool]:
+    async def commit(self, changes: Sequence[Change], can_wait: bool = False) -> list[bool]:
         if not self.is_open:
             return await self._log.commit(changes)
-        return await self._answer(self._dialer.call(self._address, commit_in_group, changes))
+        call = commit_with_others if can_wait else commit_in_group
+        return await self._answer(self._dialer.call(self._address, call, changes))
 
     async def read(self, spans: Sequence[Span]) -> list[list[Row]]:
         if not self.is_open:

@@ -66,10 +66,10 @@ class Heartbeat:
     def has_lately_lost_workers(self) -> bool:
         return elapsed_s() < self._lost_at + AFTERMATH_S
 
-    async def beat(self, describe: Callable[[str, int], WorkerInfo]) -> View:
+    async def beat(self, describe: Callable[[str, int], WorkerInfo], can_wait: bool) -> View:
         """Say that we are alive, do our part in running the cluster, and return its state."""
         if self.is_member:
-            await self._renew(describe, [self.guard()], [])
+            await self._renew(describe, [self.guard()], [], can_wait)
         rows, holder = await self._scribe.read([directory.VIEW_SPAN, single(self.guard()[0])])
         view = directory.parse_view(rows)
         if not self.is_member:
@@ -96,11 +96,12 @@ class Heartbeat:
         describe: Callable[[str, int], WorkerInfo],
         expect: list[tuple[bytes, bytes | None]],
         put: list[tuple[bytes, bytes]],
+        can_wait: bool = False,
     ) -> None:
         self._beats += 1
         info, sent = describe(self.incarnation, self._beats), elapsed_s()
         beat = (directory.worker_key(self._name), directory.encode(info))
-        if (await self._scribe.commit([Change(expect, [beat, *put])]))[0]:
+        if (await self._scribe.commit([Change(expect, [beat, *put])], can_wait))[0]:
             self.is_member, self.lease_end = True, sent + info.timeout_s * LEASE_SHARE
         elif self.is_member:
             logger.warning("Worker %s was declared dead, and is rejoining", self._name)

@@ -17,6 +17,7 @@ from queue import LifoQueue
 from typing import IO, TypeVar, cast
 
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.priority import give_way_to_shards
 
 T = TypeVar("T")
 
@@ -70,6 +71,7 @@ def _ask(child: subprocess.Popen[bytes], work: Callable[[], object]) -> _Reply:
 
 
 def serve(niceness: int) -> None:
+    give_way_to_shards()
     os.nice(niceness)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)

@@ -14,6 +14,8 @@ from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
 FULL_GROUP_BYTES = 512 << 10
 """Small, as etcd keeps its last 5,000 transactions in memory. A larger commit goes alone."""
 GROUPS_IN_FLIGHT = 5
+GATHER_S = 0.04
+"""How long heartbeats wait for each other. They leave together, by clocks that differ a little."""
 SPACING_S = 0.01
 """The least time between the starts of two groups. A lone caller does not wait for it."""
 
@@ -38,6 +40,14 @@ class GroupCommit:
         self._lanes: set[asyncio.Task[None]] = set()
         self._next_start = 0.0
         self._was_shared = False
+        self._gathering: asyncio.Task[None] | None = None
+
+    async def commit_with_others(self, changes: Sequence[Change]) -> list[bool]:
+        """For changes that many callers make at about the same time."""
+        if self._gathering is None or self._gathering.done():
+            self._gathering = asyncio.create_task(asyncio.sleep(GATHER_S))
+        await asyncio.shield(self._gathering)
+        return await self.commit(changes)
 
     async def commit(self, changes: Sequence[Change]) -> list[bool]:
         """As `Log.commit`, for changes that delete nothing."""
