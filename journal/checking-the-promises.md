@@ -188,7 +188,15 @@ the same answers, in any order, and agree in their calls and in the fields that 
 Crashes lost nothing at bcea580, but dead servers, outages and crossing messages gave wrong answers, and the checker passed it. It now has those kinds, and a flood for promise 7.
 Each has rooms of its own, so the oracle's checks are as they were. Expired anchors come after the audit, since the governor drops anchors only once every room has lost its history.
 
-Each new check was run against bcea580, and that was what showed the checker's own mistakes:
+| Kind | At bcea580 |
+|---|---|
+| Dead and re-keyed servers | Encryption and bans were missing, a banned user joined, plain text was taken, scrollback stopped, and a join whose founder was gone never succeeded |
+| A written-off server | Through a proxy's 400 it lost messages, to-device messages, a ban and two withdrawn invites. Through a closed port, with `federation.patience=3s`, the ban and one invite |
+| An invite that crosses a leave | Never shown |
+| A stranger's flood | Taken without a refusal until the checker stopped, at 2% of the budget |
+| Expired anchors, run without the first three | Old messages came again in `/sync` and `/messages`, the redacted one whole |
+
+Running the new checks on both servers also showed the checker's own mistakes:
 
 - **The outage probe passed bcea580 at first.** A TLS connection that is still in its handshake outlives the closing of its listener, which is the likely reason: once the server
   also refused on such connections, bcea580 lost the ban and one withdrawn invite. One that outlived the proxy probably explains a ban that the new server once never fetched. 64 patterns of failing requests did not reproduce that.
@@ -196,6 +204,7 @@ Each new check was run against bcea580, and that was what showed the checker's o
 - Uploads no longer make anchors expire, as their share is set aside. State events do.
 - To-device messages that came again after a cutover, with their IDs, were counted against the next outage.
 - A re-keyed founder that disowns its old key outranks the host, so a later event under that key stays unverified. That is meant, and the manual now says so.
+- On four nodes `lose-overlap` rolled back two, which is no minority. Blobs were lost, and `cairn status` said so. It now rolls back one.
 - The judge's test dropped an event from a timeline in which an earlier marked gap could excuse it, which is the likely cause of one miss. It now picks one that no gap covers.
 
 The faults also found a node that could never start again. Its directory had been copied back, and lost power before the copy was synced, which left the mark of its cluster empty.

@@ -123,7 +123,8 @@ def _lose_the_overlap(rig: Rig) -> None:
     cluster, behind = rig.cluster, rig.minority()
     names = {node.name for node in behind}
     majority = [node for node in cluster.nodes() if node.name not in names]
-    rolled = majority[: len(majority) - len(behind)]
+    # Of four nodes that would be two, which is no minority.
+    rolled = majority[: min(len(majority) - len(behind), len(behind))]
     with rig.fault("old disk joins those left behind", [*behind, *rolled]):
         rig.copy_disks(rolled)
         rig.linger(2, 3)
