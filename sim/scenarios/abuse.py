@@ -33,7 +33,7 @@ LEAST_HISTORY = 0.9
 LOG_RESERVE_MB = 300
 """For each node, as the manual gives it."""
 ARCHIVE_ROOMS = 24
-SAMPLE_SECONDS, DRAIN_SECONDS, REST_SECONDS = 0.5, 60.0, 8.0
+SAMPLE_SECONDS, DRAIN_SECONDS, REST_SECONDS = 0.5, 60.0, 4.0
 KILLED = "was killed for its memory"
 DEFAULTS = {"processes.fronts": "1", "processes.shard_workers": "1", "history.min_age": "20s"}
 
@@ -135,11 +135,18 @@ class Trial:
             self._bench = await asyncio.to_thread(self._start_everyday)
             await archive.add(self._size.before)
             await (self._under_abuse() if self._is_hostile else self._left_alone())
-            await asyncio.sleep(REST_SECONDS)
+            self._figures["layers"] = (await self._report_at_rest())["layers"]
             self._figures["messages_kept"] = await archive.kept()
-            report = await asyncio.to_thread(self._server.report, "budget", "show")
-            self._figures["layers"] = report["layers"]
         return self._figures
+
+    async def _report_at_rest(self) -> Json:
+        """Once no cut is owed. The governor waits to see whether recent growth lasts."""
+        deadline = time.monotonic() + DRAIN_SECONDS
+        while True:
+            await asyncio.sleep(REST_SECONDS)
+            report: Json = await asyncio.to_thread(self._server.report, "budget", "show")
+            if report["disk_bytes"] <= report["usable_bytes"] or time.monotonic() > deadline:
+                return report
 
     async def _left_alone(self) -> None:
         """The load of all four stages, in half their time."""
