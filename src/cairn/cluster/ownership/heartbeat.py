@@ -30,6 +30,7 @@ BLIND_S = 1.0
 AFTERMATH_S = 5.0
 """For this long after a worker has gone, its heirs have a backlog, and other work gives way."""
 BALANCE_INTERVAL_S = 3.0
+FIRST_BEATS = 3
 
 
 class Heartbeat:
@@ -136,9 +137,12 @@ class Heartbeat:
         for worker in view.workers.values():
             self.work |= {i: work for i, work in worker.load.work.items() if i in worker.serving}
         wishes = [(w.name, w.is_draining, w.warm, seniority(w)) for w in view.workers.values()]
-        # One worker balances, as each has slightly different figures.
+        # One worker balances, as each has slightly different figures. One that has just joined
+        # asks for its share at once, so that the cluster never looks settled without it.
         staying = [name for name, worker in view.workers.items() if not worker.is_draining]
-        may_balance = min(staying, default="") == self._name and not self.has_lately_lost_workers()
+        may_balance = (self.is_member and self._beats <= FIRST_BEATS) or (
+            min(staying, default="") == self._name and not self.has_lately_lost_workers()
+        )
         inputs = (stored_plan, wishes, may_balance)
         if inputs == self._settled_inputs and not (may_balance and elapsed_s() > self._balance_due):
             return view
