@@ -124,3 +124,10 @@ def test_decoders_refuse_damage_with_one_error(codec):
         except CorruptBlock:
             refusals = 0
     assert refusals == 0
+
+
+@pytest.mark.parametrize("spoil", [lambda row: row + b" ", lambda row: row[:9] + b"!" + row[10:]])
+def test_a_wrong_id_or_spelling_costs_only_its_own_event(spoil):
+    rows = Room(0, 30).rows("message", 256)
+    rows[100] = spoil(rows[100])
+    assert round_trip(rows) < 125

@@ -5,7 +5,9 @@ It takes any bytes: what has another shape is merely compressed.
 
 import logging
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 from xxhash import xxh3_64_intdigest
@@ -24,13 +26,15 @@ class EventCodec:
     block_bytes: int = 384 << 10
 
     def encode(self, values: Sequence[bytes]) -> bytes:
-        """Nothing is stored that has not been seen to unpack to the same bytes."""
-        try:
-            data = _pack(values, Packer.add)
-            if self.decode(data, len(values)) == list(values):
-                return data
-        except (CorruptBlock, TypeError, ValueError):
-            pass
+        """Nothing is stored that has not been seen to unpack to the same bytes.
+
+        That also proves each event's ID and form, so only a second attempt checks them one by one.
+        """
+        for is_trusted in (True, False):
+            with suppress(CorruptBlock, TypeError, ValueError):
+                data = _pack(values, partial(Packer.add, is_trusted=is_trusted))
+                if self.decode(data, len(values)) == list(values):
+                    return data
         logger.warning("A pack of events did not survive the round trip, and is stored whole")
         return _pack(values, Packer.add_whole)
 

@@ -32,12 +32,13 @@ class Packer:
         """IDs and session keys, by their place in the unpacker's list."""
         self._met_count = 0
         self._digests: dict[str, bytes] = {}
-        """Of the IDs that are cited."""
+        """Of the IDs that the present event is the first to cite."""
         self._last_id = ""
         self._last_auth: dict[str, list[str]] = {}
 
-    def add(self, value: bytes) -> None:
-        if parsed := self._parse(value):
+    def add(self, value: bytes, is_trusted: bool = False) -> None:
+        """A trusted value is assumed to be canonical and to have its own ID."""
+        if parsed := self._parse(value, is_trusted):
             self._room_versions.append(value[0])
             self._add_event(*parsed)
         else:
@@ -62,24 +63,24 @@ class Packer:
         )
         return msgspec.msgpack.encode(pack)
 
-    def _parse(self, value: bytes) -> tuple[str, JsonObject] | None:
+    def _parse(self, value: bytes, is_trusted: bool) -> tuple[str, JsonObject] | None:
         """None unless the value is an event of the usual shape, in canonical form, with its ID."""
         try:
             # A library may change how it spells floats.
             pdu = decode_without_floats(value[2 + value[1] :])
             if not _is_usual(pdu):
                 return None
-            event_id = event_id_of(pdu, value[0])
-            if form.label(value[0], event_id) + encode_plain(pdu) != value:
-                return None
-            cited = {*pdu["prev_events"], *pdu["auth_events"]}.difference(self._digests)
+            if is_trusted:
+                event_id = value[2 : 2 + value[1]].decode()
+            else:
+                event_id = event_id_of(pdu, value[0])
+                if form.label(value[0], event_id) + encode_plain(pdu) != value:
+                    return None
+            cited = {*pdu["prev_events"], *pdu["auth_events"]}.difference(self._met)
         except (LookupError, TypeError, ValueError, RecursionError, msgspec.DecodeError):
             return None
-        digests = {each: _id_digest(each) for each in cited}
-        if not all(digests.values()):
-            return None
-        self._digests |= digests
-        return event_id, pdu
+        self._digests = {each: _id_digest(each) for each in cited}
+        return (event_id, pdu) if all(self._digests.values()) else None
 
     def _add_event(self, event_id: str, pdu: JsonObject) -> None:
         """The order of these steps is the order in which the unpacker reads."""
