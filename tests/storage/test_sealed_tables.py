@@ -339,3 +339,17 @@ async def test_a_busy_table_keeps_its_dead_rows_until_it_is_quiet(local, monkeyp
             assert usage(shard)[TIMELINE.name].sealed_rows == 4
 
     await local.do(work)
+
+
+async def test_many_small_rows_are_sealed_long_before_they_fill_the_hot_bytes(local, monkeypatch):
+    monkeypatch.setattr(upkeep, "MAX_HOT_WRITES", 100)
+
+    def write(shard):
+        for number in range(100):
+            PLAIN.put(shard, key_of(number), b"")
+        TIMELINE.put(shard, key_of(0, 0), bytes(5000))
+        upkeep.seal_due_tables(shard)
+        return usage(shard)
+
+    tables = await local.do(write)
+    assert (tables[PLAIN.name].sealed_rows, tables[TIMELINE.name].sealed_rows) == (100, 0)

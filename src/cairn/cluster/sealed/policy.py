@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 MAX_PART_ROWS = 128 << 10
+MAX_HOT_WRITES = 32 << 10
+"""A table of small rows is seldom the largest, and every snapshot would copy all its rows."""
 FAN_IN = 4
 LEAST_PART_BYTES = 128 << 10
 SMALL_RUN_BYTES = 96 << 10

@@ -52,7 +52,7 @@ def seal(tree: Tree) -> None:
     shard = tree.shard
     with shard.in_background(), shard.lock((tree, "sealing")):
         start: bytes | None = b""
-        sealed_bytes = tree.hot_bytes
+        sealed_bytes, sealed_writes = tree.hot_bytes, tree.write_count
         while start is not None:
             if tree.unmerged_runs >= MAX_UNMERGED_RUNS:
                 merge_due_runs(tree)
@@ -64,6 +64,7 @@ def seal(tree: Tree) -> None:
             finally:
                 tree.sealing = None
         tree.hot_bytes = max(tree.hot_bytes - sealed_bytes, 0)
+        tree.writes_at_sealing = sealed_writes
 
 
 def merge_due_runs(tree: Tree) -> None:

@@ -65,6 +65,7 @@ class Tree:
         self.hot_bytes = 0
         """Written since the last sealing began, whether or not overwritten or dropped since."""
         self.write_count = 0
+        self.writes_at_sealing = 0
         self.is_measured = False
         self.reclaim_at = 0.0
         """Zero if a range may have been dropped since the last look."""

@@ -5,6 +5,7 @@ import time
 
 import msgspec
 
+from cairn.cluster.sealed.policy import MAX_HOT_WRITES
 from cairn.cluster.sealed.reclaiming import reclaim
 from cairn.cluster.sealed.rewriting import limits_of, merge_due_runs, seal
 from cairn.cluster.sealed.table import SEALED_TABLES
@@ -68,11 +69,13 @@ def free_dropped(shard: Shard) -> None:
 
 
 @job(0.25, follows_writes=True)
-def seal_largest(shard: Shard) -> None:
+def seal_due_tables(shard: Shard) -> None:
     trees = _trees(shard)
     for tree in trees:
         if not tree.is_measured:
             _measure(tree)
+        if tree.write_count - tree.writes_at_sealing >= MAX_HOT_WRITES:
+            seal(tree)
     # The largest is chosen afresh each time, as it may have grown again during its own sealing.
     while sum(tree.hot_bytes for tree in trees) > limits_of(shard).hot_bytes:
         seal(max(trees, key=lambda tree: tree.hot_bytes))
