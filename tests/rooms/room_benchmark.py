@@ -141,6 +141,9 @@ class Listener:
     def notify(self, name, body):
         pass
 
+    def hurry(self):
+        pass
+
     def call(self, name, body):
         return asyncio.get_running_loop().create_future()
 
