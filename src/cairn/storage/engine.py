@@ -11,7 +11,8 @@ Write = tuple[bytes, bytes | None]
 class Engine(Protocol):
     """A cache of committed writes, which can always be rebuilt from the vault and the log.
 
-    It need not sync. After any crash it must hold a prefix of its calls, each one whole.
+    It need not sync. After any crash it must hold, for each shard, a prefix of the calls that
+    wrote to it, each one whole. A key's first byte is its shard.
     """
 
     def get(self, key: bytes) -> bytes | None: ...
