@@ -16,7 +16,6 @@ from pathlib import Path
 from cairn.cluster.client import Cluster
 from cairn.cluster.ownership.directory import BUDGET_KEY
 from cairn.cluster.ownership.viewing import ViewFollower
-from cairn.cluster.sealed.table import short_lived_tables
 from cairn.cluster.settings import Settings
 from cairn.cluster.subscriptions.feeds import Feeds
 from cairn.cluster.worker import Identity, Worker
@@ -24,7 +23,6 @@ from cairn.net.rpc.peers import Dialer, Server
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 from cairn.storage.engines import open_engine
-from cairn.storage.engines.write_back import MEMORY, WriteBackEngine
 from cairn.storage.log import Change
 from cairn.storage.logs.embedded import EmbeddedLog
 from cairn.storage.vault.fragment_files import FragmentFiles
@@ -131,7 +129,6 @@ class LocalCluster:
         address = self._address(name)
         identity = Identity(self.server_name, self.shard_count, name, name, address, address)
         engine = open_engine(self.engine, self.directory / name / "engine", ALLOWANCE_BYTES)
-        engine = WriteBackEngine(engine, short_lived_tables(), MEMORY.limit_bytes)
         link, server = LogLink(self.log), Server()
         worker = Worker(identity, self.settings, link, self.vault, engine, Dialer(None))
         await server.listen(address, None)

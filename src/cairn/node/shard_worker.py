@@ -9,7 +9,6 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, least_log_reserve
 from cairn.cluster.deployment.repair import Inspector, lost_blobs, whole_shards
 from cairn.cluster.ownership.links import ROUND_S, is_link_slow
-from cairn.cluster.sealed.table import short_lived_tables
 from cairn.cluster.settings import Settings
 from cairn.cluster.worker import Identity, Worker
 from cairn.monitoring.activity import POST_INTERVAL_S, post_activity
@@ -30,7 +29,6 @@ from cairn.node.settings import ProcessSettings
 from cairn.runtime.tasks import Tasks
 from cairn.storage.engines import open_engine
 from cairn.storage.engines.directory import is_condemned
-from cairn.storage.engines.write_back import WriteBackEngine
 
 
 async def serve(assignment: Assignment) -> None:
@@ -49,11 +47,7 @@ async def serve(assignment: Assignment) -> None:
     )
     path = NodeDirectory(access.home, assignment.node).engines / str(assignment.index)
     allowance_bytes = allowances(charter).engines // len(assignment.shard_sockets)
-    engine = WriteBackEngine(
-        open_engine(charter.engine, path, allowance_bytes),
-        short_lived_tables(),
-        most_bytes=allowance_bytes // 4,
-    )
+    engine = open_engine(charter.engine, path, allowance_bytes)
     worker = Worker(
         identity,
         settings,

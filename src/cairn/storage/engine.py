@@ -11,8 +11,7 @@ Write = tuple[bytes, bytes | None]
 class Engine(Protocol):
     """A cache of committed writes, which can always be rebuilt from the vault and the log.
 
-    It need not sync. After any crash it must hold, for each shard, a prefix of the calls that
-    wrote to it, each one whole. A key's first byte is its shard.
+    It need not sync. After any crash it must hold a prefix of its calls, each one whole.
     """
 
     def get(self, key: bytes) -> bytes | None: ...

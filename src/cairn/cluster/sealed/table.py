@@ -9,7 +9,7 @@ from cairn.cluster.sealed.reading import Reading, Window
 from cairn.cluster.sealed.rewriting import merge, seal
 from cairn.cluster.sealed.tree import Shape, Tree
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import PAGE_ROWS, TABLES, Keep, Retention, Table
+from cairn.cluster.shard.tables import PAGE_ROWS, Retention, Table
 from cairn.storage.engine import Row
 
 SEALED_TABLES: list["SealedTable"] = []
@@ -114,12 +114,3 @@ class SealedTable(Table):
         with shard.lock((tree, "merging")):
             if tree.manifest.runs:
                 merge(tree, tree.manifest.runs)
-
-
-def short_lived_tables() -> list[int]:
-    """The numbers of the tables whose rows soon leave the engine: sealed tables and queues."""
-    return [
-        number
-        for number, table in TABLES.items()
-        if isinstance(table, SealedTable) or table.retention.keep is Keep.QUEUE
-    ]

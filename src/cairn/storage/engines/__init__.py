@@ -7,7 +7,6 @@ from cairn.storage.engine import Engine
 from cairn.storage.engines.directory import EngineDirectory
 from cairn.storage.engines.rocksdb import RocksEngine
 from cairn.storage.engines.sqlite import SqliteEngine
-from cairn.storage.engines.write_back import empty_partial_shards
 from cairn.storage.errors import EngineCorrupt
 
 logger = logging.getLogger(__name__)
@@ -25,17 +24,11 @@ def open_engine(kind: str, directory: Path, disk_allowance_bytes: int) -> Engine
     """
     if kind not in ENGINES:
         raise ValueError(f"Unknown engine {kind!r}: choose from {', '.join(ENGINES)}")
-    make = ENGINES[kind]
-    home = EngineDirectory(directory, make.FORMAT)
-    engine = None
+    engine = ENGINES[kind]
+    home = EngineDirectory(directory, engine.FORMAT)
     try:
-        engine = make(home, disk_allowance_bytes)
-        empty_partial_shards(engine)
-        return engine
+        return engine(home, disk_allowance_bytes)
     except EngineCorrupt as error:
         logger.warning("Emptying the engine in %s, to be restored: %s", directory, error)
-    if engine is not None:
-        engine.close()
-        home = EngineDirectory(directory, make.FORMAT)
-    home.empty()
-    return make(home, disk_allowance_bytes)
+        home.empty()
+        return engine(home, disk_allowance_bytes)
