@@ -1,4 +1,8 @@
+import pytest
+
 from cairn.storage.engines import open_engine
+from cairn.storage.engines.rocksdb import BUSY_ROWS
+from tests.storage.test_engines import allocated, fill
 
 
 def test_rocksdb_keeps_its_filters_when_it_is_reopened(tmp_path):
@@ -8,3 +12,19 @@ def test_rocksdb_keeps_its_filters_when_it_is_reopened(tmp_path):
         engine.close()
         newest = max(tmp_path.rglob("OPTIONS-*"))
         assert "filter_policy=bloomfilter" in newest.read_text()
+
+
+@pytest.mark.parametrize(("allowance", "is_put_off"), [(1 << 30, True), (8 << 20, False)])
+async def test_a_busy_engine_with_room_keeps_deleted_rows_until_a_lull(
+    tmp_path, allowance, is_put_off
+):
+    engine = open_engine("rocksdb", tmp_path, allowance)
+    rows = fill(engine, 2 * BUSY_ROWS)
+    engine.close()
+    engine = open_engine("rocksdb", tmp_path, allowance)
+    engine.write((key, None) for key, _ in rows)
+    await engine.reclaim()
+    assert (allocated(tmp_path) > 256 << 10) == is_put_off
+    await engine.reclaim()
+    assert allocated(tmp_path) < 256 << 10
+    engine.close()

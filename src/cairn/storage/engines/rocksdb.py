@@ -29,6 +29,10 @@ FLUSH_INTERVAL_S = 30.0
 ERASE_INTERVAL_S = 6 * 3600.0
 """Bounds how long a deleted or overwritten value stays in a file."""
 COMPACTION_REST_FACTOR = 10
+BUSY_ROWS = 4096
+"""Written between two calls of `reclaim`. At that pace RocksDB's own compactions drop deleted rows
+soon enough, and a full one is worth its cost only if the files take much of the allowance."""
+AMPLE_SHARE_OF_ALLOWANCE = 1 / 4
 MAX_SKIPPED_ROWS = 64
 
 
@@ -39,7 +43,8 @@ class RocksEngine:
         self._home = home
         self._compacting = threading.Lock()
         self._is_open = True
-        self._deletions = 0
+        self._ample_bytes = disk_allowance_bytes * AMPLE_SHARE_OF_ALLOWANCE
+        self._deletions = self._recent_rows = 0
         self._has_cleared = False
         self._flushed_at = self._compacted_at = self._rest_until = time.monotonic()
         self._unlogged = rocksdict.WriteOptions()
@@ -79,6 +84,7 @@ class RocksEngine:
                 self._deletions += 1
             else:
                 batch[key] = value
+        self._recent_rows += len(batch)
         self._apply(batch)
 
     def clear(self, start: bytes, end: bytes) -> None:
@@ -93,7 +99,8 @@ class RocksEngine:
 
     async def reclaim(self) -> None:
         now = time.monotonic()
-        if now >= self._rest_until and self._is_wasteful(now):
+        is_busy, self._recent_rows = self._recent_rows >= BUSY_ROWS, 0
+        if now >= self._rest_until and self._is_wasteful(now, is_busy):
             self._deletions, self._has_cleared = 0, False
             await asyncio.to_thread(self._flush, then_compact=True)
             self._flushed_at = self._compacted_at = ended = time.monotonic()
@@ -152,10 +159,15 @@ class RocksEngine:
         except Exception as error:
             raise self._explain(error) from error
 
-    def _is_wasteful(self, now: float) -> bool:
-        rows: int = self._db.property_int_value("rocksdb.estimate-num-keys") or 0
-        is_overdue = now > self._compacted_at + ERASE_INTERVAL_S
-        return self._has_cleared or is_overdue or self._deletions > rows // 4
+    def _is_wasteful(self, now: float, is_busy: bool) -> bool:
+        if self._has_cleared or now > self._compacted_at + ERASE_INTERVAL_S:
+            return True
+        if is_busy and self._figure("total-sst-files-size") < self._ample_bytes:
+            return False
+        return self._deletions > self._figure("estimate-num-keys") // 4
+
+    def _figure(self, name: str) -> int:
+        return self._db.property_int_value(f"rocksdb.{name}") or 0
 
     def _flush(self, then_compact: bool) -> None:
         with self._compacting:
@@ -213,7 +225,9 @@ def _options(disk_allowance_bytes: int) -> rocksdict.Options:
     options.set_max_bytes_for_level_base(4 * memtable_bytes)
     options.set_max_compaction_bytes(8 * memtable_bytes)
     options.set_level_compaction_dynamic_level_bytes(True)
-    options.set_level_zero_file_num_compaction_trigger(2)
+    # The newest files wait for each other in an eighth of the allowance. Each slows every scan.
+    waiting_files = min(max(disk_allowance_bytes // 8 // memtable_bytes, 2), 4)
+    options.set_level_zero_file_num_compaction_trigger(waiting_files)
     options.add_compact_on_deletion_collector_factory(4096, 2048, 0.3)
     options.set_max_background_jobs(3)
     options.set_max_open_files(512)
