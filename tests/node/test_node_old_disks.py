@@ -7,8 +7,10 @@ import pytest
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
+from cairn.cluster.deployment.roster import ROSTER_KEY
 from cairn.node.etcd.control import Control
 from cairn.node.etcd.seats import Remove
+from cairn.runtime.retrying import persist
 from cairn.storage.logs.etcd import is_leader
 from tests.node.notes import Notes, healthy, says, status_when
 
@@ -109,6 +111,8 @@ async def test_the_log_is_rebuilt_when_a_minority_is_lost_while_a_seat_is_empty(
     seat = (await own.status()).header.member_id
     server.kill(joiner)
     await notes.write()
+    # That needed only ledgers, so the log may still be electing a leader.
+    await persist(lambda: other.read(ROSTER_KEY), 0.1, 60)
     await other.take(Remove(seat))
     await notes.write()
     leads = [is_leader(await control_of(server, node).status()) for node in voters]
