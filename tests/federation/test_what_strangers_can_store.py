@@ -79,7 +79,8 @@ async def test_knocks_are_counted_and_refused_ones_are_not_stored(cairn, peers, 
 
     async def knock(number, membership="knock"):
         offer = await link.read("make_knock", room_id, stranger.user(str(number)), ver="11")
-        content = {"membership": membership, "reason": "r" * 20_000}
+        # Three fit beside the stranger's signing keys, which count too if they are on this shard.
+        content = {"membership": membership, "reason": "r" * 19_800}
         event = Event.sign(offer.ok()["event"] | {"content": content}, 11, stranger.signer)
         path = "v1/send_knock" if membership == "knock" else "v2/send_join"
         return await link.request("PUT", f"/{path}/{quote(room_id)}/{quote(event.id)}", event.pdu)
