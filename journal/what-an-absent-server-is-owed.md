@@ -35,5 +35,16 @@ after a few seconds' outage. Storing a reference in place of the body removes th
 memory, and only a new owner reads them back. A cut copies into the log the few that it is about to drop.
 
 With 63 MB sent into a 250 MB budget while the peer answered 503, 208 of 208 sampled messages now stay readable. The share remains as a bound, for
-to-device messages. When what is parked for absent servers fills it, the server that holds the most loses its oldest. That is by destination, so a
-member who floods one absent server can push out other members' messages to it.
+to-device messages.
+
+## Who loses when the share is full
+
+At first the server that held the most lost its oldest. So a member who flooded one absent server pushed out other members' room keys for it.
+Now the sender with the most parked on the shard loses their oldest, for the server where they have the most. Choosing the server first and
+then its heaviest sender would have been defeated by a flood spread over many servers. Two details matter:
+
+- A batch is parked before anything is dropped. Otherwise a flood's first batch is paid for by those who were there before it.
+- The log draws on the same share. Nothing is dropped while what is parked is under half of the shard's own part, so a full log cannot take the last key.
+
+An absence is charged to its server, and ends at the next retry if nothing is owed. Debts are not charged: they cannot be dropped, so dead servers
+would fill a small share for good. There is one for a room and a server with a member event there, and they are measured with the floor.

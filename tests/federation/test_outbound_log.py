@@ -6,8 +6,8 @@ import msgspec
 import pytest
 
 from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
-from cairn.cluster.budget.reservations import held
-from cairn.federation.outbound.absences import owed_to, write_off
+from cairn.cluster.budget.reservations import charge, held
+from cairn.federation.outbound.absences import caught_up, owed_to, write_off
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.remote.lanes import LANES, Recipients, lane_of
 from cairn.rooms.remote.outbound import broadcast_edu
@@ -173,3 +173,36 @@ async def test_a_flood_for_one_absent_server_takes_nothing_from_another(local):
     assert [edu for _, edu in (await local.call(owed_to, "b.test")).edus] == [key]
     kept = [edu.json[0] for _, edu in (await local.call(owed_to, "c.test")).edus]
     assert kept == list(range(kept[0], 40)) and 1 < len(kept) < 20
+
+
+@pytest.mark.parametrize(("servers", "batch"), [(1, 1), (1, 40), (40, 1)])
+async def test_a_member_who_floods_absent_servers_loses_only_their_own(local, servers, batch):
+    keys = [DurableEdu([], bytes([n]) * 20_000, "", "@alice:a.test") for n in range(4)]
+    await local.call(write_off, "s0.test", {}, keys[:3])
+    names = [f"s{n}.test" for n in range(servers)]
+    flood = [DurableEdu([], bytes([n]) * 50_000, "", "@mallory:a.test") for n in range(80)]
+    for n in range(0, len(flood), batch):
+        await local.call(write_off, names[n % servers], {}, flood[n : n + batch])
+    await local.call(write_off, "s0.test", {}, keys[3:])
+    kept = []
+    for name in names:
+        owed = (await local.call(owed_to, name)).edus
+        kept += [edu for _, edu in owed]
+        await local.call(caught_up, name, [], [number for number, _ in owed])
+        assert (await local.call(owed_to, name)).edus == []
+    assert [edu for edu in kept if edu not in flood] == keys
+    assert len(keys) < len(kept) < 24
+    assert await local.on_shard(0, lambda shard: held(shard, OUTBOUND)) == 0
+
+
+async def test_a_full_log_does_not_push_out_a_parked_key(local):
+    await local.on_shard(0, lambda shard: charge(shard, OUTBOUND, EVERYONE, 10**9))
+    await local.call(write_off, "b.test", {}, [key := DurableEdu([], b"key", "", "@alice:a.test")])
+    assert [edu for _, edu in (await local.call(owed_to, "b.test")).edus] == [key]
+
+
+async def test_an_absence_counts_until_it_ends(local):
+    await local.call(write_off, "b.test", {}, [])
+    assert await local.on_shard(0, lambda shard: held(shard, OUTBOUND, "b.test")) > 0
+    await local.call(owed_to, "b.test")
+    assert await local.on_shard(0, lambda shard: held(shard, OUTBOUND, "b.test")) == 0

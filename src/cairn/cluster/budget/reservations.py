@@ -65,6 +65,11 @@ def most_for_one(shard: Shard, budget_class: BudgetClass) -> int:
     return int(shard.local(Ledger).accounts[budget_class].capacity * budget_class.owner_share)
 
 
+def own_part(shard: Shard, budget_class: BudgetClass) -> int:
+    """What this shard may hold without borrowing."""
+    return shard.local(Ledger).accounts[budget_class].own_part
+
+
 def is_full(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:
     """After `make_room` has failed: whether space is short, rather than the lender out of reach."""
     if held(shard, budget_class, owner) + size > most_for_one(shard, budget_class):

@@ -9,14 +9,14 @@ from itertools import islice
 
 import msgspec
 
-from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
+from cairn.cluster.budget.classes import EVERYONE, OUTBOUND, WORKING
 from cairn.cluster.budget.reservations import (
     charge,
     deletes,
     has_room,
-    holders,
     is_lender_heard,
     make_room,
+    own_part,
     release,
 )
 from cairn.cluster.shard.operations import command, job, operation
@@ -31,8 +31,8 @@ from cairn.runtime.errors import Unavailable
 logger = logging.getLogger(__name__)
 
 FIRST_REST_MS, LONGEST_REST_MS = 15_000, 6 * 3600 * 1000
-ROW_BYTES = 100
-"""What a parked EDU takes beside its JSON."""
+ROW_BYTES = 200
+"""About what an absence takes, or a parked EDU and its index beside its JSON."""
 ROOMS_PER_STEP, EDUS_PER_STEP = 20, 100
 
 
@@ -52,10 +52,16 @@ class Owed(msgspec.Struct, array_like=True, gc=False):
 
 _ABSENT = Retention(Keep.QUEUE, "Until the server is caught up.", (OUTBOUND,))
 ABSENCES = Records(144, "absent servers", Absence, _ABSENT)
-OWED_ROOMS = Records(145, "owed rooms", list[Pdu], _ABSENT)
+_OWED = Retention(Keep.QUEUE, "A row a room, until the server is caught up.", (WORKING,))
+OWED_ROOMS = Records(145, "owed rooms", list[Pdu], _OWED)
+"""Like a room's debts, never more than one for a member event that the floor holds anyway."""
 _PARKED = Retention(Keep.EXPIRES, "For 30 days' absence, while their share has room.", (OUTBOUND,))
 PARKED_EDUS = Records(146, "parked EDUs", DurableEdu, _PARKED)
 PARKED_SUBJECTS = Records(147, "parked EDU subjects", int, _PARKED)
+PARKED_BY_SENDER = Records(132, "parked EDUs by sender", int, _PARKED)
+"""By sender, server and number: the bytes that were charged."""
+PARKED_BYTES = Records(133, "parked bytes", int, _PARKED)
+"""By sender and server. Each sender's total is under `EVERYONE` and the sender."""
 
 
 def _retry_times(shard: Shard, key: str) -> dict[str, int | None]:
@@ -71,8 +77,7 @@ def write_off(
     shard: Shard, server: str, rooms: dict[str, Pdu | None], edus: list[DurableEdu]
 ) -> None:
     """Keep these for a server that is not keeping up."""
-    if edus:
-        _find_room(shard, server, sum(map(_size, edus)))
+    fits = not edus or _has_space(shard, server, sum(map(_size, edus)))
     known = ABSENCES.get(shard, server)
     absence = known or Absence(now_ms())
     for room_id, removal in rooms.items():
@@ -81,6 +86,8 @@ def write_off(
     for edu in edus:
         _park(shard, server, absence, edu)
     _save(shard, server, absence, is_news=known is None)
+    if not fits:  # Only now, so that these count against their own senders.
+        _shed(shard, server)
 
 
 @operation
@@ -97,6 +104,7 @@ def owed_to(shard: Shard, server: str) -> Owed:
     )
     if not (owed.rooms or owed.edus) and ABSENCES.get(shard, server):
         ABSENCES.delete(shard, server)
+        release(shard, OUTBOUND, server, ROW_BYTES)
         _publish(shard, server, None)
     return owed
 
@@ -141,29 +149,63 @@ def drop_stale_edus(shard: Shard) -> None:
 def drop_parked(shard: Shard, server: str, before_ms: int) -> None:
     """All the EDUs of a server that has been away since before that time."""
     while (absence := ABSENCES.get(shard, server)) and absence.since_ms < before_ms:
-        if not _drop_oldest(shard, server, EDUS_PER_STEP):
+        if not (oldest := list(islice(PARKED_EDUS.under(shard, server), EDUS_PER_STEP))):
             return
+        _drop(shard, server, [int.from_bytes(key) for key, _ in oldest])
         shard.pause()
 
 
-def _find_room(shard: Shard, server: str, size: int) -> None:
-    """When the share is full, the server that holds the most loses its oldest EDUs."""
+def _has_space(shard: Shard, server: str, size: int) -> bool:
+    """It may suspend for a loan."""
     if make_room(shard, OUTBOUND, server, size):
-        return
+        return True
     if not is_lender_heard(shard):
         raise Unavailable("The space for EDUs cannot be borrowed yet")
-    held, losers = holders(shard, OUTBOUND), set()
-    held.pop(EVERYONE, None)
-    while held and not has_room(shard, OUTBOUND, server, size):
-        heaviest = max(held, key=held.__getitem__)
-        if freed := _drop_oldest(shard, heaviest, 1 + size // 10_000):
-            held[heaviest] -= freed
-            losers.add(heaviest)
+    return False
+
+
+def _shed(shard: Shard, server: str) -> None:
+    """The user with the most parked loses their oldest, for the server where they have the most.
+
+    The outbound log draws on the same share, but cannot take all of it from what is parked.
+    """
+    by_sender, losers = _tallies(shard, EVERYONE), set()
+    spare = sum(by_sender.values()) - own_part(shard, OUTBOUND) // 2
+    while spare > 0 and by_sender and not has_room(shard, OUTBOUND, server, 0):
+        sender = max(by_sender, key=by_sender.__getitem__)
+        if freed := _drop_one_from(shard, sender):
+            by_sender[sender] -= freed
+            spare -= freed
+            losers.add(sender)
         else:
-            del held[heaviest]
+            del by_sender[sender]
         shard.pause()
     for loser in losers:
-        logger.warning("shares.outbound is full, so the oldest EDUs for %s were dropped", loser)
+        logger.warning("shares.outbound is full, so the oldest EDUs from %s were dropped", loser)
+
+
+def _drop_one_from(shard: Shard, sender: str) -> int:
+    """Returns the bytes freed."""
+    if not (by_server := _tallies(shard, sender)):
+        return 0
+    server = max(by_server, key=by_server.__getitem__)
+    key, size = next(PARKED_BY_SENDER.under(shard, sender, server))
+    _drop(shard, server, [int.from_bytes(key)])
+    return size
+
+
+def _tallies(shard: Shard, sender: str) -> dict[str, int]:
+    return {parts_of(key, str)[0]: size for key, size in PARKED_BYTES.under(shard, sender)}
+
+
+def _count(shard: Shard, sender: str, server: str, size: int) -> None:
+    """A negative size releases."""
+    charge(shard, OUTBOUND, server, size)
+    for key in (EVERYONE, sender), (sender, server):
+        if total := (PARKED_BYTES.get(shard, *key) or 0) + size:
+            PARKED_BYTES.put(shard, *key, value=total)
+        else:
+            PARKED_BYTES.delete(shard, *key)
 
 
 def _size(edu: DurableEdu) -> int:
@@ -173,7 +215,8 @@ def _size(edu: DurableEdu) -> int:
 def _park(shard: Shard, server: str, absence: Absence, edu: DurableEdu) -> None:
     absence.last_parked += 1
     absence.parked_bytes += len(edu.json)
-    charge(shard, OUTBOUND, server, _size(edu))
+    _count(shard, edu.sender, server, _size(edu))
+    PARKED_BY_SENDER.put(shard, edu.sender, server, absence.last_parked, value=_size(edu))
     if edu.subject:
         if (superseded := PARKED_SUBJECTS.get(shard, server, edu.subject)) is not None:
             _unpark(shard, server, absence, superseded)
@@ -185,23 +228,24 @@ def _unpark(shard: Shard, server: str, absence: Absence, number: int) -> None:
     if edu := PARKED_EDUS.get(shard, server, number):
         PARKED_EDUS.delete(shard, server, number)
         absence.parked_bytes -= len(edu.json)
-        release(shard, OUTBOUND, server, _size(edu))
+        # One that was parked before format 4 was never counted.
+        if size := PARKED_BY_SENDER.get(shard, edu.sender, server, number):
+            PARKED_BY_SENDER.delete(shard, edu.sender, server, number)
+            _count(shard, edu.sender, server, -size)
         if edu.subject:
             PARKED_SUBJECTS.delete(shard, server, edu.subject)
 
 
-def _drop_oldest(shard: Shard, server: str, count: int) -> int:
-    """Returns the bytes freed."""
-    oldest = list(islice(PARKED_EDUS.under(shard, server), count))
-    if not oldest or (absence := ABSENCES.get(shard, server)) is None:
-        return 0
-    for key, _ in oldest:
-        _unpark(shard, server, absence, int.from_bytes(key))
-    _save(shard, server, absence, is_news=False)
-    return sum(_size(edu) for _, edu in oldest)
+def _drop(shard: Shard, server: str, numbers: list[int]) -> None:
+    if absence := ABSENCES.get(shard, server):
+        for number in numbers:
+            _unpark(shard, server, absence, number)
+        _save(shard, server, absence, is_news=False)
 
 
 def _save(shard: Shard, server: str, absence: Absence, is_news: bool) -> None:
+    if ABSENCES.get(shard, server) is None:
+        charge(shard, OUTBOUND, server, ROW_BYTES)
     ABSENCES.put(shard, server, value=absence)
     if is_news:
         _publish(shard, server, absence.retry_at_ms)

@@ -9,14 +9,20 @@ from cairn.rooms.remote.outbound_rows import DurableEdu, RoomEdu
 
 
 def queue_edu(
-    shard: Shard, servers: Iterable[str], edu_type: str, content: JsonObject, subject: str = ""
+    shard: Shard,
+    sender: str,
+    servers: Iterable[str],
+    edu_type: str,
+    content: JsonObject,
+    subject: str = "",
 ) -> None:
     """Deliver at least once, in this shard's order, however long a server is away.
 
     Of the EDUs with one `subject`, a server that is away gets only the newest.
     """
     if others := [server for server in servers if server != shard.server_name]:
-        shard.local(OutboundLog).add_edu(DurableEdu(others, _encode(edu_type, content), subject))
+        edu = DurableEdu(others, _encode(edu_type, content), subject, sender)
+        shard.local(OutboundLog).add_edu(edu)
 
 
 def broadcast_edu(shard: Shard, room_id: str, edu_type: str, content: JsonObject) -> None:

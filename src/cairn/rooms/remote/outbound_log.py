@@ -338,7 +338,7 @@ def _encoded(pdu: Pdu) -> Raw:
 
 
 def _edu_item(edu: DurableEdu) -> Item:
-    return Item("", Recipients(edu.servers), pack(DurableEdu([], edu.json, edu.subject)))
+    return Item("", Recipients(edu.servers), pack(replace(edu, servers=[])))
 
 
 def _addressed(row: Pdu | PduReference, in_room: Recipients) -> Recipients:

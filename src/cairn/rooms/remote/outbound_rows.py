@@ -22,6 +22,8 @@ class DurableEdu(Struct, array_like=True, tag=2, gc=False):
     servers: list[str]
     json: bytes
     subject: str
+    sender: str = ""
+    """The user whom it counts against while it is parked. Rows from before format 4 have none."""
 
 
 class ServerChange(Struct, array_like=True, tag=3, gc=False):

@@ -75,7 +75,7 @@ async def send_to_devices(
 def queue_messages(shard: Shard, sender: str, name: bytes, edus: list[tuple[str, bytes]]) -> None:
     if not is_repeat(shard, name):
         for server, content in edus:
-            queue_edu(shard, [server], EDU_TYPE, msgspec.json.decode(content))
+            queue_edu(shard, sender, [server], EDU_TYPE, msgspec.json.decode(content))
         remember(shard, name, Payer(TO_DEVICE.name, sender))
 
 

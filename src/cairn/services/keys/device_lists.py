@@ -66,7 +66,7 @@ def queue_update(shard: Shard, user_id: str, servers: list[str], pending: Errand
         return
     edu_type, content = _decode_edu(pending.details)
     # A server that missed updates sees the gap in `prev_id`, and fetches the whole list.
-    queue_edu(shard, servers, edu_type, content, subject=f"{edu_type} {user_id}")
+    queue_edu(shard, user_id, servers, edu_type, content, subject=f"{edu_type} {user_id}")
 
 
 async def introduce_devices(front: Front, user_id: str, room_id: str) -> None:
@@ -82,7 +82,9 @@ def queue_introduction(shard: Shard, user_id: str, servers: list[str]) -> None:
         version = version_of(shard, user_id)
         update = {"user_id": user_id, "device_id": device_id, "stream_id": version, "prev_id": []}
         content = update | device_details(shard, user_id, device_id)
-        queue_edu(shard, servers, DEVICE_UPDATE, content, subject=f"{DEVICE_UPDATE} {user_id}")
+        queue_edu(
+            shard, user_id, servers, DEVICE_UPDATE, content, subject=f"{DEVICE_UPDATE} {user_id}"
+        )
 
 
 @edu_handler(DEVICE_UPDATE, durable=True)
