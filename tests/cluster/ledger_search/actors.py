@@ -49,6 +49,9 @@ class Loop(asyncio.BaseEventLoop):
         super().__init__()
         self._retries = []
 
+    def time(self):
+        return 0.0
+
     def call_later(self, delay, callback, *args, context=None):
         handle = asyncio.Handle(callback, args, self, context)
         if delay <= directory.RETRY_S:
