@@ -7,7 +7,7 @@ from cairn.accounts.account_data import write_account_data
 from cairn.accounts.changes import account_changes
 from cairn.accounts.device_keys import upload_keys
 from cairn.accounts.devices import NewDevice, sign_in
-from cairn.accounts.filters import store_filter
+from cairn.accounts.filters import read_filter, store_filter
 from cairn.accounts.lifecycle import create_account, deactivate
 from cairn.accounts.media import cache, files, writing
 from cairn.accounts.sessions import MAX_DEVICES, list_devices
@@ -147,3 +147,9 @@ async def test_media_from_before_reservations_is_counted(local):
         return held(shard, UPLOADS, ADA), held(shard, files.MEDIA_CACHE)
 
     assert await local.on_shard(0, forget_and_count) == (40_000, 40_000)
+
+
+async def test_a_user_s_filters_are_bounded_in_bytes(local):
+    ids = [await local.call(store_filter, ADA, bytes([n]) * 60_000) for n in range(20)]
+    kept = [each for each in ids if await local.call(read_filter, ADA, each)]
+    assert (len(kept), ids[-1] in kept) == (8, True)

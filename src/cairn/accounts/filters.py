@@ -7,13 +7,14 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard, now_ms
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 
-MAX_FILTERS = 100
+MAX_FILTERS, MAX_FILTER_BYTES = 100, 512 << 10
+"""For each user. A real filter is a few hundred bytes."""
 
 FILTERS = Records(
     104,
     "filters",
     tuple[int, bytes],
-    Retention(Keep.EXPIRES, f"A user's last {MAX_FILTERS}.", (FLOOR,)),
+    Retention(Keep.EXPIRES, f"A user's last {MAX_FILTERS}, up to 512 KiB.", (FLOOR,)),
 )
 
 
@@ -22,9 +23,15 @@ def store_filter(shard: Shard, user_id: str, definition: bytes) -> str:
     # In decimal, because some clients take the ID for a number.
     filter_id = str(int.from_bytes(sha256(definition).digest()[:6]))
     FILTERS.put(shard, user_id, filter_id, value=(now_ms(), definition))
-    ages = [(stored_ms, key) for key, (stored_ms, _) in FILTERS.under(shard, user_id)]
-    if len(ages) > MAX_FILTERS:
-        FILTERS.delete(shard, user_id, *parts_of(min(ages)[1], str))
+    stored = [
+        (stored_ms, parts_of(key, str)[0], len(each))
+        for key, (stored_ms, each) in FILTERS.under(shard, user_id)
+    ]
+    count, total = len(stored), sum(size for _, _, size in stored)
+    for _, oldest, size in sorted(stored):
+        if oldest != filter_id and (count > MAX_FILTERS or total > MAX_FILTER_BYTES):
+            FILTERS.delete(shard, user_id, oldest)
+            count, total = count - 1, total - size
     return filter_id
 
 
