@@ -42,4 +42,16 @@ Nothing that we keep can tell an expired message from one that we never had.
 | **Treat as history what we fetched, if it is old enough and all its known parents are behind the horizon** | Built |
 
 Such a message gets an anchor and a state but no body. The price is that a message which we really had missed, and which is older than
-the horizon, counts as compacted. A server that *sends* an expired message again still gets it shown.
+the horizon, counts as compacted.
+
+**An expired message that is sent again.** Any server could push one, whoever had written it, and so undo a redaction. An honest late
+message comes from its sender's server, so an old one from any other is now judged and not stored. From that server itself the two cannot be told apart:
+
+| Evidence | Why it does not decide |
+|---|---|
+| Depth, timestamp, parents, state | A late sibling of the expired message has the same |
+| A checkpoint's extremities | They name a message or two for each cut. The rest are behind them by a chain of hashes, of which we have dropped the links, and which the peer may withhold |
+| A filter of expired IDs | It is the anchors again, only smaller: it grows for ever, and its false matches hide honest messages |
+| The newest expired timestamp of each server | It hides a late fork, or all that follows a clock's being set back |
+
+So that server still gets its message shown. It could as well send the same words in a new one.

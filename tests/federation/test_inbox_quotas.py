@@ -133,4 +133,7 @@ async def test_a_banned_member_cannot_go_on_adding_soft_failed_events(cairn, sce
     cites_it = scene.say("heard", [*scene.room.tips.values(), chain[-1]])
     assert await scene.link.send([cites_it]) == {}
     await scene.alice.wait_for_event(scene.room.id, cites_it.id)
+    cairn.stop()
+    cairn.start()
+    assert await bodies(scene.alice, scene.room.id) == ["heard"]
     await free(cairn, banned)

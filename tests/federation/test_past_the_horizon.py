@@ -1,6 +1,7 @@
 """A server that was away for longer than the anchor horizon sends a message."""
 
 import asyncio
+from types import SimpleNamespace
 from urllib.parse import quote
 
 from cairn.cluster.client import Cluster
@@ -25,7 +26,8 @@ async def expire_now(cairn, room_id):
     await access.close()
 
 
-async def test_its_ancestors_are_not_shown_again(cairn, peers, new_user):
+async def expired_story(cairn, peers, new_user):
+    """Ten messages have expired, of which the fifth was redacted. `late` follows them, unsent."""
     alice, host = await new_user(cairn), await peers.add_server()
     bob, link = host.user("bob"), peers.link(host)
     room = hosting.found(Room, host.signer, bob, 11, {alice.user_id: 100})
@@ -51,10 +53,29 @@ async def test_its_ancestors_are_not_shown_again(cairn, peers, new_user):
 
     await eventually(has_expired, 60)
     await alice.sync(0, EVERYTHING)
-    await link.send([late])
+    return SimpleNamespace(
+        alice=alice, room=room, link=link, old=old, late=late, status_of=status_of
+    )
+
+
+async def test_another_server_cannot_bring_a_redacted_message_back(cairn, peers, new_user):
+    story, other = await expired_story(cairn, peers, new_user), await peers.add_server()
+    errors = await peers.link(other).send(story.old[:5])
+    assert await bodies(story.alice, story.room.id) == ["new"]
+    assert errors.keys() == {event.id for event in story.old[:5]}
+    await story.link.send([story.late])
+    await story.alice.wait_for_event(story.room.id, story.late.id, 30)
+    assert await bodies(story.alice, story.room.id) == ["new", "late"]
+    await asyncio.to_thread(cairn.run, "verify", "--room", story.room.id)
+
+
+async def test_its_ancestors_are_not_shown_again(cairn, peers, new_user):
+    story = await expired_story(cairn, peers, new_user)
+    alice, room, late = story.alice, story.room, story.late
+    await story.link.send([late])
     await alice.wait_for_event(room.id, late.id, 30)
     timeline = (await alice.sync(0, EVERYTHING))["rooms"]["join"][room.id]["timeline"]
     assert [event["event_id"] for event in timeline["events"]] == [late.id]
     assert await bodies(alice, room.id) == ["new", "late"]
-    assert await status_of(old[4]) == "compacted"
+    assert await story.status_of(story.old[4]) == "compacted"
     await asyncio.to_thread(cairn.run, "verify", "--room", room.id)

@@ -1,6 +1,7 @@
 """What a room gives to the operations that use it."""
 
 import enum
+from collections.abc import Callable, Collection
 
 from msgspec import Struct
 
@@ -69,6 +70,16 @@ class Received(Struct, gc=False):
     is_duplicate: bool = False
     state_after: StateVersion | None = None
     """Of one that was judged but not stored, if it leaves the state as it was."""
+
+
+class Delivery(Struct, frozen=True):
+    """What the inbox knows of an event that another server has given us."""
+
+    origin: str
+    keeps_refused: Callable[[], bool]
+    """Asked before a rejected or soft-failed event is stored."""
+    hidden_parents: Collection[str] = ()
+    """Those that were judged but not stored, and behind which nothing else is missing."""
 
 
 class Missing(Struct, gc=False):

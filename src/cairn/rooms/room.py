@@ -9,13 +9,14 @@ version. Writes need `writing()`. A write may pause before it stores its event, 
 what the caller writes next is committed together with the event.
 """
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager
 
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.events import Event
 from cairn.rooms.compaction import pins
 from cairn.rooms.model import (
+    Delivery,
     Entry,
     Missing,
     Received,
@@ -49,14 +50,11 @@ class Room(StoredRoom):
         self,
         event: Event,
         parent_states: Mapping[str, StateVersion] = _NO_STATES,
-        keeps_refused: Callable[[], bool] | None = None,
+        delivery: Delivery | None = None,
     ) -> Received | Missing:
-        """Like `receive`, but other writers may have the room while a long fork is resolved.
-
-        `keeps_refused` is asked before a rejected or soft-failed event is stored.
-        """
+        """Like `receive`, but other writers may have the room while a long fork is resolved."""
         return self.resolvers.letting_others_write(
-            lambda: ingest.receive(self, event, parent_states, False, keeps_refused)
+            lambda: ingest.receive(self, event, parent_states, False, delivery)
         )
 
     def backfill(

@@ -94,8 +94,9 @@ class Inbox:
         """There is one for just as long as the room has a tray."""
         self.refused: Cache[str, bool] = Cache(REFUSED)
         """Events that left the inbox without being stored. Fetching them again is no use."""
-        self.passed_over: Cache[tuple[str, str], StateVersion] = Cache(REFUSED)
-        """By room and ID, the state after refused events for which there was no space."""
+        self.passed_over: Cache[tuple[str, str], tuple[StateVersion, bool]] = Cache(REFUSED)
+        """By room and ID, refused events that were not stored: the state after each, and whether
+        all its ancestors were known."""
         self.has_news = asyncio.Event()
         self._news = News()
         self._at_hand: Cache[tuple[str, str, int, str], tuple[Event, bytes, bytes]] = Cache(AT_HAND)

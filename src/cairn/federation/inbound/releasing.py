@@ -12,7 +12,7 @@ from cairn.federation.inbound.inbox import Inbox
 from cairn.federation.inbound.left_out_store import restore
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
-from cairn.rooms.model import Missing, Received, StateVersion, Verdict
+from cairn.rooms.model import Delivery, Missing, Received, StateVersion, Verdict
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.outsiders import spend
@@ -42,26 +42,30 @@ def verdict_on(
     """
     shard, states = room.shard, parent_states or {}
     passed_over = shard.local(Inbox).passed_over
-    unstored: dict[str, StateVersion] = {}
-    if passed_over:
-        known = {p: passed_over.get((room.room_id, p)) for p in event.prev_events}
-        unstored = {p: known[p] or 0 for p in absent_parents(room, event) if known[p] is not None}
-        states = {**states, **unstored}
+    hidden: list[str] = []
+    follows_unstored = False
+    for parent in absent_parents(room, event) if passed_over else ():
+        if known := passed_over.get((room.room_id, parent)):
+            state, is_whole = known
+            states, follows_unstored = {**states, parent: state}, True
+            if is_whole:
+                hidden.append(parent)
 
     def keeps_refused() -> bool:
-        # It would open a gap, and a reader's backfill would then show what had been refused.
-        return not unstored and spend(shard, origin, len(event.json))
+        # Once one is passed over, so are its refused descendants, which could open a gap to it.
+        return not follows_unstored and spend(shard, origin, len(event.json))
 
     if room.head.has_left_out:
         restore(room, event.auth_events)
     try:
-        outcome = room.receive_in_turn(event, states, keeps_refused)
+        outcome = room.receive_in_turn(event, states, Delivery(origin, keeps_refused, hidden))
     except MatrixError as refusal:
         if is_passing(refusal):
             raise
         return Received(Verdict.REJECTED, 0, refusal.message)
     if isinstance(outcome, Received) and outcome.state_after is not None:
-        passed_over[room.room_id, event.event_id] = outcome.state_after
+        is_whole = set(absent_parents(room, event)).issubset(hidden)
+        passed_over[room.room_id, event.event_id] = outcome.state_after, is_whole
     if room.head.has_left_out:
         restore(room, [event.event_id])
     return outcome

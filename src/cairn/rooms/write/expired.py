@@ -9,6 +9,7 @@ could repeat it out of order, and undo its redaction.
 from collections.abc import Iterable
 
 from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import Cursor
 from cairn.rooms.store import checkpoints
 from cairn.rooms.store.schema import FETCHED_AGAIN, NUMBER_BYTES
@@ -17,6 +18,7 @@ from cairn.rooms.write.arrival import Arrival
 
 CLOCK_ERROR_MS = 3_600_000
 """How far ahead of ours a sender's clock may have been."""
+REPLAYED = "A message this old is taken only from its sender's server"
 
 
 def note_fetched(room: StoredRoom, events: Iterable[Event]) -> None:
@@ -32,8 +34,14 @@ def was_fetched(room: StoredRoom, arrival: Arrival) -> bool:
     return FETCHED_AGAIN.get(room.shard, room.prefix + arrival.fingerprint) is not None
 
 
+def is_replayed(room: StoredRoom, arrival: Arrival, origin: str) -> bool:
+    """A message that is only late comes from its sender's server, which alone can speak for it."""
+    is_relayed = origin != server_of(arrival.event.sender)
+    return is_relayed and place_of(room, arrival) is not None
+
+
 def place_of(room: StoredRoom, arrival: Arrival) -> Cursor | None:
-    """For a fetched event: a place behind the horizon, if it may have had one there before."""
+    """A place behind the horizon, if it may have had one there before."""
     slot = room.head.horizon.to_bytes(NUMBER_BYTES)
     slots = (room.order.cursor_of(parent.number)[:NUMBER_BYTES] for parent in arrival.parents)
     if _is_old_message(room, arrival.event) and all(each <= slot for each in slots):

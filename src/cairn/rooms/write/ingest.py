@@ -1,7 +1,7 @@
 """Taking in other servers' events: live ones, ancestors for gaps, and outliers."""
 
 import heapq
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from cairn.protocol.building import MAX_PREV_EVENTS, TOO_MANY_PARENTS
 from cairn.protocol.events import Event
@@ -11,6 +11,7 @@ from cairn.rooms.model import (
     SOFT_FAILED,
     START,
     Cursor,
+    Delivery,
     Missing,
     Received,
     StateVersion,
@@ -41,9 +42,9 @@ def receive(
     event: Event,
     supplied: States,
     is_own: bool = False,
-    keeps_refused: Callable[[], bool] | None = None,
+    delivery: Delivery | None = None,
 ) -> Received | Missing:
-    """A refused event is not stored if it is our own, or if `keeps_refused` says no."""
+    """A refused event is not stored if it is our own, or if `delivery` says no."""
     if room.head.target is not None:
         settle(room)
     if len(event.prev_events) > MAX_PREV_EVENTS:
@@ -53,6 +54,8 @@ def receive(
         return arrival
     if room.head.horizon and expired.was_fetched(room, arrival) and _has_expired(room, arrival):
         return Received(arrival.verdict, admit(room, arrival, moves_tips=False).number)
+    if room.head.horizon and delivery and expired.is_replayed(room, arrival, delivery.origin):
+        return Received(SOFT_FAILED, 0, expired.REPLAYED, state_after=arrival.before)
     if arrival.before != room.head.current:
         if arrival.absent_parents or not arrival.cites_current:
             check_state(room, arrival, _state_for_soft_failure(room, arrival), SOFT_FAILED)
@@ -60,10 +63,13 @@ def receive(
             room.resolvers.note_state_before(arrival.before)
     if room.head.precautions and arrival.verdict is ACCEPTED:
         arrival.refuse(SOFT_FAILED, precautions.objection(room, event))
-    if arrival.verdict is not ACCEPTED and (is_own or (keeps_refused and not keeps_refused())):
+    if arrival.verdict is not ACCEPTED and (is_own or (delivery and not delivery.keeps_refused())):
         is_void = event.state_key is None or arrival.verdict is REJECTED
         after = arrival.before if is_void else None
         return Received(arrival.verdict, 0, arrival.reason, state_after=after)
+    if delivery and (hidden := delivery.hidden_parents):
+        # They would leave a gap, and a reader's backfill would then show what had been refused.
+        arrival.absent_parents = [each for each in arrival.absent_parents if each not in hidden]
     if arrival.children:
         _take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
     record = admit(room, arrival, True, is_own)
