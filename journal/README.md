@@ -47,6 +47,7 @@ shows how the parts fit.
 | [stripes-without-a-catalogue](stripes-without-a-catalogue.md) | Mending blobs with no lock and no record of their layout |
 | [engines-without-a-journal](engines-without-a-journal.md) | Why neither engine has a write-ahead log |
 | [sealed-tables](sealed-tables.md) | One merge tree in the vault for everything that grows |
+| [hot-rows](hot-rows.md) | What unsealed rows cost, and why keeping them in memory lost to RocksDB |
 | [rewriting-what-was-about-to-die](rewriting-what-was-about-to-die.md) | Why repeated compaction packed each row three times over |
 | [budget-governor](budget-governor.md) | Measuring the disks, and not cutting too much |
 | [classes-of-the-budget](classes-of-the-budget.md) | Shares, loans to shards, and cutting history only for what lasts |
@@ -139,3 +140,4 @@ Code that lost a comparison. The server imports none of it.
 | [granian_server.py](alternatives/granian_server.py) | HTTP through Granian, whose threads cost more than the requests. Last ran at 6a05902 | [cheaper-fronts](cheaper-fronts.md) |
 | [member_homes.py](alternatives/member_homes.py) | A fixed home front for each member. Last ran at 2753660 | [home-fronts](home-fronts.md) |
 | [packing_on_a_thread.py](alternatives/packing_on_a_thread.py) | Times packing on a thread against packing in a child process | [sealed-tables](sealed-tables.md) |
+| [write_back.py](alternatives/write_back.py) | Busy shards' short-lived rows in memory, under the engine's interface. Last ran at e86bd45 | [hot-rows](hot-rows.md) |

@@ -1,5 +1,7 @@
 """Keeps the short-lived rows of busy shards in memory, so that they never reach the engine.
 
+It last ran at e86bd45, with its tests in `tests/storage/test_write_back.py`. See `../hot-rows.md`.
+
 A key's first byte is its shard, and its second its table. While a shard is busy, its short-lived
 tables are moved out of the engine, and they are moved back when it falls quiet, when memory runs
 short, and on closing. A row is in one place at a time, so a read has nothing to merge.
