@@ -52,7 +52,7 @@ The `abuse` scenario found each of these, on three nodes.
 | A standby should set aside for an outage like any cluster | With no survey it counted garbage as lasting, and stopped at 85% with the same budget as the old cluster |
 | Refuse a cutover if the data exceeds the new room by a tenth | It refused a move between equal budgets, as the old cluster is over its own room between two cuts |
 | Cutting 7% at a time is fine | The abused run kept 89% of the control's messages, mostly because it had just been cut. At 3%, twelve nodes kept 94% |
-| The small size would then pass too | Three runs kept 95%, 93% and 88%. One member's hundred filters of 60 kB were floor, which ended 8 MB larger in a room of 150. Filters are now bounded in bytes |
+| The small size would then pass too | Three runs kept 95%, 93% and 88%. One member's hundred filters of 60 kB were floor, which ended 8 MB larger in a room of 150. With filters bounded in bytes, four runs kept 92% to 105%. All four missed the reply limit during the copy, at 262 to 594 ms, with both clusters on 8 cores |
 
 In one run on an overloaded machine, a copy took 70 s with a node down, and the old cluster's data reached 310 MB in a space of 300. The budget held only because the logs were under their
 reserve. The cause was not found. Scratch space is reserved at the price of a wide stripe, and merges reserve none, so those are the suspects.
