@@ -6,6 +6,10 @@ from urllib.parse import quote
 
 import pytest
 
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home
+from cairn.cluster.ownership.directory import BUDGET_KEY, DIVIDED_KEY
+from cairn.storage.log import Change
 from sim.clients import Client
 from sim.scenarios.rig import sampling
 from sim.target import Target
@@ -75,6 +79,29 @@ async def test_a_server_over_its_budget_shrinks_while_it_serves_and_keeps_what_f
     assert report["layers"]["messages"] > 20 * MB
     assert report["refusing"] == "nothing"
     assert (await fetch(client, spared, treasured[0])).status == 200
+
+
+async def test_shares_are_not_set_aside_at_the_cost_of_history_until_the_budget_is_set(start_cairn):
+    server = start_cairn(budget="2GB", settings=NO_MINIMUM)
+    client, rooms = await member_of(server, 12)
+    sent = await chatter(client, rooms, 150 * MB, size=40_000)
+    # The log as format 3 leaves it, with about 70% of the space in use.
+    access = Access(Home(server.data))
+    await access.log.commit(
+        [
+            Change(
+                put=[(BUDGET_KEY, b"%d" % (240 * MB))], delete=[(DIVIDED_KEY, DIVIDED_KEY + b"\0")]
+            )
+        ]
+    )
+    await access.close()
+    await asyncio.sleep(10)
+    assert "Nothing is set aside" in "".join(server.report("budget", "show")["warnings"])
+    for room, events in zip(rooms, sent, strict=True):
+        assert (await fetch(client, room, events[0])).status == 200
+    server.run("budget", "set", "240MB", "--yes")
+    await until(lambda: server.report("budget", "show")["history_since_ms"])
+    assert "Nothing is set aside" not in "".join(server.report("budget", "show")["warnings"])
 
 
 async def test_a_budget_that_cannot_be_met_refuses_with_a_retry_and_loses_nothing(start_cairn):

@@ -17,6 +17,7 @@ from cairn.cluster.deployment.reports import NodeReport, node_report
 from cairn.cluster.deployment.roster import ROSTER_KEY, Roster
 from cairn.cluster.ownership.directory import (
     BUDGET_KEY,
+    DIVIDED_KEY,
     FORMAT_KEY,
     FORMAT_VERSION,
     check_format,
@@ -201,6 +202,8 @@ class Supervisor:
                 ROSTER_KEY: encode(access.charter.roster),
                 BUDGET_KEY: b"%d" % access.charter.budget_bytes,
             }
+            if access.charter.is_standby:
+                first[DIVIDED_KEY] = b"1"
             await access.log.commit([Change([(k, None)], [(k, v)]) for k, v in first.items()])
             return
         roster, budget_bytes = decode(rosters[0][1], type=Roster), int(budgets[0][1])

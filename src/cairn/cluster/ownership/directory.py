@@ -17,6 +17,8 @@ RETRY_S = 0.05
 FORMAT_KEY = b"c/format"
 PLAN_KEY = b"c/plan"
 BUDGET_KEY = b"c/budget"
+DIVIDED_KEY = b"c/divided"
+"""Exists once shares of the budget are set aside. That waits if it would cut history."""
 PACE_KEY = b"c/pace"
 ROTATIONS_KEY = b"c/rotations"
 """What makes each signing key after the first."""
@@ -134,6 +136,7 @@ class View(msgspec.Struct, frozen=True):
     workers: dict[str, WorkerInfo] = {}
     plan: list[Seat] = []
     budget_bytes: int = 0
+    is_divided: bool = False
     seal: bytes | None = None
     departure: bytes | None = None
     arrival: bytes | None = None
@@ -174,6 +177,7 @@ def parse_view(rows: list[Row]) -> View:
         workers={worker.name: worker for worker in workers},
         plan=decode(values[PLAN_KEY], type=list[Seat]) if PLAN_KEY in values else [],
         budget_bytes=int(values.get(BUDGET_KEY, 0)),
+        is_divided=DIVIDED_KEY in values,
         seal=values.get(SEAL_KEY),
         departure=values.get(DEPARTURE_KEY),
         arrival=values.get(ARRIVAL_KEY),

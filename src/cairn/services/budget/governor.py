@@ -78,6 +78,8 @@ class Governor:
         if not (self._is_in_charge() and self._is_survey_due()):
             return
         gauge = await self._survey()
+        if not self._front.cluster.view.is_divided:
+            await self._divide_if_harmless()
         # Apart, as a trickle of remote media must not put off a cut, nor stand in for one.
         if gauge.cache_excess():
             await evict_cache(self._front, gauge.cache_excess())
@@ -89,6 +91,11 @@ class Governor:
                 self._throttle.is_shrinking = False
         finally:
             await self._settle()
+
+    async def _divide_if_harmless(self) -> None:
+        if self._meter.divided_gauge().has_room_for_all():
+            log = self._front.service(Site).access.log
+            await log.commit([Change(put=[(directory.DIVIDED_KEY, b"1")])])
 
     async def _lasting_overrun(self, gauge: Gauge) -> int:
         """Measured twice, as snapshots and garbage come and go."""

@@ -75,6 +75,10 @@ class Meter:
         self._engines = deque([(self._disturbed_at, 0)])
 
     def gauge(self) -> Gauge:
+        gauge = self.divided_gauge()
+        return gauge if self._front.cluster.view.is_divided else gauge.undivided()
+
+    def divided_gauge(self) -> Gauge:
         parts, space, parity = self.parts(), self._space(), self._parity_cost()
         nodes, reserved = self._nodes(), self.reserved()
         snapshots = [each.snapshot_bytes for each in self.surveys]

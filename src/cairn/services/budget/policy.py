@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from cairn.rooms.compaction.surveying import Ages
 
@@ -12,6 +12,8 @@ snapshots, merges and repair."""
 EVICT_ABOVE, EVICT_DOWN_TO = 0.86, 0.83
 ALL_FULL = 0.90
 """The use with every class at its share, and lasting data at the point where it is cut."""
+UNDIVIDED_FULL = 0.82
+"""The use at which history is cut while nothing is set aside."""
 OUTAGE_WRITES = 0.04
 """Set aside for what is written, and cannot be deleted, while nodes are down."""
 OVERRUN_ABOVE, OVERRUN_DOWN_TO = 0.92, 0.89
@@ -60,6 +62,14 @@ class Gauge:
         """For lasting data."""
         taken = self.shares + self.outage + self._snapshot_overhang()
         return max(0, int(ALL_FULL * self.space) - taken)
+
+    def undivided(self) -> "Gauge":
+        """With nothing set aside: the classes count for what they hold."""
+        shares = self.reserved - self.cached + int((ALL_FULL - UNDIVIDED_FULL) * self.space)
+        return replace(self, shares=shares, outage=0, stranded=0)
+
+    def has_room_for_all(self) -> bool:
+        return self.normal - self.reserved <= self.room()
 
     def excess(self) -> int:
         """How much history to cut now."""

@@ -77,6 +77,11 @@ async def budget_report(front: Front) -> BudgetReport:
     )
     if view.pressure:
         report.warnings.append(f"{_REFUSALS[view.pressure]} {_advice(meter.silent_nodes())}")
+    if not (view.is_divided or meter.divided_gauge().has_room_for_all()):
+        report.warnings.append(
+            "Nothing is set aside for uploads, queues or an outage, as that would cut history. "
+            "Run cairn budget set with 1.5 times the budget, or with the same to accept the cut."
+        )
     if left < 0:
         kept = format_size(floor)
         report.warnings.append(f"What must be kept, {kept}, leaves no room for messages.")
