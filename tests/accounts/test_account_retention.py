@@ -16,9 +16,9 @@ from cairn.cluster.budget.classes import EVERYONE, TO_DEVICE, UPLOADS
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.budget.reservations import held, release
 from cairn.cluster.shard.blobs import listed_blobs
-from cairn.cluster.shard.shard import now_ms
 from cairn.cluster.shard.tables import TABLES
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.clock import now_ms
 from cairn.services.accounts.to_device import deliver_each
 from tests.rigs.local import LocalCluster
 

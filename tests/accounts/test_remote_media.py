@@ -7,7 +7,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from cairn.cluster.shard.shard import now_ms
+from cairn.runtime.clock import now_ms
 from tests.accounts.members import operator, register
 
 DATA = random.Random(5).randbytes(3 << 20)

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 import uvloop
 
-from cairn.cluster import admission_queue as lobby
+from cairn.cluster import admission_queue as queue
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.net.http import tls
@@ -18,7 +18,7 @@ from tests.rigs.http import bare_server
 from tests.rigs.local import LocalCluster
 
 RAN = []
-BATCH = bytes(lobby.INGEST.window // 4)
+BATCH = bytes(queue.INGEST.window // 4)
 
 
 @operation
@@ -44,7 +44,7 @@ def get_stuck(shard: Shard, index: int, events: bytes) -> None:
 def patience_s(monkeypatch):
     def hold(seconds):
         for held in (flood_in, get_stuck):
-            monkeypatch.setitem(lobby.HELD, held.name, (lobby.INGEST, seconds))
+            monkeypatch.setitem(queue.HELD, held.name, (queue.INGEST, seconds))
 
     RAN.clear()
     hold(60)
@@ -54,8 +54,8 @@ def patience_s(monkeypatch):
 async def test_a_flood_holds_up_neither_work_under_way_nor_other_shards(
     tmp_path, patience_s, monkeypatch
 ):
-    monkeypatch.setattr(lobby, "STALL_S", 60)
-    monkeypatch.setattr(lobby, "LONGEST_STAY_S", 60)
+    monkeypatch.setattr(queue, "STALL_S", 60)
+    monkeypatch.setattr(queue, "LONGEST_STAY_S", 60)
     async with LocalCluster(tmp_path) as local:
         flood = [local.call(flood_in, 0, BATCH) for _ in range(100)]
         await asyncio.gather(*flood, local.call(follow_up, 0), local.call(flood_in, 1, BATCH))

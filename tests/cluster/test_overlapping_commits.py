@@ -154,7 +154,7 @@ async def test_a_read_waits_for_the_newest_batch_that_it_saw(local):
 
 
 async def test_an_operation_that_pauses_is_one_commit_unless_it_is_long(local, monkeypatch):
-    holding = local.running["w0"].worker.keepers[0].holding
+    holding = local.running["w0"].worker.controllers[0].holding
 
     def work(shard, last_step):
         for _ in range(3):

@@ -42,15 +42,15 @@ async def archived(tmp_path, monkeypatch):
     """One shard with a snapshot, 20 segments of 10 small records, and a tail in the log."""
     monkeypatch.setattr(archiver.Archiver, "start", lambda self: None)
     async with LocalCluster(tmp_path, shards=1) as local:
-        keeper = local.running["w0"].worker.keepers[0]
+        controller = local.running["w0"].worker.controllers[0]
         for number in range(215):
             await local.call(ledger.put_note, f"n{number % 7}", b"%d" % number)
             if number == 10:
-                await keeper.archiver._snapshot()
+                await controller.archiver._snapshot()
             if number % 10 == 0:
-                await keeper.archiver._trim(keeper.holding.sequence)
+                await controller.archiver._trim(controller.holding.sequence)
         local.running["w0"].worker.halt()
-        yield local, keeper.replica
+        yield local, controller.replica
 
 
 @pytest.fixture(params=["rocksdb", "sqlite"])
@@ -154,7 +154,7 @@ async def test_new_standbys_and_balancing_wait_for_shards_that_have_no_owner(tmp
 
         await eventually(lambda: not cold_standbys())
         orphan = next(i for i, seat in enumerate(local.cluster.view.plan) if seat.owner == "w2")
-        heir = local.running[local.cluster.view.plan[orphan].standby].worker.keepers[orphan]
+        heir = local.running[local.cluster.view.plan[orphan].standby].worker.controllers[orphan]
         catch_up, may_open = heir.replica.catch_up, asyncio.Event()
 
         async def catch_up_late():

@@ -7,9 +7,9 @@ import pytest
 
 from cairn.cluster.commit.replica import FIRST_KEY, Replica
 from cairn.cluster.ownership import directory
-from cairn.cluster.shard.shard import now_ms
 from cairn.move.inspection import Inspector, digest_pages
 from cairn.move.verifier import Mismatch, Verifier
+from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engines import open_engine
 from cairn.storage.log import Change
@@ -62,13 +62,13 @@ async def test_a_table_that_the_move_has_never_heard_of_is_verified(tmp_path, da
 async def test_a_pin_keeps_the_snapshot_until_it_lapses(tmp_path):
     async with LocalCluster(tmp_path, shards=1) as local:
         shard = await local.shard(0)
-        archiver = local.running["w0"].worker.keepers[0].archiver
+        archiver = local.running["w0"].worker.controllers[0].archiver
         await asyncio.sleep(1)
         expiry = now_ms() + 3000
         await local.log.commit([Change(put=[(directory.pin_key(0), b"%d" % expiry)])])
         await local.on_shard(0, fill)
         shard.wants_snapshot = True
-        written = local.running["w0"].worker.keepers[0].holding.sequence
+        written = local.running["w0"].worker.controllers[0].holding.sequence
         async with asyncio.timeout(30):
             while archiver.manifest.snapshot_sequence < written:
                 await asyncio.sleep(0.05)

@@ -9,8 +9,8 @@ from tests.rigs.local import LocalCluster
 async def test_a_snapshot_that_overtakes_a_trim_leaves_no_hole_among_the_segments(tmp_path):
     async with LocalCluster(tmp_path, shards=1, settings={"failover": {"timeout": "1s"}}) as local:
         await local.call(add, "a", 1)
-        keeper = local.running["w0"].worker.keepers[0]
-        archiver, holding, put = keeper.archiver, keeper.holding, local.vault.put
+        controller = local.running["w0"].worker.controllers[0]
+        archiver, holding, put = controller.archiver, controller.holding, local.vault.put
         holding.shard.tasks.cancel()
 
         async def put_while_a_snapshot_is_taken(name, data):

@@ -162,7 +162,7 @@ class LocalCluster:
         async with asyncio.timeout(60):
             while True:
                 for running in self.running.values():
-                    holding = running.worker.keepers[index].holding
+                    holding = running.worker.controllers[index].holding
                     if holding and running.worker.has_lease():
                         return holding.shard
                 await asyncio.sleep(0.02)

@@ -25,7 +25,7 @@ from pathlib import Path
 
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.settings import Settings
-from cairn.cluster.shard.outbox import Courier
+from cairn.cluster.shard.outbox import OutboxSender
 from cairn.cluster.shard.overlay import Overlay
 from cairn.cluster.shard.shard import Call, Shard
 from cairn.cluster.subscriptions.topics import Audience
@@ -69,7 +69,7 @@ class Owner:
         self.settings, self.vault = Settings({}), self
         self.engine = open_engine("rocksdb", Path(directory), self.budget_bytes)
         self.shard = Shard(self, 0, 1, Overlay(self.engine, b"\0"))
-        self.shard.local(Courier).resume(self)
+        self.shard.local(OutboxSender).resume(self)
         self.rows = self.record_bytes = 0
 
     def has_lease(self):

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pytest
 
-from cairn.cluster.ownership import controller as keeper
+from cairn.cluster.ownership import controller
 from cairn.cluster.shard.operations import JOBS
 from cairn.federation.inbound.receipts import receipts_in
 from cairn.rooms.client import receipts
@@ -25,7 +25,7 @@ class Stopped(Exception):
 def test_receipts_survive_failovers_before_and_during_trimming(on_shard, monkeypatch, seed):
     monkeypatch.setattr(receipts, "TRIM_AFTER", 4)
     others = [job for job in JOBS if job.step is not receipts.trim_receipts]
-    monkeypatch.setattr(keeper, "JOBS", others)
+    monkeypatch.setattr(controller, "JOBS", others)
     chance, newest = random.Random(seed), {}
 
     def the_room(shard):
@@ -76,7 +76,7 @@ def test_receipts_survive_failovers_before_and_during_trimming(on_shard, monkeyp
 def test_trimming_ends_and_frees_its_rows_though_receipts_come_faster(on_shard, monkeypatch):
     monkeypatch.setattr(receipts, "TRIM_AFTER", 0)
     others = [job for job in JOBS if job.step is not receipts.trim_receipts]
-    monkeypatch.setattr(keeper, "JOBS", others)
+    monkeypatch.setattr(controller, "JOBS", others)
 
     def scenario(shard):
         room, heard = new_room(shard), []

@@ -2,7 +2,6 @@ from functools import partial
 from itertools import count
 
 from cairn.cluster.sealed import settle, usage
-from cairn.cluster.shard.shard import now_ms
 from cairn.protocol.signing import SigningKey, verify_json
 from cairn.rooms.answers import compacted_answer, sign_answer
 from cairn.rooms.compaction import operations
@@ -11,6 +10,7 @@ from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import START, Compacted, Found, Missing, Unknown
 from cairn.rooms.registry import find_event, require_room, room_ids
 from cairn.rooms.store import checkpoints, schema
+from cairn.runtime.clock import now_ms
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import (
     Branch,

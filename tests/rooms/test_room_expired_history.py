@@ -2,9 +2,9 @@
 
 import pytest
 
-from cairn.cluster.shard.shard import now_ms
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
 from cairn.rooms.model import Compacted, Missing, Unknown, Verdict
+from cairn.runtime.clock import now_ms
 from tests.rooms.room_rig import Branch, facts, new_room, receive, say, state_ids, whole_timeline
 
 

@@ -5,11 +5,11 @@ from itertools import count
 import pytest
 
 from cairn.cluster.sealed import settle, usage
-from cairn.cluster.shard.shard import now_ms
 from cairn.rooms.compaction import expiry
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
 from cairn.rooms.model import Compacted, Found
 from cairn.rooms.registry import require_room, room_ids
+from cairn.runtime.clock import now_ms
 from tests.rooms.room_rig import (
     ADA,
     BEN,

@@ -20,8 +20,9 @@ from cairn.accounts.sessions import (
 from cairn.accounts.to_device import empty_inbox
 from cairn.accounts.users import require_account
 from cairn.cluster.shard.operations import command, operation
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import forbidden, not_found
+from cairn.runtime.clock import now_ms
 
 ON_REMOVAL: list[Callable[[Shard, str, str], None]] = [forget_keys, forget_device_keys]
 """Each drops what it keeps for a user's device, in the step that removes it, with no pause."""

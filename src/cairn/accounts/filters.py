@@ -4,8 +4,9 @@ from hashlib import sha256
 
 from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.runtime.clock import now_ms
 
 MAX_FILTERS, MAX_FILTER_BYTES = 100, 512 << 10
 """For each user. A real filter is a few hundred bytes."""

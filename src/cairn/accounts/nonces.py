@@ -2,8 +2,9 @@
 
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import command, job
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
+from cairn.runtime.clock import now_ms
 
 MEMORY_MS = 600_000
 

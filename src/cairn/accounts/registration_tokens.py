@@ -3,9 +3,10 @@
 import msgspec
 
 from cairn.cluster.shard.operations import command, operation
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import invalid_param, not_found
+from cairn.runtime.clock import now_ms
 
 HOME = 0
 

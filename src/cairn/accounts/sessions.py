@@ -4,10 +4,11 @@ import msgspec
 
 from cairn.accounts.users import ACCOUNTS
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import Topic
 from cairn.protocol.canonical import JsonObject
+from cairn.runtime.clock import now_ms
 
 MAX_DEVICES = 500
 

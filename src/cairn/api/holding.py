@@ -1,4 +1,4 @@
-"""Which calls wait in a busy worker's lobby, and for how long before new ones are refused.
+"""Which calls wait in a busy worker's queue, and for how long before new ones are refused.
 
 These are the calls whose number follows the load that is offered, and not what was accepted.
 """

@@ -15,6 +15,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.node.directories import NodeDirectory
 from cairn.node.ports import is_loopback
+from cairn.runtime.clock import monotonic_s
 
 T = TypeVar("T")
 
@@ -54,7 +55,7 @@ class AdminClient:
         """Like `call`, through failovers and restarts, for what is harmless to repeat."""
         deadline = None
         while True:
-            is_last = deadline is not None and time.monotonic() > deadline
+            is_last = deadline is not None and monotonic_s() > deadline
             try:
                 status, reply = self.request(method, path, body, timeout_s)
                 if is_last or status < http.client.BAD_REQUEST or "retry_after_ms" not in reply:
@@ -62,7 +63,7 @@ class AdminClient:
             except NoAnswer:
                 if is_last or not self._has_been_running:
                     raise
-            deadline = deadline or time.monotonic() + RECOVERY_PATIENCE_S
+            deadline = deadline or monotonic_s() + RECOVERY_PATIENCE_S
             time.sleep(RETRY_REST_S)
 
     def request(

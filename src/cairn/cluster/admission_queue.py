@@ -8,7 +8,6 @@ nothing.
 """
 
 import asyncio
-import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -17,6 +16,7 @@ from msgspec import Raw
 
 from cairn.net.rpc.connection import Connection
 from cairn.protocol.errors import retry_later
+from cairn.runtime.clock import monotonic_s
 
 LEAST_WEIGHT = 1024
 """A call weighs its size in bytes, which follows the number of its events, and at least this."""
@@ -45,7 +45,7 @@ HELD: dict[str, tuple[Kind, float]] = {}
 
 
 @dataclass(slots=True, eq=False)
-class _Visitor:
+class _Waiting:
     start: Start
     caller: Connection
     number: int
@@ -54,14 +54,14 @@ class _Visitor:
     since: float
 
 
-class Lobby:
+class CallQueue:
     """Each operation has a line for each shard, and lines take turns. So a flooded room holds up
     neither other shards nor its own local senders."""
 
     def __init__(self, kind: Kind) -> None:
         self._room = kind.window
-        self._inside: dict[_Visitor, float] = {}
-        self._lines: dict[tuple[str, int], deque[_Visitor]] = {}
+        self._inside: dict[_Waiting, float] = {}
+        self._lines: dict[tuple[str, int], deque[_Waiting]] = {}
         self._waiting_weight = self._turn_weight = 0
         self._moved_at = 0.0
         self._is_admitting = self._is_watching = False
@@ -69,8 +69,8 @@ class Lobby:
     def enter(
         self, name: str, shard: int, start: Start, caller: Connection, number: int, body: Raw
     ) -> None:
-        now = time.monotonic()
-        visitor = _Visitor(start, caller, number, body, max(len(body), LEAST_WEIGHT), now)
+        now = monotonic_s()
+        visitor = _Waiting(start, caller, number, body, max(len(body), LEAST_WEIGHT), now)
         if self._room > 0 and not self._lines:
             self._admit(visitor)
             return
@@ -85,8 +85,8 @@ class Lobby:
         self._waiting_weight += visitor.weight
         self._watch()
 
-    def _admit(self, visitor: _Visitor) -> None:
-        self._inside[visitor] = self._moved_at = time.monotonic()
+    def _admit(self, visitor: _Waiting) -> None:
+        self._inside[visitor] = self._moved_at = monotonic_s()
         self._room -= visitor.weight
         try:
             visitor.start(visitor.caller, visitor.number, visitor.body, lambda: self._end(visitor))
@@ -94,11 +94,11 @@ class Lobby:
             self._end(visitor)
             visitor.caller.refuse(visitor.number, error)
 
-    def _end(self, visitor: _Visitor) -> None:
+    def _end(self, visitor: _Waiting) -> None:
         if self._inside.pop(visitor, None) is None:
             return
         self._room += visitor.weight
-        self._moved_at = time.monotonic()
+        self._moved_at = monotonic_s()
         if self._lines and not self._is_admitting:
             # This runs inside an operation, which must not start another.
             self._is_admitting = True
@@ -125,7 +125,7 @@ class Lobby:
             asyncio.get_running_loop().call_later(STALL_S / 2, self._stop_counting_the_stuck)
 
     def _stop_counting_the_stuck(self) -> None:
-        now, self._is_watching = time.monotonic(), False
+        now, self._is_watching = monotonic_s(), False
         is_stalled = now - self._moved_at > STALL_S
         for visitor, since in list(self._inside.items()):
             if is_stalled or now - since > LONGEST_STAY_S:

@@ -12,14 +12,14 @@ from typing import Any
 import msgspec
 from msgspec import Raw
 
-from cairn.cluster.admission_queue import HELD, INGEST, READS, Lobby
+from cairn.cluster.admission_queue import HELD, INGEST, READS, CallQueue
 from cairn.cluster.client import Cluster
 from cairn.cluster.commit.committer import Committer
 from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.ledger_links import REVIEW_INTERVAL_S
 from cairn.cluster.commit.ledger_writer import LedgerWriter
-from cairn.cluster.commit.proxy import ScribeRoute
-from cairn.cluster.ownership.controller import Keeper, read_recent
+from cairn.cluster.commit.proxy import ProxyRoute
+from cairn.cluster.ownership.controller import ShardController, read_recent
 from cairn.cluster.ownership.directory import WorkerInfo
 from cairn.cluster.ownership.heartbeat import BEAT_INTERVAL_S, Heartbeat
 from cairn.cluster.ownership.load_report import LoadMeter
@@ -95,15 +95,15 @@ class Worker:
         self.log = log
         self.cluster = Cluster(identity.node, identity.shard_count, dialer)
         self._engine = engine
-        self._scribe = ScribeRoute(log, dialer, supervisor_of)
+        self._proxy = ProxyRoute(log, dialer, supervisor_of)
         self._ledgers = LedgerWriter(log, self.cluster, ledgers, self._holdings)
-        self._committer = Committer(log, self._scribe, self._ledgers)
+        self._committer = Committer(log, self._proxy, self._ledgers)
         self._heartbeat = Heartbeat(
-            identity.name, log, self._scribe, identity.shard_count, self._note_absence
+            identity.name, log, self._proxy, identity.shard_count, self._note_absence
         )
         self._viewpoint = Viewpoint(self.cluster, self.has_lease)
-        self.keepers = [
-            Keeper(
+        self.controllers = [
+            ShardController(
                 index,
                 identity.name,
                 self,
@@ -120,7 +120,7 @@ class Worker:
         self._beating = asyncio.Lock()
         self._tending: dict[int, asyncio.Task[None]] = {}
         self._tasks = Tasks()
-        self._lobbies = {kind: Lobby(kind) for kind in (INGEST, READS)}
+        self._queues = {kind: CallQueue(kind) for kind in (INGEST, READS)}
         self._meter = LoadMeter()
         self._is_draining = self._is_link_slow = False
         self._silent_until = -inf
@@ -134,7 +134,7 @@ class Worker:
         SENDERS[self] = HintSender(self.cluster, self._tasks)
         server.handlers[RELAY] = Relay(self.cluster, self._tasks).handle
         server.provide(self._viewpoint, current_view)
-        server.provide(self.keepers, read_recent)
+        server.provide(self.controllers, read_recent)
         self._tasks.repeat(self._committer.run, 0)
         self._tasks.repeat(self._ledgers.review, REVIEW_INTERVAL_S)
         self._tasks.repeat(self._beat_in_step, TIMER_SLACK_S)
@@ -161,7 +161,7 @@ class Worker:
     async def stop(self) -> None:
         """Leave the cluster, so that neither a successor nor a restart waits for a timeout."""
         self.halt()
-        await asyncio.gather(*[keeper.dismiss_fronts() for keeper in self.keepers])
+        await asyncio.gather(*[controller.dismiss_fronts() for controller in self.controllers])
         with suppress(Unavailable):
             await self._heartbeat.leave()
 
@@ -178,17 +178,17 @@ class Worker:
         return elapsed_s() < self._heartbeat.lease_end
 
     def wants_commit(self, shard: Shard) -> None:
-        if shard.is_open and (holding := self.keepers[shard.index].holding):
+        if shard.is_open and (holding := self.controllers[shard.index].holding):
             self._committer.add(holding)
 
     def give_up(self, shard: Shard, error: BaseException) -> None:
         if shard.is_open:
             trace = None if isinstance(error, Unavailable) else error
             logger.warning("Closing shard %d: %s", shard.index, error, exc_info=trace)
-            self.keepers[shard.index].close()
+            self.controllers[shard.index].close()
 
     def _has_shards_to_hand_over(self) -> bool:
-        return any(keeper.holding for keeper in self.keepers) and any(
+        return any(controller.holding for controller in self.controllers) and any(
             not worker.is_draining and worker.name != self.identity.name
             for worker in self.cluster.view.workers.values()
         )
@@ -199,15 +199,15 @@ class Worker:
             holding.shard.local(Timetable).tick(now)
 
     def _holdings(self) -> list[Holding]:
-        return [keeper.holding for keeper in self.keepers if keeper.holding]
+        return [controller.holding for controller in self.controllers if controller.holding]
 
     def _close_shards(self) -> None:
-        for keeper in self.keepers:
-            keeper.close()
+        for controller in self.controllers:
+            controller.close()
 
     def _note_absence(self) -> None:
-        for keeper in self.keepers:
-            keeper.note_absence()
+        for controller in self.controllers:
+            controller.note_absence()
 
     async def beat(self, can_wait: bool = False) -> None:
         """Renew the lease and follow the plan. Call it to act on a change without delay."""
@@ -229,13 +229,13 @@ class Worker:
         self.cluster.adopt(view)
         for callback in self.on_view:
             callback()
-        self._scribe.follow(view)
+        self._proxy.follow(view)
         if len(view.workers) > 1:
             self._meter.review([each.shard for each in self._holdings()], self._heartbeat.work)
-        for keeper in self.keepers:
-            running = self._tending.get(keeper.index)
-            if keeper.has_work() and (running is None or running.done()):
-                self._tending[keeper.index] = self._tasks.spawn(keeper.tend())
+        for controller in self.controllers:
+            running = self._tending.get(controller.index)
+            if controller.has_work() and (running is None or running.done()):
+                self._tending[controller.index] = self._tasks.spawn(controller.tend())
 
     def _describe(self, incarnation: str, beat: int) -> WorkerInfo:
         return WorkerInfo(
@@ -247,7 +247,7 @@ class Worker:
             beat=beat,
             timeout_s=float(self.settings.of(FailoverSettings).timeout),
             is_draining=self._is_draining or self._is_link_slow,
-            warm=[keeper.index for keeper in self.keepers if keeper.is_warm],
+            warm=[controller.index for controller in self.controllers if controller.is_warm],
             serving={holding.shard.index: holding.sequence for holding in self._holdings()},
             fronts=self._viewpoint.recent_fronts(),
             is_beside_leader=self.log.is_led_here(),
@@ -255,14 +255,14 @@ class Worker:
         )
 
     def _shard_at(self, index: int) -> Shard | None:
-        holding = self.keepers[index].holding
+        holding = self.controllers[index].holding
         return holding.shard if holding else None
 
     def _on_held_call(
         self, operation: Operation[Any, Any], caller: Connection, number: int, body: Raw
     ) -> None:
-        lobby, start = self._lobbies[HELD[operation.name][0]], partial(self._on_call, operation)
-        lobby.enter(operation.name, _decode_call(body)[0], start, caller, number, body)
+        queue, start = self._queues[HELD[operation.name][0]], partial(self._on_call, operation)
+        queue.enter(operation.name, _decode_call(body)[0], start, caller, number, body)
 
     def _on_call(
         self,
@@ -273,7 +273,7 @@ class Worker:
         has_run: Callable[[], None] = lambda: None,
     ) -> None:
         index, call_id, encoded = _decode_call(body)
-        holding = self.keepers[index].holding
+        holding = self.controllers[index].holding
         if holding is None or not self.has_lease():
             raise Unavailable(f"Shard {index} is not served here")
         shard, args = holding.shard, operation.decode_arguments(encoded)

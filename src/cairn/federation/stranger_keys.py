@@ -10,7 +10,7 @@ from itertools import islice
 from cairn.cluster.budget.classes import STRANGERS
 from cairn.cluster.budget.reservations import charge, has_room, release
 from cairn.cluster.shard.operations import job, operation
-from cairn.cluster.shard.outbox import Courier
+from cairn.cluster.shard.outbox import OutboxSender
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.store.schema import KNOWN_SERVERS
@@ -62,7 +62,7 @@ def known_among(shard: Shard, index: int, servers: list[str]) -> list[str]:
 def keep_known_servers_keys(shard: Shard) -> None:
     names = (parts_of(key, str)[0] for key, _ in PROVISIONAL.under(shard))
     while servers := list(islice(names, SERVERS_PER_CALL)):
-        for known in shard.wait(shard.local(Courier).cluster.call_all(known_among, servers)):
+        for known in shard.wait(shard.local(OutboxSender).cluster.call_all(known_among, servers)):
             for server in known:
                 stop_charging(shard, server, now_ms() + 1)
             shard.pause()

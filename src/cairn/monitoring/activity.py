@@ -4,7 +4,6 @@ A worker only increments its own `COUNTS`, and hands them to its supervisor once
 request pays for no lock or label, and the figures are there when the log or the shards are not.
 """
 
-import time
 from bisect import bisect_left
 from collections import defaultdict
 from operator import add
@@ -14,6 +13,7 @@ from msgspec import Struct, field
 from cairn.cluster.deployment.access import Access
 from cairn.federation.outbound.backlogs import Backlog
 from cairn.net.rpc.peers import remote
+from cairn.runtime.clock import monotonic_s, wall_s
 
 POST_INTERVAL_S = 1.0
 BACKLOG_LIFE_S = 5.0
@@ -105,14 +105,14 @@ class Board:
 
     def add(self, worker: str, counts: Counts, backlogs: list[Backlog]) -> None:
         self._totals.add(counts)
-        self._backlogs[worker] = (time.monotonic(), backlogs)
-        slot, row = int(time.time()) // SLOT_S, counts.row()
+        self._backlogs[worker] = (monotonic_s(), backlogs)
+        slot, row = int(wall_s()) // SLOT_S, counts.row()
         self._rows[slot] = list(map(add, self._rows[slot], row)) if slot in self._rows else row
         if len(self._rows) > KEPT_SLOTS:
             del self._rows[next(iter(self._rows))]
 
     def read(self, with_rows: bool) -> NodeActivity:
-        cutoff = time.monotonic() - BACKLOG_LIFE_S
+        cutoff = monotonic_s() - BACKLOG_LIFE_S
         backlogs = [each for at, some in self._backlogs.values() if at > cutoff for each in some]
         return NodeActivity(self._totals, backlogs, self._rows if with_rows else {})
 

@@ -15,7 +15,6 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.roster import NodeEntry
 from cairn.cluster.front import Front
-from cairn.cluster.shard.shard import now_ms
 from cairn.cluster.site import Site
 from cairn.federation.inbound.unverified_report import Unverified
 from cairn.federation.outbound.backlogs import Backlog
@@ -24,6 +23,7 @@ from cairn.monitoring.survey import LISTED, PATIENCE_S, Survey, Surveyor, find_f
 from cairn.monitoring.traffic import Point, gather_activity, plot
 from cairn.move.operator import Operator, Status
 from cairn.rooms.repair.operations import DamagedRooms
+from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
 
 MOVE_PATIENCE_S = 2.5

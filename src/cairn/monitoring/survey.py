@@ -2,14 +2,13 @@
 
 import asyncio
 import heapq
-import time
 
 from msgspec import Struct
 
 from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.restores import Restore, last_restore
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
 from cairn.federation.inbound.unverified_report import (
     Unverified,
@@ -21,6 +20,7 @@ from cairn.rooms.actions.summaries import state_text
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.repair.operations import DamagedRooms, damaged_rooms
 from cairn.rooms.room import Room
+from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.services.budget.report import BudgetReport, budget_report
 
 LISTED = 10
@@ -151,14 +151,14 @@ class Surveyor:
 
     async def latest(self) -> Survey | None:
         """If the shards are slow or down, the last that was finished. `time_ms` tells its age."""
-        if (self._running is None or self._running.done()) and time.monotonic() > self._next_at:
+        if (self._running is None or self._running.done()) and monotonic_s() > self._next_at:
             self._running = self._front.tasks.spawn(self._survey())
         if self._running is not None:
             await asyncio.wait([self._running], timeout=PATIENCE_S)
         return self._latest
 
     async def _survey(self) -> None:
-        began = time.monotonic()
+        began = monotonic_s()
         call_all = self._front.cluster.call_all
         budget, shares, flaws = await asyncio.gather(
             budget_report(self._front), call_all(survey_shard), find_flaws(self._front)
@@ -169,5 +169,5 @@ class Surveyor:
         for size, name in zip(listed, names, strict=True):
             size.name = name
         self._latest = Survey(now_ms(), budget, contents, *flaws, await call(last_restore_of, 0))
-        rest_s = min(max(MIN_REST_S, REST_FACTOR * (time.monotonic() - began)), MAX_REST_S)
-        self._next_at = time.monotonic() + rest_s
+        rest_s = min(max(MIN_REST_S, REST_FACTOR * (monotonic_s() - began)), MAX_REST_S)
+        self._next_at = monotonic_s() + rest_s

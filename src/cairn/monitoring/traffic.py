@@ -1,7 +1,6 @@
 """The nodes' activity, gathered and turned into plots."""
 
 import asyncio
-import time
 from itertools import accumulate
 
 from msgspec import Struct
@@ -9,6 +8,7 @@ from msgspec import Struct
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.reports import ask_every_node
 from cairn.monitoring.activity import BOUNDS_S, KEPT_SLOTS, SLOT_S, NodeActivity, read_activity
+from cairn.runtime.clock import wall_s
 
 _BUCKETS = len(BOUNDS_S) + 1
 
@@ -32,7 +32,7 @@ async def gather_activity(access: Access, with_rows: bool) -> dict[str, NodeActi
 
 async def plot(nodes: list[NodeActivity]) -> list[Point]:
     """The present slot is left out, as it is still filling."""
-    now, points = int(time.time()) // SLOT_S, []
+    now, points = int(wall_s()) // SLOT_S, []
     for slot in range(now - KEPT_SLOTS, now):
         if rows := [node.rows[slot] for node in nodes if slot in node.rows]:
             points.append(_point(slot, list(map(sum, zip(*rows, strict=True)))))

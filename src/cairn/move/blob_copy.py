@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections.abc import Callable, Iterable
 
 from cairn.cluster.budget.pacing import Bucket
@@ -10,6 +9,7 @@ from cairn.cluster.shard.blobs import folder_of
 from cairn.move.channel import Peer
 from cairn.move.source import PIECE_BYTES, read_piece
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import Vault
 
@@ -44,13 +44,13 @@ class Pipe:
         self._short_at = -math.inf
 
     def is_short_of_space(self) -> bool:
-        return time.monotonic() < self._short_at + SHORT_FOR_S
+        return monotonic_s() < self._short_at + SHORT_FOR_S
 
     async def reserve(self, size: int) -> None:
         """Wait until the new cluster's budget has room for more of the copy."""
         if self._budget.try_take(size):
             return
-        self._short_at = time.monotonic()
+        self._short_at = monotonic_s()
         if self._budget.is_closed():
             raise Unavailable(FULL)
         if self.is_hurried():  # What is left to copy at a cutover is too little to need pacing.
@@ -79,8 +79,8 @@ class Pipe:
     async def _pay(self, size: int) -> None:
         if not self.is_hurried():
             rate = self._bytes_per_s()
-            due = self._paid_until = max(self._paid_until, time.monotonic()) + size / rate
-            while not self.is_hurried() and (left_s := due - time.monotonic()) > 0:
+            due = self._paid_until = max(self._paid_until, monotonic_s()) + size / rate
+            while not self.is_hurried() and (left_s := due - monotonic_s()) > 0:
                 await asyncio.sleep(min(left_s, THROTTLE_POLL_S))
         self.carried_bytes += size
 

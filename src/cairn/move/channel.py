@@ -5,9 +5,7 @@ of the other's own authority, and a port gives nothing to whoever lacks the secr
 """
 
 import asyncio
-import random
 import ssl
-import time
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from hashlib import blake2b
@@ -19,7 +17,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cairn.cluster.deployment.certificates import Credentials
 from cairn.net.rpc.peers import Dialer, Remote, Server, split_address
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.randomness import chance
 from cairn.runtime.tasks import Tasks
 
 P = ParamSpec("P")
@@ -108,12 +108,12 @@ class Peer:
         return connection is not None and connection.is_open
 
     def _dial_in_background(self, address: str) -> None:
-        if (now := time.monotonic()) > self._redial_at.get(address, 0.0):
+        if (now := monotonic_s()) > self._redial_at.get(address, 0.0):
             self._redial_at[address] = now + REDIAL_S
             self._tasks.spawn(self._dial(address))
 
     async def _search(self) -> str:
-        first, *others = random.sample(self.addresses, len(self.addresses))
+        first, *others = chance.sample(self.addresses, len(self.addresses))
         tries = [self._tasks.spawn(self._dial(first))]
         await asyncio.wait(tries, timeout=HEAD_START_S)
         if not tries[0].done() or tries[0].exception():

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.front import Front
@@ -11,6 +10,7 @@ from cairn.move import custody, cutover, target
 from cairn.move.channel import Peer
 from cairn.move.cutover import Phase, Reply
 from cairn.move.state import HURRIED_POLL_S, Watch, carry_out, read_sighting
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.tasks import Tasks
 from cairn.storage.log import read_key
 
@@ -34,7 +34,7 @@ class Driver:
         self.tasks.repeat(self._give_up_if_overdue, HELPER_REST_S)
 
     def _waited_s(self) -> float:
-        return time.monotonic() - self._watch.since
+        return monotonic_s() - self._watch.since
 
     async def _give_up_if_overdue(self) -> None:
         if departure := self._watch.standing.departure:

@@ -1,7 +1,6 @@
 """A shard worker's part in a move: it acts on a seal at once, and mirrors its future shards."""
 
 import asyncio
-import time
 from collections import deque
 
 import msgspec
@@ -16,6 +15,7 @@ from cairn.move.mirror import Mirror, Progress
 from cairn.move.pairing import derive, stored_terms
 from cairn.move.state import ARRIVING, HURRIED_POLL_S, Watch
 from cairn.net.rpc.peers import Server, remote
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 
@@ -71,7 +71,7 @@ class Follower:
                 peer, self._worker.vault, self._allowed_rate, lambda: self._watch.is_hurried, budget
             )
         self._pipe.peer.addresses = terms.addresses
-        self._samples.append((time.monotonic(), self._pipe.carried_bytes))
+        self._samples.append((monotonic_s(), self._pipe.carried_bytes))
 
     def _allowed_rate(self) -> float:
         return self._bytes_per_s / max(1, len(self._worker.cluster.view.workers))
@@ -86,7 +86,7 @@ class Follower:
         for index in self.mirrors.keys() - mine:
             self.mirrors.pop(index).stop()
         for index in mine - self.mirrors.keys():
-            replica = worker.keepers[index].replica
+            replica = worker.controllers[index].replica
             self.mirrors[index] = Mirror(replica, worker.log, self._pipe, worker.has_lease)
 
     def _disconnect(self) -> None:

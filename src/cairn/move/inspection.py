@@ -1,7 +1,6 @@
 """What the old cluster's shard workers tell about the shards that they own."""
 
 import asyncio
-import time
 
 import msgspec
 from xxhash import xxh3_128_digest
@@ -13,6 +12,7 @@ from cairn.cluster.shard.blobs import CATALOGUE, Staging
 from cairn.cluster.worker import Worker
 from cairn.move.pairing import Size
 from cairn.net.rpc.peers import remote
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.holdings import held_by_class
 from cairn.storage.engine import prefix_end
@@ -58,10 +58,14 @@ class Inspector:
         self._worker = worker
 
     def owned(self, index: int) -> tuple[Holding, Archiver]:
-        keeper = self._worker.keepers[index]
-        if keeper.holding is None or keeper.archiver is None or not self._worker.has_lease():
+        controller = self._worker.controllers[index]
+        if (
+            controller.holding is None
+            or controller.archiver is None
+            or not self._worker.has_lease()
+        ):
             raise Unavailable(f"Shard {index} is not served here")
-        return keeper.holding, keeper.archiver
+        return controller.holding, controller.archiver
 
 
 @remote
@@ -69,13 +73,13 @@ async def digest_pages(inspector: Inspector, index: int, start: bytes) -> list[P
     """Writes go on between pages, so each names the record that it is exact for."""
     pages: list[Page] = []
     following: bytes | None = start
-    deadline = time.monotonic() + DIGESTING_S
-    while following is not None and (not pages or time.monotonic() < deadline):
+    deadline = monotonic_s() + DIGESTING_S
+    while following is not None and (not pages or monotonic_s() < deadline):
         async with inspector.digesting:
-            holding, began = inspector.owned(index)[0], time.monotonic()
+            holding, began = inspector.owned(index)[0], monotonic_s()
             digest, following = digest_page(holding.replica, following)
             pages.append(Page(holding.sequence, digest))
-            await asyncio.sleep((time.monotonic() - began) * REST_PER_WORK)
+            await asyncio.sleep((monotonic_s() - began) * REST_PER_WORK)
     return pages
 
 

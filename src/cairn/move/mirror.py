@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable
 
 import msgspec
@@ -17,6 +16,7 @@ from cairn.move.inspection import read_catalogue
 from cairn.move.log_copy import LogCopy
 from cairn.move.state import ARRIVING
 from cairn.move.verifier import Mismatch, Verifier
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.runtime.tasks import Tasks
@@ -82,7 +82,7 @@ class Mirror:
             held += sum(sizes.get(name, 0) for name in self._offered.blobs())
         else:
             held += manifest.snapshot_bytes + manifest.segment_bytes()
-        lag_s = None if self._whole_at is None else time.monotonic() - self._whole_at
+        lag_s = None if self._whole_at is None else monotonic_s() - self._whole_at
         is_verified = self._verifier.start is None
         return Progress(held, lag_s, is_verified, self._mismatches, self._obstacle)
 
@@ -139,7 +139,7 @@ class Mirror:
             start, pages = self._verifier.start, []
             if start is not None and self._applied_at is not None and not self._is_behind_log():
                 pages = await self._pipe.peer.call(source.read_digests, self._index, start)
-            asked_at = time.monotonic()
+            asked_at = monotonic_s()
             if not await self._copy_records():
                 return
             if start is not None:
@@ -202,14 +202,14 @@ class Mirror:
 
     async def _tend_archive(self) -> None:
         """Sweeping shares this task, so that it never takes a blob that is about to be adopted."""
-        if self._pipe.is_short_of_space() and time.monotonic() > self._purge_due:
-            self._purge_due = time.monotonic() + PURGE_INTERVAL_S
+        if self._pipe.is_short_of_space() and monotonic_s() > self._purge_due:
+            self._purge_due = monotonic_s() + PURGE_INTERVAL_S
             await self._purge()
         if self._copy.is_older_than(manifest := self._offered):
             await self._shelf.fetch(manifest.blobs(), self._pipe.bulk_lane)
             await self._copy.adopt(manifest)
-        if time.monotonic() > self._sweep_due and not self._is_behind_log():
-            self._sweep_due = time.monotonic() + SWEEP_INTERVAL_S
+        if monotonic_s() > self._sweep_due and not self._is_behind_log():
+            self._sweep_due = monotonic_s() + SWEEP_INTERVAL_S
             await self._sweep()
 
     async def _purge(self) -> None:

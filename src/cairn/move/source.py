@@ -14,13 +14,12 @@ from cairn.cluster.commit.replica import RECORDS_PER_READ
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Manifest
-from cairn.cluster.shard.shard import now_ms
 from cairn.move import inspection
 from cairn.move.inspection import Inventory, Page
 from cairn.move.pairing import Size
 from cairn.move.state import parse_head
 from cairn.net.rpc.peers import remote
-from cairn.runtime.clock import monotonic_s
+from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import MAX_COMMIT_BYTES, Change, single
 from cairn.storage.vault import BlobMissing

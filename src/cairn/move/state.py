@@ -1,7 +1,6 @@
 """The state of a move as a cluster's log keeps it, and how a process keeps up with it."""
 
 import asyncio
-import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
@@ -17,6 +16,7 @@ from cairn.cluster.ownership.directory import (
     View,
 )
 from cairn.move.cutover import Arrival, Departure, Phase, Sighting, State, Swap
+from cairn.runtime.clock import monotonic_s
 from cairn.storage.engine import Row, prefix_end
 from cairn.storage.log import Change, Log, Span, read_keys, single
 
@@ -105,7 +105,7 @@ class Watch:
         on_change: Callable[[], Awaitable[None]],
     ) -> None:
         self.standing = Standing()
-        self.since = time.monotonic()
+        self.since = monotonic_s()
         """When this process first saw the present standing."""
         self._log = log
         self._view = view
@@ -118,7 +118,7 @@ class Watch:
     def is_hurried(self) -> bool:
         arrival = self.standing.arrival
         if arrival is not None and arrival.is_sealed:
-            return bool(arrival.locked_key) and time.monotonic() < self.since + HURRY_S
+            return bool(arrival.locked_key) and monotonic_s() < self.since + HURRY_S
         return self.standing.phase in (Phase.READYING, Phase.SEALED)
 
     async def step(self) -> None:
@@ -134,7 +134,7 @@ class Watch:
             values = await read_keys(self._log(), DEPARTURE_KEY, ARRIVAL_KEY)
             if values != self._values:
                 self._values, self.standing = values, Standing.parse(*values)
-                self.since, self._is_handled = time.monotonic(), False
+                self.since, self._is_handled = monotonic_s(), False
             if not self._is_handled:
                 await self._handle()
 

@@ -13,7 +13,6 @@ from cairn.cluster.deployment.profiles import NodeProfile, node_profile
 from cairn.cluster.deployment.reports import ask_every_node
 from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import ROTATIONS_KEY, VIEW_SPAN, parse_view
-from cairn.cluster.shard.shard import now_ms
 from cairn.move import custody, cutover, pairing, space
 from cairn.move.cutover import Handover, Heads, Prepare, Prove, Refused, Reply, Request, Swap
 from cairn.move.follower import prove_shard, report_progress
@@ -22,6 +21,7 @@ from cairn.move.source import owner_address
 from cairn.move.state import carry_out, read_standing
 from cairn.net.rpc.peers import remote
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import read_key
 

@@ -7,12 +7,12 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, Protocol
 
+from cairn.runtime.clock import monotonic_s
 from cairn.storage.files import memory_file
 
 logger = logging.getLogger(__name__)
@@ -96,12 +96,12 @@ class Child:
     ) -> None:
         rest_s = FIRST_REST_S
         while self._is_wanted:
-            started = time.monotonic()
+            started = monotonic_s()
             code, first = await self.launch(first), None
             on_exit(code)
             if self._is_wanted:
                 logger.warning("%s ended with code %d; starting it again", self.program.name, code)
-                is_settled = time.monotonic() - started > SETTLED_S
+                is_settled = monotonic_s() - started > SETTLED_S
                 rest_s = FIRST_REST_S if is_settled else min(rest_s * 2, LAST_REST_S)
                 await asyncio.sleep(rest_s)
 

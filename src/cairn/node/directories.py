@@ -9,6 +9,7 @@ from pathlib import Path
 import psutil
 
 from cairn.cluster.deployment.home import Home, SetupError, write_whole
+from cairn.runtime.clock import monotonic_s
 
 MAX_SOCKET_PATH_BYTES = 100
 LOCK_PATIENCE_S = 1.0
@@ -28,9 +29,9 @@ class RunDirectory:
         """Hold the directory until this process ends."""
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         descriptor = os.open(self._lock_file, os.O_RDWR | os.O_CREAT, 0o600)
-        deadline = time.monotonic() + LOCK_PATIENCE_S
+        deadline = monotonic_s() + LOCK_PATIENCE_S
         while not _try_lock(descriptor, fcntl.LOCK_EX):
-            if time.monotonic() > deadline:
+            if monotonic_s() > deadline:
                 raise SetupError(f"{self.path.parent} is in use by process {self.holder()}.")
             time.sleep(0.02)
         os.write(descriptor, b"%10d\n" % os.getpid())

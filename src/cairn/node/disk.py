@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import os
-import time
 from pathlib import Path
+
+from cairn.runtime.clock import cpu_s, monotonic_s
 
 PARTS = ("log", "engines", "vault", "process-logs")
 FRESH_S = 0.2
@@ -22,7 +23,7 @@ class DiskMeter:
 
     async def parts(self) -> dict[str, int]:
         """Waits only a moment for a new measurement, as a large disk takes long to walk."""
-        if time.monotonic() > self._stale_at and (not self._measuring or self._measuring.done()):
+        if monotonic_s() > self._stale_at and (not self._measuring or self._measuring.done()):
             self._measuring = asyncio.create_task(self._measure())
         if self._measuring:
             await asyncio.wait([self._measuring], timeout=FRESH_S if self._parts else None)
@@ -30,11 +31,11 @@ class DiskMeter:
 
     async def _measure(self) -> None:
         def timed() -> tuple[dict[str, int], float]:
-            started = time.thread_time()
-            return measure_parts(self._directory), time.thread_time() - started
+            started = cpu_s()
+            return measure_parts(self._directory), cpu_s() - started
 
         self._parts, cost_s = await asyncio.to_thread(timed)
-        self._stale_at = time.monotonic() + max(FRESH_S, cost_s * REST_FACTOR)
+        self._stale_at = monotonic_s() + max(FRESH_S, cost_s * REST_FACTOR)
 
 
 def measure_parts(directory: Path) -> dict[str, int]:

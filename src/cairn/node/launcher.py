@@ -11,7 +11,6 @@ import os
 import signal
 import socket
 import sys
-import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
@@ -24,6 +23,7 @@ from cairn.node.children import Child, Program, python_module
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.ports import Lane
 from cairn.node.settings import MAX_WORKERS, UpSettings
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.tasks import Tasks
 
 logger = logging.getLogger(__name__)
@@ -140,10 +140,10 @@ class Launcher:
         for node in self._home.read_charter().roster.nodes:
             child = self._nodes.get(node.name)
             if (child and child.is_running) or NodeDirectory(self._home, node.name).run.holder():
-                self._due[node.name] = time.monotonic() + RESTART_DELAY_S
+                self._due[node.name] = monotonic_s() + RESTART_DELAY_S
                 continue
             is_new = (node.name, node.host, node.generation) not in self._started
-            if is_new or (restarts and time.monotonic() > self._due.get(node.name, 0.0)):
+            if is_new or (restarts and monotonic_s() > self._due.get(node.name, 0.0)):
                 self._started.add((node.name, node.host, node.generation))
                 self._tasks.spawn(self._run_node(node.name))
 

@@ -4,13 +4,14 @@ import contextlib
 import faulthandler
 import logging
 import sys
-import time
 from collections.abc import Callable
 from datetime import UTC, datetime
 from logging.handlers import RotatingFileHandler
 from pathlib import Path
 
 import msgspec
+
+from cairn.runtime.clock import monotonic_s
 
 MAX_MESSAGE_CHARACTERS = 8000
 MAX_ECHOES_PER_S = 60
@@ -87,7 +88,7 @@ class NodeLog:
                 print(f"{text}\n{entry.trace}".rstrip(), file=sys.stderr, flush=True)
 
     def _may_echo(self) -> bool:
-        if (second := int(time.monotonic())) != self._second:
+        if (second := int(monotonic_s())) != self._second:
             self._second, self._echoes = second, 0
         self._echoes += 1
         return self._echoes <= MAX_ECHOES_PER_S

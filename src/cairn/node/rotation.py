@@ -10,11 +10,11 @@ from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import DEPARTURE_KEY, ROTATIONS_KEY, SEAL_KEY
 from cairn.cluster.ownership.viewing import FRONT_TIMEOUT_S
-from cairn.cluster.shard.shard import now_ms
 from cairn.federation.own_keys import OwnKey, Rotation, own_keys, parse_rotations
 from cairn.move.cutover import Phase
 from cairn.move.state import Standing
 from cairn.protocol.signing import KEY_PREFIX, SigningKey
+from cairn.runtime.clock import now_ms
 from cairn.runtime.retrying import persist
 from cairn.storage.log import Change, read_key, read_keys
 

@@ -61,7 +61,7 @@ async def serve(assignment: Assignment) -> None:
     server, tasks = Server(), Tasks()
     follower = Follower(worker, server, access)
     worker.start(server)
-    server.provide(Inspector(access, worker.keepers), whole_shards, lost_blobs)
+    server.provide(Inspector(access, worker.controllers), whole_shards, lost_blobs)
     await server.listen(identity.local_address, None)
     tls = access.credentials.context(is_server=True)
     await server.listen(bind_address(charter, identity.address), tls)

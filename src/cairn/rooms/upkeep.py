@@ -4,7 +4,7 @@ from contextlib import suppress
 from itertools import islice
 
 from cairn.cluster.shard.operations import job
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.registry import OpenRooms
@@ -13,6 +13,7 @@ from cairn.rooms.store.head import save_head
 from cairn.rooms.store.schema import ORIGINALS, PREFIX_BYTES, STAGED
 from cairn.rooms.write import parking
 from cairn.rooms.write.importing import clear_some_staged
+from cairn.runtime.clock import now_ms
 from cairn.storage.engine import prefix_end
 
 MERGE_EVENT = "org.matrix.dummy_event"

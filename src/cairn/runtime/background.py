@@ -6,13 +6,13 @@ and take it only once the loop has gone quiet, so that it does not fall between 
 """
 
 import asyncio
-import time
 from collections import deque
 from collections.abc import Callable
 from typing import TypeVar
 from weakref import WeakKeyDictionary
 
-from cairn.runtime.scheduler import pacer
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.scheduler import scheduler
 
 T = TypeVar("T")
 
@@ -26,7 +26,7 @@ Turn = Callable[[float], None]
 """Given how long it may run."""
 
 
-class BackLane:
+class BackgroundQueue:
     def __init__(self) -> None:
         self._waiting: deque[Turn] = deque()
         self._free_since = self._looked_at = 0.0
@@ -52,13 +52,13 @@ class BackLane:
         return await result
 
     def _give_way(self) -> None:
-        self._free_since = self._looked_at = time.monotonic()
+        self._free_since = self._looked_at = monotonic_s()
         self._quiet_turns = 0
         asyncio.get_running_loop().call_soon(self._look)
 
     def _look(self) -> None:
-        now, loop = time.monotonic(), asyncio.get_running_loop()
-        is_quiet = now - self._looked_at < QUIET_TURN_S and not pacer(loop).has_backlog
+        now, loop = monotonic_s(), asyncio.get_running_loop()
+        is_quiet = now - self._looked_at < QUIET_TURN_S and not scheduler(loop).has_backlog
         self._quiet_turns = self._quiet_turns + 1 if is_quiet else 0
         earned_s = (now - self._free_since) * SHARE_OF_THE_REST
         if earned_s >= LONGEST_SLICE_S:
@@ -71,21 +71,21 @@ class BackLane:
 
     def _run_until(self, end: float) -> None:
         try:
-            left_s = max(0.0, end - time.monotonic())
+            left_s = max(0.0, end - monotonic_s())
             while self._waiting and left_s >= 0:
                 try:
                     self._waiting[0](left_s)
                 finally:
                     self._waiting.popleft()
-                left_s = end - time.monotonic()
+                left_s = end - monotonic_s()
         finally:
             if self._waiting:
                 self._give_way()
 
 
-_lanes: WeakKeyDictionary[asyncio.AbstractEventLoop, BackLane] = WeakKeyDictionary()
+_lanes: WeakKeyDictionary[asyncio.AbstractEventLoop, BackgroundQueue] = WeakKeyDictionary()
 
 
-def back_lane(loop: asyncio.AbstractEventLoop) -> BackLane:
+def background_queue(loop: asyncio.AbstractEventLoop) -> BackgroundQueue:
     """All the shards of a process share one."""
-    return _lanes.setdefault(loop, BackLane())
+    return _lanes.setdefault(loop, BackgroundQueue())

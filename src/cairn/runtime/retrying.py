@@ -2,10 +2,10 @@
 
 import asyncio
 import math
-import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 
 T = TypeVar("T")
@@ -15,11 +15,11 @@ async def persist(
     step: Callable[[], Awaitable[T]], rest_s: float, patience_s: float = math.inf
 ) -> T:
     """Repeat `step` while it raises `Unavailable`, and pass that on once patience runs out."""
-    deadline = time.monotonic() + patience_s
+    deadline = monotonic_s() + patience_s
     while True:
         try:
             return await step()
         except Unavailable:
-            if time.monotonic() > deadline:
+            if monotonic_s() > deadline:
                 raise
         await asyncio.sleep(rest_s)

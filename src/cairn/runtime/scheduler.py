@@ -9,9 +9,10 @@ used up the loop makes a few passes without operations, so that a whole chain wa
 """
 
 import asyncio
-import time
 from collections.abc import Callable
 from weakref import WeakKeyDictionary
+
+from cairn.runtime.clock import monotonic_s
 
 TURN_S = 0.004
 FREE_PASSES = 4
@@ -20,7 +21,7 @@ FREE_S = 0.004
 """They end sooner if they take this long, as when some task does a step of work in each."""
 
 
-class Pacer:
+class Scheduler:
     def __init__(self) -> None:
         self._ends_at: float | None = None
         self._waiting: dict[Callable[[], None], None] = {}
@@ -32,8 +33,8 @@ class Pacer:
     def has_time(self) -> bool:
         """Whether another operation may start. The first of a turn always may."""
         if self._ends_at is not None:
-            return time.monotonic() < self._ends_at
-        self._ends_at = time.monotonic() + TURN_S
+            return monotonic_s() < self._ends_at
+        self._ends_at = monotonic_s() + TURN_S
         asyncio.get_running_loop().call_soon(self._end_turn, self._ends_at)
         return True
 
@@ -43,11 +44,11 @@ class Pacer:
         self.has_time()
 
     def _end_turn(self, ends_at: float) -> None:
-        now = time.monotonic()
+        now = monotonic_s()
         self._next_turn(FREE_PASSES if now >= ends_at else 0, now + FREE_S)
 
     def _next_turn(self, passes: int, latest: float) -> None:
-        if passes and time.monotonic() < latest:
+        if passes and monotonic_s() < latest:
             asyncio.get_running_loop().call_soon(self._next_turn, passes - 1, latest)
             return
         self._ends_at = None
@@ -57,8 +58,8 @@ class Pacer:
             run_queued()
 
 
-_pacers: WeakKeyDictionary[asyncio.AbstractEventLoop, Pacer] = WeakKeyDictionary()
+_schedulers: WeakKeyDictionary[asyncio.AbstractEventLoop, Scheduler] = WeakKeyDictionary()
 
 
-def pacer(loop: asyncio.AbstractEventLoop) -> Pacer:
-    return _pacers.setdefault(loop, Pacer())
+def scheduler(loop: asyncio.AbstractEventLoop) -> Scheduler:
+    return _schedulers.setdefault(loop, Scheduler())

@@ -236,7 +236,7 @@ class WorkerState(NamedTuple):
 
 
 class Worker:
-    """Takes the shard over as `Keeper` does, then follows a script. It is its own `Shard`."""
+    """Takes over as `ShardController` does, then follows a script. It is its own `Shard`."""
 
     index = SHARD
 

@@ -39,9 +39,9 @@ def late_news():
 
     def start_late(self, *args):
         start(self, *args)
-        self._scribe = SimpleNamespace(
-            commit=partial(late, self, self._scribe.commit),
-            read=partial(late, self, self._scribe.read),
+        self._proxy = SimpleNamespace(
+            commit=partial(late, self, self._proxy.commit),
+            read=partial(late, self, self._proxy.read),
         )
 
     start, heartbeat.Heartbeat.__init__ = heartbeat.Heartbeat.__init__, start_late

@@ -7,8 +7,9 @@ from cairn.accounts.media.settings import MediaSettings
 from cairn.cluster.budget.lending import capacity
 from cairn.cluster.budget.reservations import deletes, held
 from cairn.cluster.shard.operations import job, operation
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
+from cairn.runtime.clock import now_ms
 
 GRACE_MS = 60_000
 """A file this new is probably still being sent to whoever asked for it."""

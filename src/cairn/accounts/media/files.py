@@ -14,8 +14,9 @@ from cairn.cluster.budget.classes import BudgetClass
 from cairn.cluster.budget.reservations import charge, held
 from cairn.cluster.shard.blobs import condemn_blob
 from cairn.cluster.shard.operations import job, operation
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.runtime.clock import now_ms
 
 ORIGINAL = ""
 """The variant that is the file itself. The others are its thumbnails."""

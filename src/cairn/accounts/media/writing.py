@@ -20,9 +20,10 @@ from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.budget.reservations import has_room, make_room, most_for_one
 from cairn.cluster.shard.blobs import publish_blob, store_blob
 from cairn.cluster.shard.operations import command, job, operation
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError, forbidden, not_found, retry_later, too_large
+from cairn.runtime.clock import now_ms
 
 DRAFT_LIFETIME_MS = 600_000
 RESERVATION_LIFETIME_MS = 86_400_000

@@ -9,12 +9,12 @@ from cairn.api.admin.auth import require_admin
 from cairn.api.http import Reply, Request, route
 from cairn.cluster.budget.total import set_budget
 from cairn.cluster.deployment.home import SetupError
-from cairn.cluster.shard.shard import now_ms
 from cairn.cluster.site import Site
 from cairn.protocol.errors import invalid_param
 from cairn.rooms.compaction.auditing import rooms_on
 from cairn.rooms.compaction.retention import RoomRule, list_rules, set_rule
 from cairn.rooms.compaction.settings import HistorySettings
+from cairn.runtime.clock import now_ms
 from cairn.services.budget.by_hand import ByHand
 from cairn.services.budget.holdings import class_reports, free_owner
 from cairn.services.budget.report import budget_report

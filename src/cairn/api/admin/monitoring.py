@@ -1,6 +1,5 @@
 """Probes, metrics, and the dashboard with its figures."""
 
-import time
 from functools import cache
 from importlib.resources import files
 
@@ -11,6 +10,7 @@ from cairn.cluster.site import Site
 from cairn.monitoring.metrics import exposition
 from cairn.monitoring.overview import observe, read_outlook
 from cairn.protocol.errors import not_found
+from cairn.runtime.clock import monotonic_s
 
 HEALTH = "/health"
 
@@ -48,7 +48,7 @@ async def health(request: Request) -> Reply:
 async def ready(request: Request) -> Reply:
     """About this front alone. A failover stalls all fronts alike, and they hold its requests."""
     front = request.front
-    is_in_touch = time.monotonic() < front.cluster.heard_at + FRONT_TIMEOUT_S
+    is_in_touch = monotonic_s() < front.cluster.heard_at + FRONT_TIMEOUT_S
     if is_in_touch and not front.service(Site).is_stopping.is_set():
         return Response(b"OK", 200, _TEXT, _FRESH)
     return Response(b"Not ready", 503, _TEXT, _FRESH)

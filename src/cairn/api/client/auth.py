@@ -1,9 +1,8 @@
 """Who is making a client request."""
 
-import time
-
 from cairn.api.http import Request
 from cairn.protocol.errors import MatrixError, forbidden
+from cairn.runtime.clock import wall_s
 from cairn.services.accounts.authenticator import (
     SEEN_INTERVAL_S,
     Authenticator,
@@ -29,7 +28,7 @@ async def authenticate(request: Request, rate: Rate | None = None) -> Requester:
         raise MatrixError(401, "M_MISSING_TOKEN", "Missing access token")
     authenticator = request.front.service(Authenticator)
     session = authenticator.known(token) or await authenticator.look_up(token)
-    if (now_s := time.time()) > session.expires_s:
+    if (now_s := wall_s()) > session.expires_s:
         raise expired_token()
     if now_s > session.seen_s + SEEN_INTERVAL_S:
         authenticator.note_seen(session, request.peer_address())

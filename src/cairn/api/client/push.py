@@ -1,6 +1,5 @@
 """Push rules, pushers and the list of notifications."""
 
-import time
 from typing import Annotated, Literal
 from urllib.parse import urlsplit
 
@@ -13,6 +12,7 @@ from cairn.protocol.canonical import JsonObject, encode_checked
 from cairn.protocol.errors import invalid_param, missing_param
 from cairn.rooms.client.default_rules import RuleSet
 from cairn.rooms.client.push_rules import Actions, rule_set
+from cairn.runtime.clock import wall_s
 from cairn.services.push import inbox, pushers, rules
 from cairn.services.push.gateway import NOTIFY_PATH
 from cairn.services.push.notifier import token_for_now
@@ -109,7 +109,7 @@ async def set_pusher(request: Request) -> Reply:
         return {}
     url, is_shared, body.append = _gateway_of(body), body.append, False
     shown = encode_checked(msgspec.to_builtins(body), strict=False)
-    pusher = pushers.Pusher(body.app_id, body.pushkey, who.device_id, int(time.time()), url, shown)
+    pusher = pushers.Pusher(body.app_id, body.pushkey, who.device_id, int(wall_s()), url, shown)
     await call(pushers.claim_pushkey, body.pushkey, body.app_id, who.user_id, is_shared)
     await call(
         pushers.add_pusher, who.user_id, pusher, await token_for_now(request.front, who.user_id)

@@ -6,7 +6,6 @@ from typing import TypeVar
 import msgspec
 
 from cairn.api.http import MAX_JSON_BYTES, Request
-from cairn.cluster.shard.shard import now_ms
 from cairn.federation.inbound.large_transactions import canonical_in_pieces
 from cairn.federation.keyring import Keyring
 from cairn.federation.outbound.sightings import Sightings
@@ -14,6 +13,7 @@ from cairn.federation.request_signing import Claim, parse_authorisation, request
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError, bad_json
 from cairn.protocol.signing import verify_signature
+from cairn.runtime.clock import now_ms
 
 T = TypeVar("T")
 

@@ -1,6 +1,5 @@
 """`cairn move`."""
 
-import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
@@ -20,6 +19,7 @@ from cairn.move import pairing
 from cairn.move.cutover import Phase, Refused
 from cairn.move.operator import Operator, Status, activate
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.clock import monotonic_s
 
 T = TypeVar("T")
 
@@ -134,7 +134,7 @@ def activate_by_hand(file: Path, directory: Path) -> None:
 async def _await_copy(operator: Operator) -> Status:
     console = Console(stderr=True)
     columns = BarColumn(), TextColumn("{task.description}", markup=False)
-    tell_at = time.monotonic() + PLAIN_PROGRESS_INTERVAL_S
+    tell_at = monotonic_s() + PLAIN_PROGRESS_INTERVAL_S
     with Progress(
         *columns, console=console, transient=True, disable=not console.is_terminal
     ) as bar:
@@ -142,8 +142,8 @@ async def _await_copy(operator: Operator) -> Status:
         async for now in operator.watch():
             text = " ".join([_describe_copy(now), *now.problems])
             bar.update(row, completed=now.copied_bytes, total=now.total_bytes, description=text)
-            if not console.is_terminal and time.monotonic() > tell_at:
-                tell_at = time.monotonic() + PLAIN_PROGRESS_INTERVAL_S
+            if not console.is_terminal and monotonic_s() > tell_at:
+                tell_at = monotonic_s() + PLAIN_PROGRESS_INTERVAL_S
                 click.echo(text, err=True)
     return now
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any
@@ -28,6 +27,7 @@ from cairn.move.state import Standing
 from cairn.node.directories import NodeDirectory
 from cairn.node.disk import measure_parts
 from cairn.node.ports import is_loopback
+from cairn.runtime.clock import wall_s
 from cairn.runtime.errors import Unavailable
 
 PATIENCE_S = 2.5
@@ -186,12 +186,12 @@ def _describe_history(history: dict[str, Any] | None) -> str:
         text = f"{kept}, but {' and '.join(flaws)}"
     if restore := history["restore"]:
         text += f"; restored from a backup of {format_time(restore['backup_ms'])}"
-    is_old = time.time() - history["as_of_ms"] / 1000 > FRESH_S
+    is_old = wall_s() - history["as_of_ms"] / 1000 > FRESH_S
     return f"{text} (as of {_time_since(history['as_of_ms'])} ago)" if is_old else text
 
 
 def _time_since(time_ms: int) -> str:
-    return str(format_timespan(max(0, int(time.time() - time_ms / 1000)), max_units=1))
+    return str(format_timespan(max(0, int(wall_s() - time_ms / 1000)), max_units=1))
 
 
 def _describe_federation(federation: dict[str, Any] | None) -> str:

@@ -16,7 +16,7 @@ from dataclasses import dataclass, field
 from cairn.cluster.budget.classes import SCRATCH, BudgetClass, shared_classes
 from cairn.cluster.budget.lending import LENDER, capacity, common_part, set_loans
 from cairn.cluster.shard.operations import job
-from cairn.cluster.shard.outbox import Courier
+from cairn.cluster.shard.outbox import OutboxSender
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table, key_of, key_of_texts, parts_of
 from cairn.protocol.errors import MatrixError, retry_later
@@ -267,7 +267,7 @@ class Ledger:
         try:
             with suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(LOAN_PATIENCE_S):
-                    cluster = shard.local(Courier).cluster
+                    cluster = shard.local(OutboxSender).cluster
                     self._recorded = await cluster.call(set_loans, LENDER, shard.index, wanted)
         finally:
             self.asking = None

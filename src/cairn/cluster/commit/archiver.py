@@ -3,7 +3,6 @@
 A record leaves them by the same fenced commit that lists the segment holding it.
 """
 
-import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -18,8 +17,9 @@ from cairn.cluster.commit.replica import RECORDS_PER_READ
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Manifest, Segment
 from cairn.cluster.shard.blobs import Condemned, Staging, epoch_of, folder_of, listed_blobs
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.timetable import Timetable
+from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Log, read_key
 
@@ -83,7 +83,7 @@ class Archiver:
         is_due = (
             holding.logged_bytes > min(max(share, MIN_SEGMENT_BYTES), MAX_SEGMENT_BYTES)
             or holding.sequence - self.manifest.trimmed > SEGMENT_MAX_RECORDS
-            or time.monotonic() > self._segment_due
+            or monotonic_s() > self._segment_due
             or self.manifest.trimmed < self.manifest.snapshot_sequence
             or is_urgent
         )
@@ -91,7 +91,7 @@ class Archiver:
             through = holding.sequence if is_urgent else self._recent_heads[0]
             while self.manifest.trimmed < through:
                 await self._trim(through)
-            self._segment_due = time.monotonic() + SEGMENT_MAX_AGE_S
+            self._segment_due = monotonic_s() + SEGMENT_MAX_AGE_S
 
     async def _trim(self, through: int) -> None:
         first = self.manifest.trimmed + 1

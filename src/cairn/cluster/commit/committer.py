@@ -11,7 +11,7 @@ from math import inf
 from cairn.cluster.commit.ensembles import head_at
 from cairn.cluster.commit.holding import Attempt, Holding
 from cairn.cluster.commit.ledger_writer import LedgerWriter
-from cairn.cluster.commit.proxy import ScribeRoute
+from cairn.cluster.commit.proxy import ProxyRoute
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import extend_digest
 from cairn.cluster.ownership import directory
@@ -34,10 +34,10 @@ LINGER_S = 0.04
 
 
 class Committer:
-    def __init__(self, log: Log, scribe: ScribeRoute, ledgers: LedgerWriter) -> None:
+    def __init__(self, log: Log, proxy: ProxyRoute, ledgers: LedgerWriter) -> None:
         self._ledgers = ledgers
         self._log = log
-        self._scribe = scribe
+        self._proxy = proxy
         self._waiting: dict[int, Holding] = {}
         self._wake = asyncio.Event()
         self._cadence = Cadence()
@@ -146,7 +146,7 @@ class Committer:
                 return {}
             if crew is not None:
                 return await self._ledgers.commit(crew, attempts)
-            outcomes = await self._scribe.commit([attempt.change() for attempt in attempts])
+            outcomes = await self._proxy.commit([attempt.change() for attempt in attempts])
         except Unavailable:
             return {}
         return dict(zip(attempts, outcomes, strict=True))

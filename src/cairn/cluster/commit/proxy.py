@@ -1,18 +1,18 @@
-"""A worker's way to the log through the scribe: the supervisor beside etcd's leader.
+"""A worker's way to the log through the commit proxy: the supervisor beside etcd's leader.
 
-The scribe makes one call of all the workers' calls. It is only a short cut. It keeps nothing,
+The commit proxy makes one call of all the workers' calls. It is only a short cut. It keeps nothing,
 fencing stays in the changes' guards, and a worker that gets no answer goes straight to the log for
 a while. It gives up soon enough for the next heartbeat to renew the lease in time.
 """
 
 import asyncio
-import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from cairn.cluster.ownership.directory import View
 from cairn.net.rpc.peers import Dialer, Server, remote
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Row
 from cairn.storage.log import Change, Log, Span
@@ -39,12 +39,12 @@ async def read_in_group(groups: GroupRead, spans: Sequence[Span]) -> list[list[R
     return await groups.read(spans)
 
 
-def serve_as_scribe(server: Server, log: Log) -> None:
+def serve_as_commit_proxy(server: Server, log: Log) -> None:
     server.provide(GroupCommit(log), commit_in_group, commit_with_others)
     server.provide(GroupRead(log), read_in_group)
 
 
-class ScribeRoute:
+class ProxyRoute:
     """For commits that delete nothing, and small reads. Like the log, it never repeats a call."""
 
     def __init__(self, log: Log, dialer: Dialer, address_of: Callable[[str], str]) -> None:
@@ -57,7 +57,7 @@ class ScribeRoute:
 
     @property
     def is_open(self) -> bool:
-        return bool(self._address) and time.monotonic() > self._avoid_until.get(self._address, 0)
+        return bool(self._address) and monotonic_s() > self._avoid_until.get(self._address, 0)
 
     def follow(self, view: View) -> None:
         nodes = [worker.node for worker in view.workers.values() if worker.is_beside_leader]
@@ -80,5 +80,5 @@ class ScribeRoute:
             async with asyncio.timeout(PATIENCE_S):
                 return await call
         except (Unavailable, MatrixError, TimeoutError) as error:
-            self._avoid_until[address] = time.monotonic() + AVOID_S
-            raise Unavailable(f"The scribe did not answer: {error!r}") from error
+            self._avoid_until[address] = monotonic_s() + AVOID_S
+            raise Unavailable(f"The commit proxy did not answer: {error!r}") from error

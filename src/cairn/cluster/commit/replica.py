@@ -19,7 +19,7 @@ from cairn.cluster.commit.records import decode_record, decode_segment
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Manifest
 from cairn.cluster.shard.overlay import Writes
-from cairn.runtime.background import back_lane
+from cairn.runtime.background import background_queue
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Engine, Row, prefix_end
 from cairn.storage.log import Log, single
@@ -81,7 +81,7 @@ class Replica:
         self, start: bytes = FIRST_KEY, end: bytes = END_KEY
     ) -> AsyncIterator[list[Row]]:
         """Committed rows in key order. Later commits may show in later pages."""
-        lane = back_lane(asyncio.get_running_loop())
+        lane = background_queue(asyncio.get_running_loop())
         while rows := await lane.run(partial(self.page, start, end)):
             yield rows
             start = rows[-1][0] + b"\0"

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from math import inf
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.ownership.controller import Keeper
+from cairn.cluster.ownership.controller import ShardController
 from cairn.cluster.ownership.directory import View, manifest_key, parse_manifest
 from cairn.cluster.shard.blobs import folder_of, listed_blobs
 from cairn.net.rpc.peers import remote
@@ -25,9 +25,9 @@ SUSPECT_AFTER_S = 10.0
 class Inspector:
     """A shard worker's side. A shard that was found whole stays so until the occasion changes."""
 
-    def __init__(self, access: Access, keepers: Sequence[Keeper]) -> None:
+    def __init__(self, access: Access, controllers: Sequence[ShardController]) -> None:
         self._access = access
-        self._keepers = keepers
+        self._controllers = controllers
         self._occasion = ""
         self._whole: set[int] = set()
         self._running: dict[int, asyncio.Task[None]] = {}
@@ -42,9 +42,15 @@ class Inspector:
         if occasion != self._occasion:
             self._occasion, self._whole = occasion, set()
         whole = self._whole
-        for keeper in self._keepers:
-            if keeper.holding and keeper.index not in whole and keeper.index not in self._running:
-                self._running[keeper.index] = self._tasks.spawn(self._inspect(keeper, whole))
+        for controller in self._controllers:
+            if (
+                controller.holding
+                and controller.index not in whole
+                and controller.index not in self._running
+            ):
+                self._running[controller.index] = self._tasks.spawn(
+                    self._inspect(controller, whole)
+                )
         if self._running:
             await asyncio.wait(self._running.values(), timeout=WAIT_S)
         return sorted(whole)
@@ -52,47 +58,50 @@ class Inspector:
     def lost_blobs(self) -> dict[int, str]:
         """By shard, as of the last search. Asking starts the next."""
         now_s = clock.monotonic_s()
-        for keeper in self._keepers:
-            index = keeper.index
-            if not keeper.replica.is_awaited or (keeper.holding and index in self._whole):
+        for controller in self._controllers:
+            index = controller.index
+            if not controller.replica.is_awaited or (controller.holding and index in self._whole):
                 self._lost.pop(index, None)
                 self._search_at_s.pop(index, None)
             elif now_s > self._search_at_s.setdefault(index, now_s + SUSPECT_AFTER_S):
                 self._search_at_s[index] = inf
-                self._tasks.spawn(self._search(keeper))
+                self._tasks.spawn(self._search(controller))
         return self._lost
 
-    async def _search(self, keeper: Keeper) -> None:
-        vault, index = self._access.vault, keeper.index
+    async def _search(self, controller: ShardController) -> None:
+        vault, index = self._access.vault, controller.index
         try:
-            for name in await self._live_blobs(keeper):
+            for name in await self._live_blobs(controller):
                 try:
                     if await vault.mend(folder_of(index), [name]):
                         await vault.audit(name)
                 except BlobMissing:
-                    if name in await self._live_blobs(keeper):
+                    if name in await self._live_blobs(controller):
                         self._lost[index] = name
                         return
             self._lost.pop(index, None)
         finally:
             self._search_at_s[index] = clock.monotonic_s() + SUSPECT_AFTER_S
 
-    async def _live_blobs(self, keeper: Keeper) -> list[str]:
-        if keeper.holding is None or keeper.archiver is None:
-            (found,) = await self._access.log.read([single(manifest_key(keeper.index))])
+    async def _live_blobs(self, controller: ShardController) -> list[str]:
+        if controller.holding is None or controller.archiver is None:
+            (found,) = await self._access.log.read([single(manifest_key(controller.index))])
             return sorted(parse_manifest(found).blobs())
-        shard, archiver = keeper.holding.shard, keeper.archiver
+        shard, archiver = controller.holding.shard, controller.archiver
         listed = await shard.run(lambda: listed_blobs(shard))
         return sorted({*archiver.manifest.blobs(), *listed})
 
-    async def _inspect(self, keeper: Keeper, whole: set[int]) -> None:
+    async def _inspect(self, controller: ShardController, whole: set[int]) -> None:
         try:
-            if keeper.holding:
-                live = await self._live_blobs(keeper)
-                if not live or await self._access.vault.mend(folder_of(keeper.index), live) == 0:
-                    whole.add(keeper.index)
+            if controller.holding:
+                live = await self._live_blobs(controller)
+                if (
+                    not live
+                    or await self._access.vault.mend(folder_of(controller.index), live) == 0
+                ):
+                    whole.add(controller.index)
         finally:
-            del self._running[keeper.index]
+            del self._running[controller.index]
 
 
 @remote

@@ -17,7 +17,7 @@ from cairn.cluster.ownership.directory import Head, Seat, Tenure
 from cairn.cluster.ownership.heartbeat import Heartbeat
 from cairn.cluster.shard.eras import Eras
 from cairn.cluster.shard.operations import JOBS
-from cairn.cluster.shard.outbox import Courier
+from cairn.cluster.shard.outbox import OutboxSender
 from cairn.cluster.shard.overlay import Overlay
 from cairn.cluster.shard.shard import Host, Shard
 from cairn.cluster.shard.timetable import Timetable
@@ -40,7 +40,7 @@ SLOW_OPENING_S = 1.0
 COMPLAINT_INTERVAL_S = 60.0
 
 
-class Keeper:
+class ShardController:
     def __init__(
         self,
         index: int,
@@ -236,7 +236,7 @@ class Keeper:
         self.holding = Holding(shard, self.replica, directory.encode(claim), head, last.sequence)
         self._behind_since = inf
         shard.local(Eras)
-        shard.local(Courier).resume(self._cluster)
+        shard.local(OutboxSender).resume(self._cluster)
         self.archiver = Archiver(self.holding, self._log, manifest)
         self.archiver.start()
         timetable = shard.local(Timetable)
@@ -246,6 +246,8 @@ class Keeper:
 
 
 @remote
-async def read_recent(keepers: list[Keeper], index: int, after: int) -> list[bytes] | None:
-    holding = keepers[index].holding
+async def read_recent(
+    controllers: list[ShardController], index: int, after: int
+) -> list[bytes] | None:
+    holding = controllers[index].holding
     return holding.recent.after(after) if holding else None

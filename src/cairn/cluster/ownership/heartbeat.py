@@ -14,7 +14,7 @@ from itertools import compress
 
 from msgspec.structs import replace
 
-from cairn.cluster.commit.proxy import ScribeRoute
+from cairn.cluster.commit.proxy import ProxyRoute
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import View, WorkerInfo
 from cairn.cluster.ownership.placement import replan, seniority
@@ -38,7 +38,7 @@ class Heartbeat:
         self,
         name: str,
         log: Log,
-        scribe: ScribeRoute,
+        proxy: ProxyRoute,
         shard_count: int,
         on_removed: Callable[[], None],
     ) -> None:
@@ -47,7 +47,7 @@ class Heartbeat:
         self.lease_end = 0.0
         self._name = name
         self._log = log
-        self._scribe = scribe
+        self._proxy = proxy
         self._shard_count = shard_count
         self._on_removed = on_removed
         self._beats = 0
@@ -71,7 +71,7 @@ class Heartbeat:
         """Say that we are alive, do our part in running the cluster, and return its state."""
         if self.is_member:
             await self._renew(describe, [self.guard()], [], can_wait)
-        rows, holder = await self._scribe.read([directory.VIEW_SPAN, single(self.guard()[0])])
+        rows, holder = await self._proxy.read([directory.VIEW_SPAN, single(self.guard()[0])])
         view = directory.parse_view(rows)
         if not self.is_member:
             if not holder:
@@ -102,7 +102,7 @@ class Heartbeat:
         self._beats += 1
         info, sent = describe(self.incarnation, self._beats), elapsed_s()
         beat = (directory.worker_key(self._name), directory.encode(info))
-        if (await self._scribe.commit([Change(expect, [beat, *put])], can_wait))[0]:
+        if (await self._proxy.commit([Change(expect, [beat, *put])], can_wait))[0]:
             self.is_member, self.lease_end = True, sent + info.timeout_s * LEASE_SHARE
         elif self.is_member:
             logger.warning("Worker %s was declared dead, and is rejoining", self._name)

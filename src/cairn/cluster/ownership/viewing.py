@@ -1,14 +1,14 @@
 """How a front learns the state of the cluster from a shard worker, and is counted as alive."""
 
 import asyncio
-import random
-import time
 from collections.abc import Callable, Sequence
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.ownership.directory import View
 from cairn.net.rpc.peers import remote
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.randomness import chance
 
 POLL_INTERVAL_S, HURRIED_POLL_S = 0.3, 0.06
 ANSWER_TIMEOUT_S = 1.0
@@ -24,7 +24,7 @@ class Viewpoint:
         self.last_heard: dict[str, float] = {}
 
     def recent_fronts(self) -> list[str]:
-        cutoff = time.monotonic() - FRONT_TIMEOUT_S
+        cutoff = monotonic_s() - FRONT_TIMEOUT_S
         self.last_heard = {name: at for name, at in self.last_heard.items() if at > cutoff}
         return sorted(self.last_heard)
 
@@ -34,7 +34,7 @@ async def current_view(viewpoint: Viewpoint, front: str) -> View:
     if not viewpoint.has_lease():
         raise Unavailable("This worker is out of touch with the log")
     if front:
-        viewpoint.last_heard[front] = time.monotonic()
+        viewpoint.last_heard[front] = monotonic_s()
     return viewpoint.cluster.view
 
 
@@ -56,7 +56,7 @@ class ViewFollower:
             await self._ask(self._home)
         except (Unavailable, TimeoutError):
             known = {*self._seeds, *(w.address for w in self._cluster.view.workers.values())}
-            await self._find_home(random.sample(sorted(known), len(known)))
+            await self._find_home(chance.sample(sorted(known), len(known)))
 
     async def keep_up(self) -> None:
         """Refresh, and go on doing so quickly for as long as calls wait for a new owner."""

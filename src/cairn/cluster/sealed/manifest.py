@@ -14,8 +14,9 @@ from msgspec.structs import replace
 
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.blobs import condemn_blob, publish_blob
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
+from cairn.runtime.clock import now_ms
 
 PARTS = Table(10, "sealed parts", Retention(Keep.FLOOR, "A row for each blob of a sealed table."))
 DROPS = Table(

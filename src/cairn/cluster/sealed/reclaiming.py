@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from cairn.cluster.sealed.manifest import Drop, Part
 from cairn.cluster.sealed.rewriting import merge
 from cairn.cluster.sealed.tree import Tree
-from cairn.cluster.shard.shard import now_ms
+from cairn.runtime.clock import now_ms
 
 WORTH_REWRITING = 0.15
 """The dead share of a part."""

@@ -16,7 +16,7 @@ from cairn.cluster.sealed.packer import UNPACKER
 from cairn.cluster.sealed.packing import RowTest
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS
-from cairn.runtime.background import back_lane
+from cairn.runtime.background import background_queue
 from cairn.runtime.cache import Cache, Weighed
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import prefix_end
@@ -162,7 +162,7 @@ class Tree:
             if not is_background:
                 return work()
             if abridge or isinstance(codec, ColumnCodec):
-                return await back_lane(asyncio.get_running_loop()).run(work)
+                return await background_queue(asyncio.get_running_loop()).run(work)
             # Unpacking events takes milliseconds, too long for the loop.
             return await UNPACKER.run(work)
 

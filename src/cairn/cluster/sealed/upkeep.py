@@ -1,7 +1,6 @@
 """The jobs that keep a shard's sealed tables small, and their accounts."""
 
 import math
-import time
 
 import msgspec
 
@@ -12,6 +11,7 @@ from cairn.cluster.sealed.table import SEALED_TABLES
 from cairn.cluster.sealed.tree import Tree
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
+from cairn.runtime.clock import monotonic_s
 
 RECLAIM_INTERVAL_S = 600.0
 """Unless a range has just been dropped."""
@@ -65,7 +65,7 @@ def free_dropped(shard: Shard) -> None:
     for tree in _trees(shard):
         _reclaim(tree, is_thorough=True, is_patient=True)
     activity = shard.local(_Activity)
-    activity.snapshot_at = min(activity.snapshot_at, time.monotonic() + SNAPSHOT_DELAY_S)
+    activity.snapshot_at = min(activity.snapshot_at, monotonic_s() + SNAPSHOT_DELAY_S)
 
 
 @job(0.25, follows_writes=True)
@@ -97,7 +97,7 @@ def seal_when_quiet(shard: Shard) -> None:
             if tree.hot_bytes >= LEAST_QUIET_BYTES:
                 seal(tree)
                 shard.wants_snapshot = True
-    if time.monotonic() > activity.snapshot_at or (is_quiet and activity.snapshot_at < math.inf):
+    if monotonic_s() > activity.snapshot_at or (is_quiet and activity.snapshot_at < math.inf):
         shard.wants_snapshot, activity.snapshot_at = True, math.inf
     activity.hot_bytes = [tree.hot_bytes for tree in trees]
 
@@ -113,7 +113,7 @@ def merge_runs(shard: Shard) -> None:
 def reclaim_dropped(shard: Shard) -> None:
     """A job of its own, so that space does not wait for a long merge of another table."""
     for tree in _trees(shard):
-        if time.monotonic() >= tree.reclaim_at:
+        if monotonic_s() >= tree.reclaim_at:
             is_changing = not tree.reclaim_at or tree.write_count != tree.writes_at_reclaim
             _reclaim(tree, is_thorough=False, is_patient=is_changing)
 
@@ -138,11 +138,11 @@ def _reclaim(tree: Tree, is_thorough: bool, is_patient: bool) -> None:
     spare_bytes = int(host.budget_bytes * SPARE_SHARE_OF_BUDGET) // host.shard_count
     with tree.shard.lock((tree, "merging")):
         rest_s = QUIET_S if tree.reclaim_at else LULL_S
-        tree.reclaim_at = time.monotonic() + RECLAIM_INTERVAL_S
+        tree.reclaim_at = monotonic_s() + RECLAIM_INTERVAL_S
         tree.writes_at_reclaim = tree.write_count
         try:
             if reclaim(tree, is_thorough, spare_bytes if is_patient else 0):
-                tree.reclaim_at = min(tree.reclaim_at, time.monotonic() + rest_s)
+                tree.reclaim_at = min(tree.reclaim_at, monotonic_s() + rest_s)
         except Exception:
             tree.reclaim_at = 0.0
             raise

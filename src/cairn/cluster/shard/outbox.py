@@ -55,12 +55,12 @@ def post(shard: Shard, target: Operation[P, Any], /, *args: P.args, **kwargs: P.
     COUNTS.put(shard, "sent", index, value=number)
     message = Message(target.stored_name, bytes(target.encode_arguments(args, kwargs)))
     OUTBOX.put(shard, index, number, value=message)
-    shard.call.effects.append(shard.local(Courier).expect(index, number))
+    shard.call.effects.append(shard.local(OutboxSender).expect(index, number))
 
 
 @operation
 def deliver(shard: Shard, index: int, source: int, messages: list[tuple[int, Message]]) -> None:
-    courier = shard.local(Courier)
+    sender = shard.local(OutboxSender)
     with shard.lock(("deliver", source)):
         applied = COUNTS.get(shard, "applied", source) or 0
         for number, (name, arguments) in messages:
@@ -73,7 +73,7 @@ def deliver(shard: Shard, index: int, source: int, messages: list[tuple[int, Mes
                 logger.info("%s refused a message: %s", name, refusal.message)
             COUNTS.put(shard, "applied", source, value=number)
             shard.pause()
-    shard.call.effects = [e for e in shard.call.effects if e not in courier.receipts]
+    shard.call.effects = [e for e in shard.call.effects if e not in sender.receipts]
 
 
 @operation
@@ -88,7 +88,7 @@ def set_aside(shard: Shard, index: int, source: int, number: int, message: Messa
             logger.error("Shard %d cannot apply %s, and has set it aside", index, message.operation)
 
 
-class Courier:
+class OutboxSender:
     """Carries a shard's messages, with one delivery under way to each target."""
 
     cluster: Cluster

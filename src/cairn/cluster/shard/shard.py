@@ -11,7 +11,6 @@ Writes that only make sense together go inside `atomically`, where every error r
 """
 
 import asyncio
-import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Hashable, Iterator
 from contextlib import contextmanager
@@ -25,9 +24,10 @@ from cairn.cluster.settings import Settings
 from cairn.cluster.shard.overlay import Overlay, Writes
 from cairn.net.rpc.connection import Connection
 from cairn.protocol.errors import MatrixError
-from cairn.runtime.background import back_lane
+from cairn.runtime.background import background_queue
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
-from cairn.runtime.scheduler import pacer
+from cairn.runtime.scheduler import scheduler
 from cairn.runtime.tasks import Tasks
 from cairn.storage.vault import Vault
 
@@ -130,7 +130,7 @@ class Shard:
         self._loop = asyncio.get_running_loop()
         self._in_flight: deque[Batch] = deque()
         self._alone: greenlet | None = None
-        self._pacer = pacer(self._loop)
+        self._scheduler = scheduler(self._loop)
         self._queued: deque[Call] = deque()
         self._resuming: deque[greenlet] = deque()
         self._owed_s = 0.0
@@ -184,9 +184,11 @@ class Shard:
         if self._is_atomic:
             return
         self._end_step()
-        if time.monotonic() > self._slice_end or self.store.pending_bytes > CROWDED_BYTES:
+        if monotonic_s() > self._slice_end or self.store.pending_bytes > CROWDED_BYTES:
             if self.call.is_background and not self._is_holding_others_up():
-                back_lane(self._loop).join(partial(self._enter_from_back_lane, getcurrent()))
+                background_queue(self._loop).join(
+                    partial(self._enter_from_background_queue, getcurrent())
+                )
             else:
                 self._loop.call_soon(self._enter, getcurrent())
             self._suspend()
@@ -336,7 +338,7 @@ class Shard:
 
     def _enter(self, entrant: greenlet | Call) -> None:
         is_in_line = self._queued or self._resuming or self._must_queue()
-        if entrant is self._alone or (not is_in_line and self._pacer.has_time()):
+        if entrant is self._alone or (not is_in_line and self._scheduler.has_time()):
             self._switch_to(entrant)
             return
         if isinstance(entrant, Call):
@@ -346,7 +348,7 @@ class Shard:
         if not is_in_line:
             self._wake_queued()
 
-    def _enter_from_back_lane(self, fiber: greenlet, slice_s: float) -> None:
+    def _enter_from_background_queue(self, fiber: greenlet, slice_s: float) -> None:
         if self._must_queue():
             self._resuming.append(fiber)
         else:
@@ -355,7 +357,7 @@ class Shard:
     def _switch_to(self, entrant: greenlet | Call, slice_s: float = SLICE_S) -> None:
         if entrant is not self._alone:
             self._step_writes = self.store.write_count
-        started = time.monotonic()
+        started = monotonic_s()
         self._slice_end = started + slice_s
         if not isinstance(entrant, Call):
             entrant.switch()
@@ -363,24 +365,24 @@ class Shard:
             (_idle_fibers.pop() if _idle_fibers else greenlet(_serve)).switch(self, entrant)
         else:
             entrant.done(None, Unavailable("The shard closed"))
-        self.busy_s += time.monotonic() - started
+        self.busy_s += monotonic_s() - started
 
     def _wake_queued(self) -> None:
         if self._queued or self._resuming:
-            self._pacer.join(self._run_queued)
+            self._scheduler.join(self._run_queued)
 
     def _run_queued(self) -> None:
         while (self._queued or self._resuming) and not self._must_queue():
-            if not self._pacer.has_time():
+            if not self._scheduler.has_time():
                 self._wake_queued()
                 return
-            started = time.monotonic()
+            started = monotonic_s()
             if self._resuming and (self._owed_s >= 0 or not self._queued):
                 self._switch_to(self._resuming.popleft())
-                self._owed_s = max(self._owed_s - (time.monotonic() - started), -SLICE_S)
+                self._owed_s = max(self._owed_s - (monotonic_s() - started), -SLICE_S)
             else:
                 self._switch_to(self._queued.popleft())
-                self._owed_s = min(self._owed_s + (time.monotonic() - started), SLICE_S)
+                self._owed_s = min(self._owed_s + (monotonic_s() - started), SLICE_S)
 
     def _suspend(self) -> None:
         call = self.call
@@ -450,8 +452,3 @@ def _serve(shard: Shard, call: Call) -> None:
             return
         _idle_fibers.append(fiber)
         shard, call = cast(greenlet, fiber.parent).switch()
-
-
-def now_ms() -> int:
-    """Wall-clock time, for timestamps and expiry. Nothing about safety may rest on it."""
-    return time.time_ns() // 1_000_000

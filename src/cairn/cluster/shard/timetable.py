@@ -1,11 +1,11 @@
 """An owned shard's recurring work. One clock serves a whole worker, so an idle shard is cheap."""
 
-import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from math import inf
 
 from cairn.cluster.shard.shard import Shard
+from cairn.runtime.clock import monotonic_s
 
 TICK_S = 0.25
 QUIET_REST_S = 5.0
@@ -60,4 +60,4 @@ class Timetable:
         try:
             await chore.step()
         finally:
-            chore.due_at = time.monotonic() + chore.interval_s - TICK_S / 2
+            chore.due_at = monotonic_s() + chore.interval_s - TICK_S / 2

@@ -5,14 +5,13 @@ commits in a row. So they are committed at the same time, but set aside, and the
 them through. A copy of the EDUs is kept with them, for another front to finish the job with.
 """
 
-import time
-
 import msgspec
 
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.events import Event
+from cairn.runtime.clock import monotonic_s
 
 MAX_BYTES = 8 << 20
 OVERDUE_S = 2.0
@@ -53,7 +52,7 @@ class Escorted:
             if self._size + _size_of(escort, events) > MAX_BYTES:
                 return False
             SET_ASIDE.put(self._shard, escort.name, value=(escort, events))
-            self._note(escort, events, time.monotonic() + OVERDUE_S)
+            self._note(escort, events, monotonic_s() + OVERDUE_S)
         return True
 
     def remove(self, escort: Escort, events: list[Event]) -> None:
@@ -66,7 +65,7 @@ class Escorted:
 
     def overdue(self) -> list[Escort]:
         """Each is given again only after a rest."""
-        now = time.monotonic()
+        now = monotonic_s()
         found = [escort for escort, due_at in self._escorts.values() if due_at <= now]
         self._escorts |= {escort.name: (escort, now + OVERDUE_S) for escort in found}
         return found

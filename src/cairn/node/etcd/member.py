@@ -7,11 +7,10 @@ supervisors compare their copies, and `recovery.decide` says who starts.
 import asyncio
 import contextlib
 import logging
-import time
 from collections.abc import Callable
 
 from cairn.cluster.commit.ensembles import serve_ledger
-from cairn.cluster.commit.proxy import serve_as_scribe
+from cairn.cluster.commit.proxy import serve_as_commit_proxy
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry
@@ -26,6 +25,7 @@ from cairn.node.etcd.recovery import Found, Plan, Reseed, Testimony, Wait, decid
 from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each
 from cairn.node.etcd.upkeep import purge_released_files, shrink_database
 from cairn.node.etcd.warden import Warden
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 from cairn.storage.ledger import Ledger
@@ -69,7 +69,7 @@ class Member:
         self._phase = Phase.OUTSIDE
         self._tasks = Tasks()
         self._patience_s = FIRST_PATIENCE_S
-        self._leader_seen_at = self._state_since = time.monotonic()
+        self._leader_seen_at = self._state_since = monotonic_s()
         self._endorsed: tuple[Plan | None, float] = (None, 0.0)
         self._lost: tuple[list[str], float] = ([], 0.0)
         self._last_outcome: Plan | Wait | None = None
@@ -81,7 +81,7 @@ class Member:
     def start(self, server: Server) -> None:
         server.provide(self, calls.standing, calls.testimony, calls.endorse, calls.declare_lost)
         server.provide(self._warden, calls.admit, calls.promote)
-        serve_as_scribe(server, self._access.log)
+        serve_as_commit_proxy(server, self._access.log)
         crowded_bytes = min(allowances(self._access.charter).log // 4, MOST_LEDGER_BYTES)
         ledger = Ledger(self._directory.ledger, crowded_bytes)
         serve_ledger(server, ledger, self._access.log, self._tasks)
@@ -121,16 +121,16 @@ class Member:
 
     async def endorse(self, plan: Plan, seconds: float) -> bool:
         endorsed, until = self._endorsed
-        if plan != endorsed and time.monotonic() < until:
+        if plan != endorsed and monotonic_s() < until:
             return False
-        self._endorsed = (plan, max(until, time.monotonic() + seconds))
+        self._endorsed = (plan, max(until, monotonic_s() + seconds))
         # A learner may have been promoted unawares, and the plan has not counted on its vote.
         if isinstance(plan, Reseed) or self._phase is Phase.LEARNING:
             await self._process.kill()
         return True
 
     def declare_lost(self, names: list[str]) -> None:
-        self._lost = (names, time.monotonic() + LOSS_DECLARED_S)
+        self._lost = (names, monotonic_s() + LOSS_DECLARED_S)
 
     async def _live_once(self) -> None:
         """Try to get in, and if that works, stay until etcd ends."""
@@ -140,7 +140,7 @@ class Member:
             self._patience_s = FIRST_PATIENCE_S
             self._say("voting")
             await self._stay()
-            self._leader_seen_at = time.monotonic()
+            self._leader_seen_at = monotonic_s()
             self._say("stopped")
         except Unavailable as reason:
             self._say(str(reason))
@@ -163,12 +163,12 @@ class Member:
         standings = await self._survey()
         nodes = self._access.charter.roster.storage()
         if any(each.has_leader for each in standings.values()):
-            self._leader_seen_at = time.monotonic()
+            self._leader_seen_at = monotonic_s()
             await self._process.choose_program([each.release for each in standings.values()])
             await self._join(self._leader_among(standings))
             return
         voting = sum(each.phase is Phase.VOTING for each in standings.values())
-        is_recent = time.monotonic() - self._leader_seen_at < ELECTION_PATIENCE_S
+        is_recent = monotonic_s() - self._leader_seen_at < ELECTION_PATIENCE_S
         if voting > len(nodes) // 2 and is_recent:
             # Spares the others the reading of their logs in the middle of a failover.
             raise Unavailable("waiting for an election")
@@ -213,7 +213,7 @@ class Member:
         answering = [node for node in nodes if node.name in standings]
         heard = await ask_each(answering, lambda at: call(at, calls.testimony), TESTIMONY_TIMEOUT_S)
         lost, until = self._lost
-        plan = decide([n.name for n in nodes], heard, lost if time.monotonic() < until else ())
+        plan = decide([n.name for n in nodes], heard, lost if monotonic_s() < until else ())
         previous, self._last_outcome = self._last_outcome, plan
         if isinstance(plan, Wait):
             raise Unavailable(excuse(plan, previous))
@@ -224,7 +224,7 @@ class Member:
         if not _has_part(plan, self._entry.name):
             raise Unavailable("waiting for others to start the log")
         await self._process.choose_program(None)
-        patience_s, began = self._patience_s, time.monotonic()
+        patience_s, began = self._patience_s, monotonic_s()
         call, seconds = self._dialer.call, patience_s + ENDORSEMENT_MARGIN_S
         votes = await ask_each(witnesses, lambda at: call(at, calls.endorse, plan, seconds))
         if sum(votes.values()) < len(witnesses):
@@ -233,7 +233,7 @@ class Member:
         self._say("starting")
         logger.info("Starting the log: %s", plan)
         try:
-            async with asyncio.timeout(began + patience_s - time.monotonic()):
+            async with asyncio.timeout(began + patience_s - monotonic_s()):
                 await self._carry_out(plan, witnesses)
         except TimeoutError:
             raise Unavailable("the log did not start in time") from None
@@ -277,7 +277,7 @@ class Member:
         return (await self.standing()).has_leader
 
     def _say(self, state: str) -> None:
-        now = time.monotonic()
+        now = monotonic_s()
         if state != self.state:
             self.state, self._state_since = state, now
             logger.info("The log's member: %s", state)

@@ -6,7 +6,6 @@ import logging
 import re
 import shutil
 import signal
-import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 
 from cairn.cluster.deployment.access import Access
@@ -26,6 +25,7 @@ from cairn.node.etcd.control import Control
 from cairn.node.etcd.program import etcd_program
 from cairn.node.etcd.recovery import LogCopy
 from cairn.node.ports import bind_address
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
@@ -126,8 +126,8 @@ class EtcdProcess:
 
     async def persist(self, attempt: Callable[[], Awaitable[object]]) -> None:
         """Repeat `attempt` until it succeeds, for as long as etcd runs."""
-        deadline = time.monotonic() + START_PATIENCE_S
-        while self.is_running and time.monotonic() < deadline:
+        deadline = monotonic_s() + START_PATIENCE_S
+        while self.is_running and monotonic_s() < deadline:
             with contextlib.suppress(Unavailable):
                 await attempt()
                 self._failed_starts = 0

@@ -2,13 +2,13 @@
 
 import fcntl
 import logging
-import random
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from cairn.cluster.deployment.roster import ROSTER_KEY
 from cairn.node.etcd import wal
 from cairn.node.etcd.control import Control
+from cairn.runtime.randomness import chance
 
 logger = logging.getLogger(__name__)
 
@@ -26,7 +26,7 @@ async def shrink_database(
     status = await control.status()
     is_wasteful = status.dbSize > max(allowance_bytes // 4, 3 * status.dbSizeInUse)
     is_too_large = status.dbSize > max(allowance_bytes, 1.3 * status.dbSizeInUse)
-    if (is_wasteful or is_too_large) and random.random() < DEFRAGMENT_CHANCE:
+    if (is_wasteful or is_too_large) and chance.random() < DEFRAGMENT_CHANCE:
         logger.info("Shrinking the log from %d bytes to %d", status.dbSize, status.dbSizeInUse)
         await control.read(ROSTER_KEY)  # Succeeds only on a member that is up to date.
         try:

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import command, operation
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.runtime.clock import now_ms
 
 REPORTS_SHARD = 0
 MAX_REPORTS = 5000

@@ -3,12 +3,13 @@
 So sorting a member's thousand rooms reads one row for each, and no event or state.
 """
 
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.rooms.model import Entry, StateChange
 from cairn.rooms.registry import open_room, peek_head
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import Card, save_head
+from cairn.runtime.clock import now_ms
 
 ENCRYPTION_KEY = ("m.room.encryption", "")
 BUMP_TYPES = frozenset(

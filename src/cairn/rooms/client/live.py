@@ -7,7 +7,6 @@ state, are pushed as a fresh start instead. That sends each reader to the shard.
 import logging
 from copy import copy
 
-from cairn.cluster.shard.shard import now_ms
 from cairn.protocol import names
 from cairn.protocol.client_format import gist_of
 from cairn.protocol.names import StateKey
@@ -32,6 +31,7 @@ from cairn.rooms.relations.index import on_bundle_change
 from cairn.rooms.room import Room
 from cairn.rooms.store.indexing import PASSING_FAULTS
 from cairn.rooms.store.schema import GAPS
+from cairn.runtime.clock import now_ms
 
 logger = logging.getLogger(__name__)
 

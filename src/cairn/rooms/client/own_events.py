@@ -2,11 +2,12 @@
 
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import job
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
+from cairn.runtime.clock import now_ms
 
 LIFETIME_MS = 600_000
 

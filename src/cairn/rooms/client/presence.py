@@ -11,7 +11,7 @@ import msgspec
 
 from cairn.cluster.settings import Section
 from cairn.cluster.shard.operations import job, operation, postable
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.cluster.subscriptions.hints import Hint
 from cairn.protocol.canonical import JsonObject
@@ -21,6 +21,7 @@ from cairn.rooms.client.updates import ROOM, Presence
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote.outbound import broadcast_edu
 from cairn.runtime.cache import Cache
+from cairn.runtime.clock import now_ms
 from cairn.runtime.memory import MIB, MemoryClass
 
 ONLINE, UNAVAILABLE, OFFLINE = "online", "unavailable", "offline"

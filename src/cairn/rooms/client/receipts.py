@@ -6,7 +6,7 @@ from operator import attrgetter
 
 from cairn.cluster.budget.classes import FLOOR, WORKING
 from cairn.cluster.shard.operations import job, operation
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, key_of_texts, parts_of
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import server_of
@@ -22,6 +22,7 @@ from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.outbound import broadcast_edu
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
+from cairn.runtime.clock import now_ms
 
 PUBLIC_RECEIPT = "m.read"
 MAX_IN_SNAPSHOT = 200

@@ -9,9 +9,10 @@ import msgspec
 from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.shard.eras import era_of
 from cairn.cluster.shard.operations import job, operation
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of
 from cairn.rooms.client.news import View
+from cairn.runtime.clock import now_ms
 
 LIFETIME_MS = 7 * 86_400_000
 MAX_PER_USER = 64

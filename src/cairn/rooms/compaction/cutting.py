@@ -11,7 +11,6 @@ from contextlib import contextmanager
 from itertools import chain
 
 from cairn.cluster.budget.classes import WORKING
-from cairn.cluster.shard.shard import now_ms
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.rooms.compaction import pins, relied_on
 from cairn.rooms.compaction.tally import digest_at_cut
@@ -23,6 +22,7 @@ from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import KEPT, KIND, MARK, PLACED, UNSETTLED
 from cairn.rooms.store.schema import NUMBER_BYTES, unpack_numbers
 from cairn.rooms.store.timeline import MAX_PAGE
+from cairn.runtime.clock import now_ms
 
 UNSWEPT = Table(
     51, "unfinished cuts", Retention(Keep.QUEUE, "Until the cut's rows are deleted.", (WORKING,))

@@ -1,12 +1,12 @@
 """Moving a room's anchor horizon. State events keep their anchors for ever."""
 
-from cairn.cluster.shard.shard import now_ms
 from cairn.rooms.compaction import lapsing, pins
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.horizon import HORIZONS, spared_in
 from cairn.rooms.write.redactions import decode_claims
+from cairn.runtime.clock import now_ms
 
 
 def choose_horizon(room: Room, before_ms: int) -> int:

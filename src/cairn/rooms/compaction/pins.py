@@ -8,11 +8,11 @@ generation, the boundary layer, behind everything that stays in the timeline.
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from cairn.cluster.shard.shard import now_ms
 from cairn.rooms.compaction.descent import Descents
 from cairn.rooms.store.schema import FAR_CHILDREN, PINNED, PINS
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.storing import NEAR
+from cairn.runtime.clock import now_ms
 
 OWED: list[Callable[[Any, int], Iterable[int]]] = []
 """Each gives the events behind a cut that a peer may ask for, to accept what is on its way."""

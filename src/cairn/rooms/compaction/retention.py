@@ -3,10 +3,11 @@
 from msgspec import Struct
 
 from cairn.cluster.shard.operations import job, operation
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.registry import open_room, require_room
+from cairn.runtime.clock import now_ms
 
 DAY_MS = 86_400_000
 

@@ -9,9 +9,10 @@ import msgspec
 
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import job, operation
-from cairn.cluster.shard.shard import Shard, now_ms
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.events import Event
+from cairn.runtime.clock import now_ms
 
 LIFE_MS = 20_000
 

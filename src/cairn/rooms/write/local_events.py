@@ -1,6 +1,5 @@
 """Making our own events. They are stored unsigned, and a front signs them after the commit."""
 
-from cairn.cluster.shard.shard import now_ms
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.building import MAX_CITED_PARENTS, build_event
 from cairn.protocol.canonical import JsonObject
@@ -13,6 +12,7 @@ from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import failures, ingest, local_policy, parking, precautions
 from cairn.rooms.write.arrival import authorities, check_auth_events, identify
 from cairn.rooms.write.settling import settle
+from cairn.runtime.clock import now_ms
 
 
 def found(room: StoredRoom, create: Event) -> None:

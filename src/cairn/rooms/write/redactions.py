@@ -3,7 +3,6 @@
 import msgspec
 from msgspec import Struct
 
-from cairn.cluster.shard.shard import now_ms
 from cairn.protocol.events import Event, redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE, MEMBER
@@ -13,6 +12,7 @@ from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import AUTH, KIND, REDACTED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES, ORIGINALS, REDACTED_BY, WAITING_REDACTIONS
 from cairn.rooms.stored_room import StoredRoom
+from cairn.runtime.clock import now_ms
 
 
 class Claim(Struct, array_like=True):

@@ -5,13 +5,13 @@ the time a logout is acknowledged each front has either seen it or lost its leas
 """
 
 import math
-import time
 from collections import OrderedDict
 from dataclasses import dataclass, field, replace
 
 from cairn.accounts.sessions import SESSIONS, Sessions, note_seen
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.clock import wall_s
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.accounts.tokens import hash_token, user_named_in
 
@@ -79,7 +79,7 @@ class Authenticator:
         raise unknown_token()
 
     def note_seen(self, session: Session, address: str) -> None:
-        session.seen_s, who = time.time(), session.requester
+        session.seen_s, who = wall_s(), session.requester
         call = self._front.cluster.call(
             note_seen, who.user_id, who.device_id, session.token_hash, address
         )

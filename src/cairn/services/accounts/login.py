@@ -11,10 +11,10 @@ from cairn.accounts.refreshing import refresh_session
 from cairn.accounts.sessions import Renewal
 from cairn.cluster.front import Front
 from cairn.cluster.settings import Seconds, Section
-from cairn.cluster.shard.shard import now_ms
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden
 from cairn.protocol.identifiers import is_user_id, server_of
+from cairn.runtime.clock import now_ms
 from cairn.services.accounts.authenticator import unknown_token
 from cairn.services.accounts.passwords import check_password
 from cairn.services.accounts.tokens import hash_token, new_token, user_named_in

@@ -12,10 +12,10 @@ from cairn.accounts.registration_tokens import HOME, count_use
 from cairn.accounts.users import Account, read_account
 from cairn.cluster.front import Front
 from cairn.cluster.settings import Section
-from cairn.cluster.shard.shard import now_ms
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.protocol.identifiers import fits_identifier, is_new_localpart, localpart_of
 from cairn.rooms.actions.notices import notices_user
+from cairn.runtime.clock import now_ms
 from cairn.services.accounts.login import Login
 from cairn.services.accounts.passwords import hash_password
 from cairn.services.accounts.seals import Seals

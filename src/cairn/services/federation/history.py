@@ -7,7 +7,6 @@ from functools import partial
 import orjson
 
 from cairn.cluster.front import Front
-from cairn.cluster.shard.shard import now_ms
 from cairn.federation.signer import Signer
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, not_found
@@ -20,6 +19,7 @@ from cairn.rooms.remote import reading
 from cairn.rooms.remote.reading import PAGE_EVENTS, Body, Reading
 from cairn.rooms.remote.state_reads import IN_CHAIN, IN_STATE
 from cairn.runtime.cache import Cache
+from cairn.runtime.clock import now_ms
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.federation.shared_reads import SharedReads
 from cairn.services.federation.whole_states import WholeStates

@@ -13,7 +13,6 @@ import msgspec
 
 from cairn.accounts.memberships import membership_in, record_remote, reject_remote
 from cairn.cluster.front import Front
-from cairn.cluster.shard.shard import now_ms
 from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, RemoteError, Unreachable
 from cairn.federation.inbound import joining
@@ -41,6 +40,7 @@ from cairn.protocol.signing import signatures_by
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion, room_version
 from cairn.rooms.remote.admission import complete_invite, prepare_invite
 from cairn.rooms.remote.intents import LIFE_MS, end_join, intend, intend_join
+from cairn.runtime.clock import now_ms
 from cairn.runtime.shared_work import SharedWork
 from cairn.runtime.tasks import Tasks
 from cairn.services.federation.previews import stripped_state

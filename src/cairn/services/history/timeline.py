@@ -7,7 +7,6 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from cairn.cluster.front import Front
-from cairn.cluster.shard.shard import now_ms
 from cairn.federation.inbound.backfill import backfill
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, not_found
@@ -17,6 +16,7 @@ from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.pages import Chunk, Walk, read_context, read_event, read_messages
 from cairn.rooms.model import Gap, Unknown
+from cairn.runtime.clock import now_ms
 from cairn.services.history import markers
 from cairn.services.sync.tokens import PREFIX, parse_token
 

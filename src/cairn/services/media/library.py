@@ -1,12 +1,12 @@
 """Finding a file or a thumbnail, fetching or making it if need be."""
 
 import asyncio
-import time
 
 from cairn.accounts.media.files import ORIGINAL, Absent, File, find_file
 from cairn.accounts.media.settings import MediaSettings
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError, not_found
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.shared_work import SharedWork
 from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.accounts.threads import Threads
@@ -52,14 +52,14 @@ class Library:
         return await self._shared.run((medium, shape), lambda: self._make(medium, shape, original))
 
     async def _stored(self, medium: Medium, variant: str, wait_ms: int) -> File | None:
-        deadline = time.monotonic() + wait_ms / 1000
+        deadline = monotonic_s() + wait_ms / 1000
         while True:
             file, why = await self._front.cluster.call(find_file, medium.shard, medium.key, variant)
             if why is Absent.QUARANTINED:
                 raise not_found("There is no such media")
             if why is not Absent.AWAITED:
                 return file
-            if time.monotonic() >= deadline:
+            if monotonic_s() >= deadline:
                 raise MatrixError(504, "M_NOT_YET_UPLOADED", "The file has not been uploaded yet")
             await asyncio.sleep(POLL_S)
 

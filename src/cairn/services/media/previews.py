@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 
 import aiohttp
 from yarl import URL
@@ -14,6 +13,7 @@ from cairn.federation.outside import web
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, invalid_param, retry_later
 from cairn.runtime.cache import Cache, deep_size
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.runtime.shared_work import SharedWork
 from cairn.services.accounts.limits import Rate, limit_rate
@@ -45,7 +45,7 @@ class Previews:
 
     async def of(self, address: str, user_id: str) -> JsonObject:
         url = _web_url(address)
-        if (known := self._known.get(url)) and time.monotonic() < known[0]:
+        if (known := self._known.get(url)) and monotonic_s() < known[0]:
             return known[1]
         limit_rate(self._front, PREVIEW, user_id)
         return await self._shared.run(url, lambda: self._make(url))
@@ -58,7 +58,7 @@ class Previews:
                 preview = await self._describe(url)
         except TimeoutError:
             raise Unreachable(url.host or "", "The page took too long") from None
-        self._known[url] = (time.monotonic() + LIFETIME_S, preview)
+        self._known[url] = (monotonic_s() + LIFETIME_S, preview)
         return preview
 
     async def _describe(self, url: URL) -> JsonObject:

@@ -7,7 +7,6 @@ from typing import Literal
 from msgspec import Struct
 
 from cairn.cluster.front import Front
-from cairn.cluster.shard.shard import now_ms
 from cairn.protocol import names
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.building import build_event
@@ -27,6 +26,7 @@ from cairn.rooms.actions.founding import (
     found_room,
 )
 from cairn.rooms.actions.listings import set_published
+from cairn.runtime.clock import now_ms
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.rooms.aliases import checked_alias
 from cairn.services.rooms.membership import change_membership

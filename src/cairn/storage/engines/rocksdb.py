@@ -7,13 +7,13 @@ in order, so a crash leaves a prefix of the writes.
 import asyncio
 import logging
 import threading
-import time
 from collections.abc import Iterable
 from typing import Any
 
 import rocksdict
 from rocksdict import ReadOptions, WriteBatch
 
+from cairn.runtime.clock import monotonic_s
 from cairn.storage.engine import Row, Write
 from cairn.storage.engines.directory import EngineDirectory
 
@@ -46,7 +46,7 @@ class RocksEngine:
         self._ample_bytes = disk_allowance_bytes * AMPLE_SHARE_OF_ALLOWANCE
         self._deletions = self._recent_rows = 0
         self._has_cleared = False
-        self._flushed_at = self._compacted_at = self._rest_until = time.monotonic()
+        self._flushed_at = self._compacted_at = self._rest_until = monotonic_s()
         self._unlogged = rocksdict.WriteOptions()
         self._unlogged.disable_wal = True  # type: ignore[method-assign,assignment]
         try:
@@ -98,12 +98,12 @@ class RocksEngine:
         self._apply(batch)
 
     async def reclaim(self) -> None:
-        now = time.monotonic()
+        now = monotonic_s()
         is_busy, self._recent_rows = self._recent_rows >= BUSY_ROWS, 0
         if now >= self._rest_until and self._is_wasteful(now, is_busy):
             self._deletions, self._has_cleared = 0, False
             await asyncio.to_thread(self._flush, then_compact=True)
-            self._flushed_at = self._compacted_at = ended = time.monotonic()
+            self._flushed_at = self._compacted_at = ended = monotonic_s()
             self._rest_until = ended + COMPACTION_REST_FACTOR * (ended - now)
         elif now > self._flushed_at + FLUSH_INTERVAL_S:
             self._flushed_at = now

@@ -1,7 +1,6 @@
 """The log of a server with one node: a SQLite file, synced before any commit is answered."""
 
 import asyncio
-import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -11,6 +10,7 @@ from typing import Any, TypeVar
 
 import apsw
 
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Row
 from cairn.storage.errors import UnknownFormat
@@ -111,7 +111,7 @@ class EmbeddedLog:
     def _wipe_if_due(self) -> None:
         """Trimmed records may hold redacted content, and a quiet log would never write over it."""
         if self._unwiped is not None:
-            (first, last), now = self._unwiped, time.monotonic()
+            (first, last), now = self._unwiped, monotonic_s()
             if now > min(first + WIPE_ANYWAY_S, last + WIPE_WHEN_QUIET_S):
                 self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
                 self._unwiped = None
@@ -125,7 +125,7 @@ class EmbeddedLog:
             if db.execute("SELECT value FROM log WHERE key = ?", (key,)).get != expected:
                 return False
         if change.delete:
-            now = time.monotonic()
+            now = monotonic_s()
             self._unwiped = (self._unwiped[0] if self._unwiped else now), now
         db.executemany("DELETE FROM log WHERE key >= ? AND key < ?", change.delete)
         db.executemany(

@@ -6,7 +6,6 @@ member falls silent or a new leader is elected. Calls are never retried here.
 """
 
 import asyncio
-import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -14,6 +13,7 @@ from typing import Any
 import grpc
 from aetcd import rpc
 
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Row
 from cairn.storage.log import Change, Span
@@ -148,7 +148,7 @@ class EtcdLog:
     async def _transact(self, request: Any) -> Any:
         if self._watcher is None:
             self._watcher = asyncio.create_task(self._watch())
-        call = _Call(self._current, self._term, time.monotonic(), asyncio.timeout(ANSWER_TIMEOUT_S))
+        call = _Call(self._current, self._term, monotonic_s(), asyncio.timeout(ANSWER_TIMEOUT_S))
         self._calls.add(call)
         try:
             async with call.deadline:
@@ -162,7 +162,7 @@ class EtcdLog:
             return reply
         finally:
             self._calls.discard(call)
-            if (now := time.monotonic()) - call.started > SLUGGISH_CALL_S:
+            if (now := monotonic_s()) - call.started > SLUGGISH_CALL_S:
                 self._avoid_until[call.endpoint] = now + AVOID_S
         self._check_at = 0.0
         await asyncio.sleep(REFUSAL_PAUSE_S)
@@ -176,7 +176,7 @@ class EtcdLog:
 
     async def _watch(self) -> None:
         while True:
-            now = time.monotonic()
+            now = monotonic_s()
             if now >= self._check_at or any(now - c.started > SLOW_CALL_S for c in self._calls):
                 self._check_at = now + STATUS_INTERVAL_S
                 await self._choose_member()
@@ -190,7 +190,7 @@ class EtcdLog:
         well = [(e, status) for e, status in zip(usual, statuses, strict=True) if status]
         # A member that is cut off or catching up may still believe in an old leader.
         well = [(e, status) for e, status in well if status.raftTerm >= self._term]
-        wanted = [e for e in endpoints if self._avoid_until.get(e, 0) < time.monotonic()]
+        wanted = [e for e in endpoints if self._avoid_until.get(e, 0) < monotonic_s()]
         chosen = next((each for each in well if each[0] in wanted), None)
         if chosen is None:
             chosen = await self._quickest(wanted if well else endpoints) or next(iter(well), None)
@@ -199,7 +199,7 @@ class EtcdLog:
         self._current, status = chosen
         self._term = max(self._term, status.raftTerm)
         self._used_bytes = status.dbSizeInUse
-        # Even while that member is avoided, or a slow spell would cost the cluster its scribe.
+        # Even while that member is avoided, or a slow spell would end the commit proxy.
         self._is_led_here = any(e == endpoints[0] and is_leader(own) for e, own in well)
         serving = {self._current, *(endpoint for endpoint, _ in well)}
         for call in self._calls:

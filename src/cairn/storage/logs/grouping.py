@@ -1,11 +1,11 @@
 """Many callers' calls as one, since etcd's cost follows its calls far more than their bytes."""
 
 import asyncio
-import time
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Row
 from cairn.storage.log import MAX_COMMIT_OPERATIONS, Change, Log, Span
@@ -58,7 +58,7 @@ class GroupCommit:
             measure_commit(changes),
             {key for change in changes for key, _ in change.put},
             {key for change in changes for key, _ in change.expect},
-            time.monotonic() + ANSWER_TIMEOUT_S,
+            monotonic_s() + ANSWER_TIMEOUT_S,
             asyncio.get_running_loop().create_future(),
         )
         self._waiting.append(entry)
@@ -70,10 +70,10 @@ class GroupCommit:
         try:
             while self._waiting:
                 is_shared = self._was_shared or len(self._lanes) > 1
-                if is_shared and (early_s := self._next_start - time.monotonic()) > 0:
+                if is_shared and (early_s := self._next_start - monotonic_s()) > 0:
                     await asyncio.sleep(max(early_s, 0.001))
                 elif group := self._take_group():
-                    self._next_start = time.monotonic() + SPACING_S
+                    self._next_start = monotonic_s() + SPACING_S
                     self._was_shared = len(group) > 1
                     await self._send(group)
         finally:
@@ -91,7 +91,7 @@ class GroupCommit:
         size = operations = 0
         while self._waiting:
             entry = self._waiting[0]
-            if time.monotonic() > entry.stale_at:
+            if monotonic_s() > entry.stale_at:
                 _fail([self._waiting.popleft()], Unavailable("The log is behind"))
                 continue
             if entry.keys & touched or entry.guarded & written:

@@ -5,11 +5,11 @@ stop at any point, and any number of menders can work on one blob.
 """
 
 import asyncio
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from cairn.runtime.cache import Cache
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.storage.vault import BlobMissing
@@ -53,7 +53,7 @@ class Mender:
         )
         if len(marks) <= spares(len(nodes)):
             raise Unavailable(f"Only {len(marks)} of {len(nodes)} storage nodes answer")
-        findings, now = self._findings.get(folder), time.monotonic()
+        findings, now = self._findings.get(folder), monotonic_s()
         if not findings or findings.circumstances != (nodes, marks) or findings.expires < now:
             findings = _Findings((nodes, marks), now + RECHECK_AFTER_S)
         self._findings.put(folder, findings, 2000 + 130 * len(names))

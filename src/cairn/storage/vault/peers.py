@@ -1,10 +1,10 @@
 """Asking many storage nodes at once, without waiting on those that are down or slow."""
 
 import asyncio
-import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from typing import Any, TypeVar
 
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault.fragment import FragmentStore
 
@@ -60,16 +60,16 @@ class Peers:
         and as long again as has passed, so that load which slows every node blames none.
         """
         answers: dict[str, T] = {}
-        started = time.monotonic()
+        started = monotonic_s()
         deadline = started + ANSWER_TIMEOUT_S
         asking = {self.spawn(self.attempt(node, question, answers)): node for node in nodes}
         while asking:
             if is_enough(answers):
                 if self.shunned.issuperset(asking.values()):
                     break
-                deadline = min(deadline, 2 * time.monotonic() - started + grace_s)
+                deadline = min(deadline, 2 * monotonic_s() - started + grace_s)
             done, _ = await asyncio.wait(
-                asking, timeout=deadline - time.monotonic(), return_when=asyncio.FIRST_COMPLETED
+                asking, timeout=deadline - monotonic_s(), return_when=asyncio.FIRST_COMPLETED
             )
             if not done:
                 break

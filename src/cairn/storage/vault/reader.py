@@ -1,12 +1,12 @@
 """Reading ranges of blobs, from the nodes that hold them or else from parity."""
 
 import asyncio
-import time
 from dataclasses import dataclass
 
 from xxhash import xxh3_64_intdigest
 
 from cairn.runtime.cache import Cache
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.storage.vault import BlobMissing, coding
@@ -47,7 +47,7 @@ class Reader:
         full_surveys = 0
         for _ in range(READ_ATTEMPTS):
             location = self._locations.get(name)
-            if location is None or location.expires < time.monotonic():
+            if location is None or location.expires < monotonic_s():
                 nodes = self._peers.everyone()
                 holdings = await self._survey(name, nodes)
                 if (location := self.remember(name, holdings)) is None:
@@ -72,7 +72,7 @@ class Reader:
         nodes = {index: node for node, index in holders(holdings, stripe).items()}
         is_whole = all(index in nodes for index in range(stripe.needed))
         lifetime_s = LOCATION_LIFETIME_S if is_whole else DEGRADED_LOCATION_LIFETIME_S
-        location = self._locations[name] = _Location(stripe, nodes, time.monotonic() + lifetime_s)
+        location = self._locations[name] = _Location(stripe, nodes, monotonic_s() + lifetime_s)
         return location
 
     def forget(self, name: str) -> None:

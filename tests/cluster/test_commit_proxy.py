@@ -1,10 +1,10 @@
-"""The scribe is a short cut: when it fails, a worker loses one call and no more."""
+"""The commit proxy is a short cut: when it fails, a worker loses one call and no more."""
 
 import asyncio
 
 import pytest
 
-from cairn.cluster.commit.proxy import ScribeRoute, serve_as_scribe
+from cairn.cluster.commit.proxy import ProxyRoute, serve_as_commit_proxy
 from cairn.cluster.ownership.directory import View, WorkerInfo
 from cairn.net.rpc.peers import Dialer, Server
 from cairn.runtime.errors import Unavailable
@@ -37,12 +37,12 @@ async def log(tmp_path):
     await log.close()
 
 
-async def test_a_commit_that_a_frozen_scribe_sends_late_loses_to_the_retry(log, tmp_path_factory):
+async def test_a_commit_that_a_frozen_proxy_sends_late_loses_to_the_retry(log, tmp_path_factory):
     frozen, server, dialer = Gated(log), Server(), Dialer(None)
-    address = f"unix:{tmp_path_factory.mktemp('scribe')}/socket"
-    serve_as_scribe(server, frozen)
+    address = f"unix:{tmp_path_factory.mktemp('proxy')}/socket"
+    serve_as_commit_proxy(server, frozen)
     await server.listen(address, None)
-    route = ScribeRoute(log, dialer, lambda node: address)
+    route = ProxyRoute(log, dialer, lambda node: address)
     beside = WorkerInfo("w", "n", "", "", "", 0, 1, False, [], {}, [], is_beside_leader=True)
     route.follow(View({"w": beside}))
 
@@ -53,7 +53,7 @@ async def test_a_commit_that_a_frozen_scribe_sends_late_loses_to_the_retry(log, 
     assert await route.commit([Change([(b"head", b"1")], [(b"head", b"2")])]) == [True]
 
     frozen.gate.set()
-    awake = ScribeRoute(log, dialer, lambda node: address)
+    awake = ProxyRoute(log, dialer, lambda node: address)
     awake.follow(View({"w": beside}))
     assert await awake.commit([first]) == [False]
     assert await read_key(log, b"head") == b"2"

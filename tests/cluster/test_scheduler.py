@@ -3,7 +3,7 @@ import time
 from functools import partial
 
 from cairn.cluster.shard.shard import SLICE_S
-from cairn.runtime import scheduler as pacer
+from cairn.runtime import scheduler
 from cairn.runtime.scheduler import TURN_S
 from tests.rigs.local import LocalCluster
 
@@ -38,7 +38,7 @@ async def test_a_backlog_neither_stretches_a_turn_nor_starves_work_under_way(tmp
 
 
 async def test_a_queue_at_a_lock_does_not_take_a_turn_for_each_holder(tmp_path, monkeypatch):
-    monkeypatch.setattr(pacer, "TURN_S", 60.0)
+    monkeypatch.setattr(scheduler, "TURN_S", 60.0)
     turn, held = 0, []
 
     async def count_turns():
@@ -64,7 +64,7 @@ async def test_a_queue_at_a_lock_does_not_take_a_turn_for_each_holder(tmp_path, 
 async def test_a_chain_of_short_callbacks_waits_for_one_turn_and_not_one_each(
     tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(pacer, "FREE_S", 60.0)
+    monkeypatch.setattr(scheduler, "FREE_S", 60.0)
     steps, chains = [], []
 
     async def chain():
@@ -90,7 +90,7 @@ async def test_a_task_that_works_in_every_pass_gets_no_more_time_than_operations
 
     async def replay():
         while True:
-            time.sleep(pacer.FREE_S)
+            time.sleep(scheduler.FREE_S)
             steps.append("task")
             await asyncio.sleep(0)
 

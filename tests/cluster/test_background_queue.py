@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from cairn.runtime.background import BackLane
+from cairn.runtime.background import BackgroundQueue
 
 
 def spin(seconds):
@@ -15,7 +15,7 @@ def spin(seconds):
 async def test_the_lane_does_not_run_between_the_steps_of_live_work(monkeypatch):
     monkeypatch.setattr("cairn.runtime.background.LONGEST_SLICE_S", 0.5)
     order = []
-    BackLane().join(lambda _: order.append("lane"))
+    BackgroundQueue().join(lambda _: order.append("lane"))
     for _ in range(5):
         spin(0.0002)
         order.append("live")
@@ -26,7 +26,7 @@ async def test_the_lane_does_not_run_between_the_steps_of_live_work(monkeypatch)
 
 
 async def test_a_loop_that_is_never_quiet_starves_nobody():
-    lane = BackLane()
+    lane = BackgroundQueue()
     steps = asyncio.gather(*(lane.run(lambda n=n: n) for n in range(50)))
     async with asyncio.timeout(10):
         while not steps.done():
@@ -36,7 +36,7 @@ async def test_a_loop_that_is_never_quiet_starves_nobody():
 
 
 async def test_a_step_that_fails_or_is_cancelled_holds_up_no_other():
-    lane = BackLane()
+    lane = BackgroundQueue()
     dropped = asyncio.create_task(lane.run(lambda: 1))
     await asyncio.sleep(0)
     dropped.cancel()
