@@ -19,7 +19,7 @@ those stop counting when nothing has ended for 0.1 s. In the worst case it is th
 served 1,620/s rather than 1,221, with 34 s to the reply and 40 s to `/sync`. Part of that may be the machine.
 
 Fronts got two smaller gates: a budget for starting requests in each turn, and a bound on parsed transactions. Neither was measured on its
-own. [Overload](../docs/developers/overload.md) has the rules, and [Performance](../docs/performance.md#overload) the longer runs.
+own. [Overload](../docs/developers/overload.md) has the rules, and [Performance](runs-of-the-benchmarks.md#overload) the longer runs.
 
 ## Wrong guesses
 

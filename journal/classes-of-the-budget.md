@@ -64,3 +64,9 @@ refused, and with them their events, for a day. Such a device now loses its olde
 
 Key backups and account data are floor, with fixed limits for each user and no share. On a budget of a few gigabytes, one member's 512 MiB of
 backups costs history. So do a member's own large messages.
+
+## Upgrading
+
+The shares took a third of the room for messages, so a server that was over half full would have been cut on its first start. At first the changelog only warned of it, which left
+a loss under default settings. Now a key in the log says that the shares are set aside. The governor writes it once everything fits, and `cairn budget set` does so regardless.
+Until then the threshold is the old one, and an outage or uploads can cost history as they did.

@@ -1,1 +1,64 @@
-# Holds by load
+# One measure of load for every hold, and who gets the core
+
+**Problem.** Each batch had its own timer, fitted to the benchmark's limits. At 50 events/s the median to a peer was 733 ms, and twelve machines with every
+device parked and no events used 8 to 9 cores. Yet at 2,000/s a worker still paid for frames and commits that carried one or two calls.
+
+All figures are from twelve 4-core virtual machines with `everyday` at `--scale 1` and compaction, one run a cell.
+
+## Choice
+
+`runtime/load.py` gives the share of a core that a process's loop has wanted lately. Nothing is held under 15%, and holds are longest from 60%.
+`runtime/batcher.py` has the two ways to use it.
+
+| Work | How it is held | Why |
+|---|---|---|
+| Nobody waits for it: pushes, typing, presence, acknowledgements, most heartbeats | Until a beat of 12 to 200 ms, for all peers at once | One wake-up serves every link. Beats follow the wall clock, so frames also arrive together |
+| Somebody waits for it: calls and commits | By a share of a round's own time | A fixed wait is too long for a quick round and saves nothing on a slow one |
+
+**Wanted, not used.** The first version counted the CPU that a loop used. At 5,000/s workers used 0.55 of a core and looked healthy, while they wanted 0.8 to 0.97:
+the rest was spent in the kernel's run queue, behind fronts and tunnels. The measure now adds that wait.
+
+We did not build the single scheduler and admission queue that the design asks for. Fronts and workers each still have one of their own.
+
+## Who gets the core
+
+One thread judges a shard's events, so its waits reach every sender, while a front's reach a twenty-fourth of them. At 4,000/s we changed the running
+processes' priorities from stage to stage, and counted replies later than 250 ms.
+
+| Fronts and packers | First run, twice | Second run |
+|---|---|---|
+| As the workers | 9.5%, 8.2% | 18.8% |
+| Nice 10 | 8.4%, 7.1% | |
+| Kept off the worker's core | 8.4%, 14.2% | |
+| `SCHED_BATCH` | | 14.2% |
+| **`SCHED_BATCH` and nice 4** | | 8.2% |
+| `SCHED_BATCH` and nice 10 | 6.0%, 6.9% | 9.1% |
+
+Nice 4 did as well as 10, and starves a front less. The machines' own noise is as large as some of these differences. No setting came near the limit of 1%.
+
+## The roofline, and what is left under it
+
+| Cores of 48 | Idle, every device parked | 2,000/s | 5,000/s |
+|---|---|---|---|
+| Fronts | | 6.8 | 10.5 |
+| Shard workers | | 5.2 | 7.5 |
+| Supervisors, with the ledgers | | 3.5 | 3.4 |
+| etcd | | 0.9 | 1.1 |
+| The rest: mostly the machines' software tunnels, and the kernel | 2.7 | 8.2 | 9.8 |
+| All | 7.8 | 24.6 | 32.3 |
+
+The idle figure is from before heartbeats joined the beat. From 2,000/s to 5,000/s a further event costs 2.6 ms of CPU, so **over three quarters of the cost at 2,000/s is fixed**, or is spare CPU that the holds
+spend on answering sooner. By that slope 48 cores would carry 11,000/s. The limits are missed at under half of that, with a third of the cores idle, so the limit is waiting and not capacity:
+
+- A remote server has one transaction in flight. The eight that speak in the busiest room queue behind their own replies, so a slow commit is multiplied.
+- The busiest worker shares four cores with two fronts, a supervisor and a tunnel. Its profile is flat: operations 26%, socket writes 13%, the loop 13%, the engine 12%.
+- A commit's median is 17 ms there, and it waits for seven of eight ledgers, on machines that are as busy.
+- A front's full garbage collection stops it for 400 to 700 ms. We found no other stall of a loop in steady state.
+
+The profile is not exhausted. Next we would take rendering and receipts off the busiest owner, end the fronts' full collections, and cut the packets, of which there are 70 an event at 2,000/s, counting a tunnel's twice.
+
+## Wrong guesses
+
+- That cheaper replies would lower the cores at 2,000/s. With holds that follow load, a saving is partly spent on shorter holds: see [room chunks](room-chunks.md#how-long-to-hold). The target of 18 cores pulls against the target for the median.
+- That giving the worker a core of its own would help. It was no better in one stage, and worse in the other.
+- That leaving etcd would free its five cores. [The ledgers](ledgers.md) took most of them.

@@ -4,7 +4,7 @@
 went from 5.5 cores to 9.8. 0.2.0 had held it, on other machines.
 
 **Outcome.** Packing and unpacking take about half the CPU that they did, and on one machine the p99 fell by about an eighth
-([figures](../docs/performance.md#five-minutes-on-one-machine)). **The shard workers' own growth in `bulk` remains. We never reproduced the 13 s, and did not go back to twelve machines.**
+([figures](runs-of-the-benchmarks.md#five-minutes-on-one-machine)). **The shard workers' own growth in `bulk` remains. We never reproduced the 13 s, and did not go back to twelve machines.**
 
 ## Was it a regression?
 

@@ -107,4 +107,4 @@ The copy of 1 GB took 77 s.
 
 Outside the move, both targets are met at 1,000 events/s on both engines. The aim for one node is missed by up to 1.4 s. The aim for five was met
 at d3890f1, and missed by up to 7.7 s at 1604f12. With two clusters on the same machines, both cutovers missed their target of 5 s, and in each run the loss of one node once cost over 10 s.
-[Moving](../docs/moving.md#figures) times a cutover between separate machines, and [Performance](../docs/performance.md#twelve-machines) has kills at 2,000/s.
+[Moving](../docs/moving.md#figures) times a cutover between separate machines, and [Performance](runs-of-the-benchmarks.md#twelve-machines) has kills at 2,000/s.
