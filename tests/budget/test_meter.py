@@ -49,7 +49,9 @@ def cluster(monkeypatch):
     front = SimpleNamespace(
         service=lambda kind: SimpleNamespace(access=access),
         settings=Settings({}),
-        cluster=SimpleNamespace(view=View(budget_bytes=100 * GB), call_all=call_all),
+        cluster=SimpleNamespace(
+            view=View(budget_bytes=100 * GB, is_divided=True), call_all=call_all
+        ),
     )
     return SimpleNamespace(front=front, reports=reports, surveys=surveys)
 
@@ -113,7 +115,7 @@ async def test_a_round_that_fails_still_waits_for_the_space_to_come_back(cluster
     settled, front, disk = asyncio.Event(), cluster.front, meter.Meter(cluster.front)
     monkeypatch.setattr(governor, "cut_history", fail)
     monkeypatch.setattr(governor.Governor, "_settle", settle)
-    front.cluster.view = View(budget_bytes=50 * GB)
+    front.cluster.view = View(budget_bytes=50 * GB, is_divided=True)
     await disk.read()
     front.service = lambda kind: SimpleNamespace(meter=disk, budget_bytes=50 * GB)
     front.tasks = SimpleNamespace(repeat=lambda step, interval_s: None)
