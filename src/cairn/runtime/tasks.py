@@ -5,7 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
-from cairn.runtime.errors import Unavailable
+from cairn.runtime.errors import Explained, Unavailable
 
 logger = logging.getLogger(__name__)
 
@@ -48,5 +48,7 @@ class Tasks:
 def _report(error: BaseException) -> None:
     if isinstance(error, Unavailable):
         logger.debug("Background work is waiting: %s", error)
+    elif isinstance(error, Explained):
+        logger.error("%s", error)
     else:
         logger.error("Background work failed", exc_info=error)

@@ -1,9 +1,9 @@
 """Faults of storage."""
 
-from cairn.runtime.errors import Unavailable
+from cairn.runtime.errors import Explained, Unavailable
 
 
-class UnknownFormat(ValueError):
+class UnknownFormat(Explained, ValueError):
     """Stored data that only a later release can read. It is left as it is."""
 
     def __init__(self, what: object, found: int, known: int) -> None:
