@@ -80,3 +80,9 @@ We first suspected [dead rows that wait](rewriting-what-was-about-to-die.md), bu
 | **Reserve 300 MB** | Chosen. At the least budget it costs a sixth of the space for data, and above about 10 GB a node nothing |
 
 Two budgets then peaked at 94.6%. That is one run, beside other work, and its flood was about a tenth slower.
+
+## Cuts through a burst
+
+A shrink from 400 MB to a room of 32 once kept 18 MB of messages, where it usually keeps 25 to 28. We first suspected swollen engines. But what was left had arrived within about two seconds,
+and a cut takes whole seconds, while the plan counted only the stretches that ended in them. In a model of seven such rooms a cut took up to 12% of all messages more than it meant to.
+The plan now counts the rest of the second, and stops at the nearer step. The model's worst case is under 4%. That this was the cause of the one failure is inferred, as we could not repeat it in nine runs.

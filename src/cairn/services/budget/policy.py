@@ -1,8 +1,10 @@
 """When to free space, how much, and what. Pure."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
+from itertools import pairwise
+from math import inf
 
 from cairn.rooms.compaction.surveying import Ages
 
@@ -127,24 +129,28 @@ def share_to_cut(wanted: int, message_bytes: int) -> float:
 def choose_cut(rooms: Sequence[Ages], share: float, latest_ms: int) -> Cut:
     """About this share of all messages, the oldest. Rooms that free most come first."""
     wanted = share * sum(room.stretch_bytes * len(room.ends_ms) for room in rooms)
-    stretches = sorted(
-        (end_ms, room.room_id, room.stretch_bytes)
-        for room in rooms
-        for end_ms in room.ends_ms
-        if end_ms + 1000 <= latest_ms and not room.is_exempt
-    )
+    steps = sorted(step for room in rooms if not room.is_exempt for step in _steps(room))
     freed: Counter[str] = Counter()
     times: Cut = {}
     total = 0
-    for end_ms, room_id, size in stretches:
-        if total >= wanted:
+    for before_ms, room_id, size in steps:
+        more = size - freed[room_id]
+        if before_ms > latest_ms or (total and total + more / 2 > wanted):
             break
-        times[room_id] = end_ms + 1000  # arrival times are kept to the second
-        was_worth_it = freed[room_id] >= MIN_CUT_BYTES
-        freed[room_id] += size
-        if freed[room_id] >= MIN_CUT_BYTES:
-            total += size if was_worth_it else freed[room_id]
-    return {room: times[room] for room, size in freed.most_common() if size >= MIN_CUT_BYTES}
+        total += more
+        times[room_id], freed[room_id] = before_ms, size
+    return {room_id: times[room_id] for room_id, _ in freed.most_common()}
+
+
+def _steps(room: Ages) -> Iterator[tuple[int, str, int]]:
+    """Each time at which a cut is worth ending, with all that it frees.
+
+    Arrival times are kept to the second, so a cut also takes the start of the next stretch.
+    """
+    for count, (end_ms, next_ms) in enumerate(pairwise([*sorted(room.ends_ms), inf]), 1):
+        size = int(room.stretch_bytes * (count + 1000 / (next_ms - end_ms + 1000)))
+        if next_ms > end_ms and size >= MIN_CUT_BYTES:
+            yield int(end_ms) + 1000, room.room_id, size
 
 
 def choose_horizon(rooms: Sequence[Ages], latest_ms: int) -> Cut:
