@@ -62,3 +62,8 @@ The profile is not exhausted. Next we would take rendering and receipts off the 
 - That cheaper replies would lower the cores at 2,000/s. With holds that follow load, a saving is partly spent on shorter holds: see [room chunks](room-chunks.md#how-long-to-hold). The target of 18 cores pulls against the target for the median.
 - That giving the worker a core of its own would help. It was no better in one stage, and worse in the other.
 - That leaving etcd would free its five cores. [The ledgers](ledgers.md) took most of them.
+
+## Commits of the manual's figures
+
+The runs of ten minutes after ten, and the new side of seed 301, were of 6206eed. The other runs on twelve machines were of d0ac8f2, beside bcea580. An earlier kill of five, on other machines, held a reply for 17.6 s,
+and a kill of one for 5.5 s.

@@ -94,3 +94,9 @@ That matters only when a front has restarted, and its one trial, on starved core
 - Pages were to stop asking the shard whether they were fresh, by making redactions urgent and letting bundled edits lag by a beat. That was a stale read, and review said so. Edits and thread replies are urgent too.
 - The first measure of a straggler ended at its first quick reply. A long-poll goes on without a slow shard, so that reply lacked the busiest room. It now goes by the events.
 - A straggler's sync comes from the shard, whose `prev_batch` is a cursor that a front cannot read, so the archive would never have been used. The front now names the gap by positions when it holds all of it.
+
+## The curve is wrong for a small world
+
+We chose the curve at 50/s and at a twelfth of the full world, and never compared it with 0.3.1 between them. On one node with 12 rooms at 1,000/s, d0ac8f2 gave a p99 to `/sync` of 472 to 532 ms in three runs, and
+bcea580 95 to 104, for the same CPU. 0.3.1 answered at once up to a number of replies a second. The new hold follows the front's whole load, also where replies are a small part of it, so that holding them saves little.
+That is inferred from the curve, and was not tested. The hold should follow the share of the loop that replies take. On twelve machines the two releases' p99 is the same.
