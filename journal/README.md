@@ -126,7 +126,7 @@ shows how the parts fit.
 | [first-version](first-version.md) | The first whole version beside Synapse, before any work on speed |
 | [checking-the-promises](checking-the-promises.md) | A checker written from outside, what it found, and where it was wrong |
 | [runs-of-the-benchmarks](runs-of-the-benchmarks.md) | Each benchmark up to 0.3.1, on one machine and on twelve |
-| [runs-under-faults](runs-under-faults.md) | The long runs of that checker up to 0.3.1, with every fault's time |
+| [runs-under-faults](runs-under-faults.md) | The long runs of that checker, and why some failed |
 | [runs-of-the-scenarios](runs-of-the-scenarios.md) | Each run of the scenarios at full size up to 0.3.1 |
 | [runs-of-the-move](runs-of-the-move.md) | Each timed move up to 0.3.1 |
 

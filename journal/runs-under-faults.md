@@ -1,6 +1,67 @@
-# Runs of the promise checker, up to 0.3.1
+# Runs of the promise checker
 
-[The manual](../docs/developers/faults.md) says what is checked and how.
+[The manual](../docs/developers/faults.md) says what is checked and how, and has each fault's time in the latest run.
+
+## 0.4.0
+
+These ran on d0ac8f2, once each, and no check was changed after a failure. Later changes to the server were in none of them. They include 441799f, which changes where the governor cuts.
+
+| Where | Faults | Verdict |
+|---|---|---|
+| Twelve machines, seed 1306 | 35 and a move, in 1,846 s of load | **Failed** `everyday`. The other 13 promises held |
+| One machine, seeds 1 to 50, two at a time on 8 cores | Two each | 47 passed, 13 and 33 **failed** `state`, and 40 gave no verdict |
+| The four planted faults | | All caught |
+
+An odd seed had 3 nodes and an even one 5. Seeds 2, 3, 6, 7 and so on used SQLite, and multiples of five had `--press`.
+Shortly before d0ac8f2, a trial on the twelve machines passed all 14 promises. It had 18 minutes of load and far fewer faults, and none of them during its move.
+
+### The long run failed as the last one did
+
+| | d0ac8f2 | The trial | 1604f12 |
+|---|---|---|---|
+| Events of `everyday`, all acknowledged and delivered to their servers | 1,844,564 | 1,092,026 | 2,218,690 |
+| Deliveries to members that never came | 65,925 (0.18%) | 0 | 57,128 (0.13%) |
+| Events that came without a parent, to members who were told of a cut | 1,624 | 0 | 354 |
+| The same, to members who were not | 3 | 0 | 0 |
+| Time to the reply: p50 / p99 / longest, s | 0.10 / 68 / 128 | 0.05 / 8 / 19 | 0.17 / 29 / 73 |
+| To a member's `/sync` | 0.60 / 124 / 347 | 0.26 / 33 / 42 | 0.46 / 81 / 365 |
+| To a remote server | 0.28 / 26 / 61 | 0.17 / 10 / 26 | 0.63 / 24 / 40 |
+| Longest that a member took to fill one sync's gaps, s | 145 | 10 | 189 |
+
+The oracle judged 121,978 events. The governor made 164 cuts in the rooms that press it, and the disks peaked at 60% of the budget.
+
+Through the 23 faults before the move, no event took over 51 s to reach a member. The lag began with the four faults during the move, when both clusters shared the machines and each fault hit both.
+By the minute, from the 21st, the longest was 81, 131, 187, 217, 260, 298, 299, 309 and 347 s. So it kept growing on SQLite, with a fault every 30 to 60 s. Fronts now serve such members from memory, which was meant to end this, and did not.
+A guess, not tested: that memory does not outlast a front, and this run restarted every front during the move and again after it, besides starting a new cluster.
+
+**One event came to three members without its parent, and they had not been told of a cut.** It was the same event for all three. The cause was not found, as `everyday` keeps no record of its events.
+
+| Candidate | Evidence |
+|---|---|
+| The room went on from a peer's word for the state, behind a marked gap. That is allowed, but `everyday`'s readers ignore the mark | Its servers were asked for `/state_ids` 652 times, and in the trial never |
+| The cut was reported beside the timeline, where those readers do not look | Only read |
+| The server left an event out, or put it late | Not excluded |
+
+The next step is for `everyday` to note the marks that a member was given.
+
+Also seen:
+
+- After two of the losses of the majority, fronts logged about 500 tracebacks for to-device messages of healthy servers, refused with a retry for lack of space. All 40,119 arrived.
+- Before any fault, `cairn status` was not ready in 4 of 82 samples, as shards were being handed over.
+- Of 87 rounds of `cairn compact`, two ran out of the checker's 120 s, both during the move. The median was 9 s.
+- The cutover's 18.3 s was in one room, across the handover. Rooms had already been waiting up to 12 s before it.
+
+### The three seeds
+
+**13 and 33: the server was right.** In each, a remote moderator set the topic and was demoted, and resolution later removed the key. The oracle and `/state` agree that the room has no topic.
+`/sync` cannot say so, and the judge excuses a reader who is left with the moderator's topic. These readers were slow, and were left with one of ours.
+In seed 13, three synced at 67.7 s and 71.8 s, and the moderator's topic came and went between. In seed 33, the oracle gives our topic for the extremities at one sync, and none at the next.
+The allowance should be for any event that once held the removed key. It has not been widened, so both seeds stand as failed.
+
+**40** (`slow-links`, `move+processes`, `--press`, 5 nodes) ended when `cairn move start` had not returned in 300 s. It shared 8 cores with seed 10, which was also moving five nodes under `--press`,
+at a load average of 120 to 155. Sends were taking 3 to 4 s, and a copy must lag by under 3 s. So starvation is the likely cause, as it was at a70ab36, but the copy's status was not kept.
+
+## Up to 0.3.1
 
 All had `everyday` and compaction running.
 
@@ -33,7 +94,7 @@ The run sets `history.min_age=0s`, so the governor may cut what is minutes old. 
 
 In each run one round was under way at the cutover, and failed. The other three ran out of the checker's 120 s.
 
-## Time to recover
+### Time to recover
 
 From the long run at 1604f12: `external --rooms 24 --rate 20 --everyday 1000 --scale 0.05 --processes 6 --press`.
 It had twelve virtual machines of 4 AMD EPYC cores and a budget of 6 GB, and one of 8 cores for the load, joined by software
