@@ -15,7 +15,7 @@ import os
 import secrets
 import struct
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
@@ -74,6 +74,8 @@ class Ledger:
     def __init__(self, directory: Path, crowded_bytes: int) -> None:
         """Its files take up to about twice `crowded_bytes`, and its memory once."""
         self.boot = secrets.token_hex(8)
+        self.is_offered: Callable[[], bool] = lambda: True
+        """Otherwise it answers fences, but takes on no writer and leaves its files as they are."""
         self._directory = directory
         self._crowded_bytes = crowded_bytes
         self._least_epochs: dict[int, int] = {}

@@ -40,6 +40,8 @@ class Ensemble(msgspec.Struct, array_like=True, frozen=True):
 
 @remote
 async def boot_of(ledger: Ledger) -> str:
+    if not ledger.is_offered():
+        raise Unavailable("The ledger's node cannot start")
     return ledger.boot
 
 
@@ -55,7 +57,7 @@ async def fence(ledger: Ledger, shard: int, epoch: int, after: int) -> Testimony
 
 def serve_ledger(server: Server, ledger: Ledger, log: Log, tasks: Tasks) -> None:
     async def release() -> None:
-        if ledger.is_empty:
+        if ledger.is_empty or not ledger.is_offered():
             return
         # Heads only rise, so an old view of them is safe.
         (rows,) = await log.glance([directory.HEAD_SPAN])

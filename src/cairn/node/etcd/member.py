@@ -84,6 +84,7 @@ class Member:
         serve_as_commit_proxy(server, self._access.log)
         crowded_bytes = min(allowances(self._access.charter).log // 4, MOST_LEDGER_BYTES)
         ledger = Ledger(self._directory.ledger, crowded_bytes)
+        ledger.is_offered = lambda: self._process.has_had_fit_program
         serve_ledger(server, ledger, self._access.log, self._tasks)
         self._tasks.repeat(self._live_once, RETRY_S)
         self._tasks.repeat(self._keep_small, UPKEEP_INTERVAL_S)

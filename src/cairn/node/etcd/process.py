@@ -43,6 +43,7 @@ class EtcdProcess:
         self, access: Access, directory: NodeDirectory, on_line: Callable[[str, bytes], None]
     ) -> None:
         self._etcd = find_etcd()
+        self.has_had_fit_program = False
         self.data = directory.etcd
         self._access = access
         self._directory = directory
@@ -75,7 +76,7 @@ class EtcdProcess:
             obstacle = succession_obstacle(oldest, etcd.release)
         if obstacle:
             raise Unavailable(obstacle)
-        self._etcd = etcd
+        self._etcd, self.has_had_fit_program = etcd, True
 
     def has_files(self) -> bool:
         return bool(wal.files(self.data))
