@@ -70,3 +70,9 @@ backups costs history. So do a member's own large messages.
 The shares took a third of the room for messages, so a server that was over half full would have been cut on its first start. At first the changelog only warned of it, which left
 a loss under default settings. Now a key in the log says that the shares are set aside. The governor writes it once everything fits, and `cairn budget set` does so regardless.
 Until then the threshold is the old one, and an outage or uploads can cost history as they did.
+
+## A standby can still pass a very small budget
+
+On a busy machine, `test_a_standby_stops_at_its_budget...` once sampled 30,056,448 bytes against 30 MB. Its blobs are up to 4.3 MB, and the token bucket lends, so an open lane takes a whole blob however little room is left.
+We take that to be the cause. We tried refusing, in `Pipe.carry`, a blob larger than the lane's rate times `LEAD_S`. In three runs of three `cairn move status` then did not say within a minute that the budget was full,
+so we took the change out. **This is not fixed.**

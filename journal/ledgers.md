@@ -57,3 +57,4 @@ We first decided against building them, as the risk seemed too large for the gai
 - **An append costs a supervisor about 500 µs,** nearly half of it in the kernel, waking. Sharing syncs for up to 12 ms and reusing files took supervisors from 3.7 to 3.4 cores at 3,500/s, measured together. With
   `bulk` at 10,000/s, one worker a node in place of two took them, with those changes, from 4.9 to 3.9, and all busy cores from 28.9 to 22.5.
 - **Two slow ledgers hold up every round,** and neighbours in the ring share most ensembles. A worker now replaces one that is 1.5 times slower than the median. Its gain was not separated from the machines' noise.
+- **A node whose etcd was refused still wrote to its ledger,** and so touched a directory that it had promised to leave alone. It now answers fences only, until it has a program that fits.
