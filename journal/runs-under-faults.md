@@ -61,6 +61,11 @@ The allowance should be for any event that once held the removed key. It has not
 **40** (`slow-links`, `move+processes`, `--press`, 5 nodes) ended when `cairn move start` had not returned in 300 s. It shared 8 cores with seed 10, which was also moving five nodes under `--press`,
 at a load average of 120 to 155. Sends were taking 3 to 4 s, and a copy must lag by under 3 s. So starvation is the likely cause, as it was at a70ab36, but the copy's status was not kept.
 
+### Seeds on 441799f
+
+Eighteen seeds were started, each alone on 4 or 8 cores. Seeds 1, 3, 5, 7, 9, 10, 11, 15, 17, 20, 21, 25, 30, 40 and 50 passed. Seed 40's pass on a machine of its own fits starvation.
+Seed 19 **failed** `state` as 13 and 33 had: one reader kept a topic that `/state` and the oracle lack. Its syncs were not traced. Seeds 35 and 45 had not ended after five minutes, and are not counted.
+
 ## Up to 0.3.1
 
 All had `everyday` and compaction running.
