@@ -57,7 +57,7 @@ async def _status(access: Access) -> dict[str, Any]:
     charter = access.charter
     nodes = [_node(access.home, health, node) for node in health.roster.nodes]
     # A sealed cluster holds or forwards requests.
-    is_open = health.view is not None and health.view.is_settled() and not health.view.seal
+    is_open = health.view is not None and health.view.is_served() and not health.view.seal
     outlook = await asyncio.to_thread(_outlook, access.home) if is_open else {}
     history = _history(outlook)
     return {

@@ -10,10 +10,15 @@ from cairn.cluster.deployment.repair import count_unrepaired, find_lost_blobs
 from cairn.cluster.deployment.reports import NodeReport, gather_reports
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.cluster.ownership.directory import VIEW_SPAN, View, parse_view
+from cairn.cluster.ownership.placement import is_resizing
 from cairn.runtime.errors import Unavailable
+from cairn.storage.log import Log
 
 VIEW_ATTEMPTS = 3
 VIEW_PATIENCE_S = 4.0
+HANDOVER_PATIENCE_S = 3.0
+"""A shard that changes hands is closed for a moment. Only a longer pause is ill health."""
+REREAD_S = 0.15
 LOW_FREE_BYTES = 500_000_000
 
 
@@ -99,7 +104,7 @@ class Health:
         if self.lost:
             return [*found, _describe_loss(self.lost)]
         is_stale = any(worker.node not in up for worker in self.view.workers.values())
-        if is_stale or not self.view.is_settled():
+        if is_stale or not self.view.is_served() or is_resizing(self.view):
             found.append("Shards are being handed over.")
             served = {index for worker in self.view.workers.values() for index in worker.serving}
             holders = [nodes for i, nodes in (self.ledgers or {}).items() if i not in served]
@@ -120,11 +125,12 @@ async def examine(access: Access) -> Health:
     view = ledgers = None
     if has_voter:
         with contextlib.suppress(TimeoutError, Unavailable):
-            view = await asyncio.wait_for(_read_view(access), VIEW_PATIENCE_S)
+            view = await asyncio.wait_for(_read_view(access.log), VIEW_PATIENCE_S)
+            view = view and await after_handovers(access.log, view)
             found = await read_ensembles(access.log)
             ledgers = {index: set(ensemble.members) for index, ensemble in found.items()}
     health = Health(roster, reports, view, is_standby=access.charter.is_standby, ledgers=ledgers)
-    if view and view.is_settled() and not view.seal and health.is_ready() and not health.absent():
+    if view and not view.seal and health.is_ready() and not health.absent():
         runs = [report.run_id for report in reports.values() if report]
         unrepaired = await count_unrepaired(access, view, f"{roster.version} {runs}")
         health = replace(health, unrepaired=unrepaired)
@@ -147,11 +153,21 @@ def _describe_loss(lost: dict[int, str]) -> str:
     )
 
 
-async def _read_view(access: Access) -> View | None:
+async def after_handovers(log: Log, view: View) -> View:
+    """The view once the shards that are passing to a warm copy have opened, if that is soon."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(HANDOVER_PATIENCE_S):
+            while view.is_changing_hands():
+                await asyncio.sleep(REREAD_S)
+                view = await _read_view(log) or view
+    return view
+
+
+async def _read_view(log: Log) -> View | None:
     for _ in range(VIEW_ATTEMPTS):
         try:
-            return parse_view((await access.log.read([VIEW_SPAN]))[0])
+            return parse_view((await log.read([VIEW_SPAN]))[0])
         except Unavailable:
             # The first member that is tried may be down. By now another has been chosen.
-            await asyncio.sleep(0.15)
+            await asyncio.sleep(REREAD_S)
     return None

@@ -157,11 +157,21 @@ class View(msgspec.Struct, frozen=True):
         return self.is_served() and not any(seat.is_moving for seat in self.plan)
 
     def is_served(self) -> bool:
-        return bool(self.plan) and all(
-            seat.owner in self.workers
-            and (index in self.workers[seat.owner].serving or self.seal is not None)
-            for index, seat in enumerate(self.plan)
-        )
+        return bool(self.plan) and not self._closed()
+
+    def is_changing_hands(self) -> bool:
+        """Whether some shards are closed, and each has an owner that need only open its copy."""
+        closed = self._closed().items()
+        return bool(closed) and all(owner and index in owner.warm for index, owner in closed)
+
+    def _closed(self) -> dict[int, WorkerInfo | None]:
+        """The shards that nobody serves, with their planned owners."""
+        owners = enumerate(self.workers.get(seat.owner) for seat in self.plan)
+        return {
+            index: owner
+            for index, owner in owners
+            if owner is None or (index not in owner.serving and self.seal is None)
+        }
 
 
 def check_format(stamp: bytes | None) -> None:

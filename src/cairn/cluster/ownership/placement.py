@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Mapping
 
 from cairn.cluster.ownership.balance import Layout
-from cairn.cluster.ownership.directory import Seat, WorkerInfo
+from cairn.cluster.ownership.directory import Seat, View, WorkerInfo
 
 NEWCOMER_BEATS, FOUNDER_BEATS = 16, 50
 """A worker that has just joined is slow for a while, and others often follow it, which changes the
@@ -14,6 +14,13 @@ plan again. So a shard waits for it to settle, unless the owner too has only jus
 def seniority(worker: WorkerInfo) -> int:
     """0 for a newcomer, and 2 for a worker that was there well before it."""
     return (worker.beat >= NEWCOMER_BEATS) + (worker.beat >= FOUNDER_BEATS)
+
+
+def is_resizing(view: View) -> bool:
+    """Whether shards are moving because a worker has come or is going, and not just by load."""
+    new = {name for name, worker in view.workers.items() if worker.beat < FOUNDER_BEATS}
+    going = {name for name, worker in view.workers.items() if worker.is_draining}
+    return any(s.is_moving and (s.standby in new or s.owner in going) for s in view.plan)
 
 
 def replan(

@@ -1,0 +1,65 @@
+from msgspec.structs import replace
+
+from cairn.cluster.deployment import health
+from cairn.cluster.deployment.health import Health, after_handovers
+from cairn.cluster.deployment.reports import NodeReport
+from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.cluster.ownership.directory import PLAN_KEY, Seat, View, WorkerInfo, encode, worker_key
+
+
+def view(seat, serving, **changes):
+    """One shard, of which both workers have a copy. `changes` are to the worker b."""
+    workers = {
+        name: WorkerInfo(name, name, "", "", "", 500, 1, False, [0], {}, []) for name in "ab"
+    }
+    for name in serving:
+        workers[name] = replace(workers[name], serving={0: 1})
+    workers["b"] = replace(workers["b"], **changes)
+    return View(workers, [seat])
+
+
+def is_ready(view):
+    roster = Roster(1, [NodeEntry(name, name, 1, 2, 3) for name in "ab"])
+    reports = {
+        name: NodeReport(1, "", "", {}, 1 << 40, True, "", [name], [], True) for name in "ab"
+    }
+    return Health(roster, reports, view).is_ready()
+
+
+class Showing:
+    """A log that shows each view once, and the last for ever."""
+
+    def __init__(self, *views):
+        self.views = list(views)
+
+    async def read(self, spans):
+        shown = self.views.pop(0) if len(self.views) > 1 else self.views[0]
+        workers = [(worker_key(name), encode(each)) for name, each in shown.workers.items()]
+        return [[(PLAN_KEY, encode(shown.plan)), *workers]]
+
+
+def test_a_move_by_load_leaves_the_cluster_ready():
+    assert is_ready(view(Seat("a", "b", True), serving="a"))
+
+
+def test_a_worker_that_comes_or_goes_is_waited_for():
+    assert not is_ready(view(Seat("a", "b", True), serving="a", beat=3))
+    assert not is_ready(view(Seat("b", "a", True), serving="b", is_draining=True))
+
+
+async def test_the_pause_of_a_handover_is_waited_out(monkeypatch):
+    monkeypatch.setattr(health, "HANDOVER_PATIENCE_S", 60.0)
+    released, closed, opened = (view(Seat("b", "a"), serving) for serving in ("a", "", "b"))
+    assert not is_ready(closed)
+    assert is_ready(await after_handovers(Showing(closed, opened), released))
+
+
+async def test_a_shard_that_stays_closed_is_reported(monkeypatch):
+    monkeypatch.setattr(health, "HANDOVER_PATIENCE_S", 0.2)
+    closed = view(Seat("b", "a"), serving="")
+    assert not is_ready(await after_handovers(Showing(closed), closed))
+
+
+async def test_a_restore_from_the_vault_is_reported_at_once():
+    cold, opened = view(Seat("b"), serving="", warm=[]), view(Seat("b"), serving="b")
+    assert not is_ready(await after_handovers(Showing(opened), cold))
