@@ -24,6 +24,7 @@ from sim.wire.retry import persist
 from sim.workloads.fleet import Fleet
 from sim.workloads.report import is_complete, report
 from sim.workloads.spec import Site, Spec, Stage
+from sim.workloads.trail import note_attempt
 from sim.workloads.world import Census
 
 DRAIN_SECONDS = 120.0
@@ -90,12 +91,16 @@ class _RoamingClient(HttpClient):
 
         async def attempt() -> Response:
             nonlocal wait
+            node, began = self._url.netloc, time.time()
             try:
-                return await once(method, path, body, authorization, wait)
+                response = await once(method, path, body, authorization, wait)
             except OSError as error:
+                note_attempt(node, began, type(error).__name__)
                 wait = next(waits) if isinstance(error, TimeoutError) else wait
                 self._urls = self._read_signpost()
                 raise
+            note_attempt(node, began, response.status)
+            return response
 
         return await persist(attempt, doors.PATIENCE_SECONDS)
 
@@ -123,10 +128,11 @@ class Crowd:
         names: Sequence[str],
         identity: Identity,
         bind: str,
+        trails: Path,
     ) -> None:
         self._everyday = everyday
         self._spec = Spec("everyday", seed, everyday.census)
-        self._site = Site(target, tuple(names), identity, bind)
+        self._site = Site(target, tuple(names), identity, bind, trails)
         self._until = target.signpost.with_name("until")
 
     @contextlib.asynccontextmanager

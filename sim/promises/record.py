@@ -28,6 +28,7 @@ class Recorder:
     """Any thread may write."""
 
     def __init__(self, path: Path) -> None:
+        self.path = path
         self._file = gzip.GzipFile(path, "wb", compresslevel=1)
         self._lock = threading.Lock()
         self.note("format", version=FORMAT)

@@ -96,7 +96,10 @@ class Session:
         self._crowd = None
         if load.everyday:
             names = [*itertools.islice(self._names, load.everyday.census.servers)]
-            self._crowd = Crowd(load.everyday, load.seed, target, names, site.identity, site.bind)
+            trails = recorder.path.absolute().with_name("trails")
+            self._crowd = Crowd(
+                load.everyday, load.seed, target, names, site.identity, site.bind, trails
+            )
 
     def turn_to(self, urls: Sequence[str]) -> None:
         """As after a move. Any thread may call it."""

@@ -31,6 +31,7 @@ class Generator:
     def __init__(self, spec: Spec, site: Site, cells: Collection[int]) -> None:
         self._spec = spec
         self._target_name = site.target.server_name
+        self._trails = site.trails
         self._population = Population(spec, site, cells)
         self._stewards = set(map(steward_of, range(spec.census.cells)))
         self._witness = Witness(_NO_STAGE, Tally(), self._target_name)
@@ -45,7 +46,7 @@ class Generator:
             await population.settle()
             kind = SlidingReader if self._spec.workload == "sliding" else Reader
             readers = [
-                kind(member, client, lambda: self._witness)
+                kind(member, client, lambda: self._witness, self._trails)
                 for member, client in population.clients.items()
                 if self._reads(member)
             ]

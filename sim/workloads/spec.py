@@ -37,6 +37,8 @@ class Site:
     """Of all scripted servers, on whichever machine."""
     identity: Identity
     bind: str
+    trails: Path | None = None
+    """A directory for the evidence of readers who fall behind or get a wrong order."""
 
 
 @dataclass(frozen=True, slots=True)

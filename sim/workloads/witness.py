@@ -32,17 +32,21 @@ class Witness:
 
     def member_got(
         self, member: int, room_id: str, events: Iterable[Json], now: float, away_until: float = 0.0
-    ) -> None:
-        tally = self.tally
+    ) -> tuple[float, list[Json]]:
+        """Returns the longest lag, and a note of each child that came before a parent."""
+        tally, children = self.tally, []
         elapsed, longest = now - self.stage.start, 0.0
         for event in events:
             text = marked_text(event["content"])
             if (marker := self._marker(text)) is None:
                 continue
             seen = _entry(self._members, room_id, member)
-            if not self._note(seen, marker, room_id, "member", member):
+            if (absent := self._note(seen, marker, room_id, "member", member)) is None:
                 tally.wrong.record("synced twice", f"{event['event_id']} to member {member}")
                 continue
+            if absent:
+                child = {"event_id": event["event_id"], "number": marker[1], "absent": absent}
+                children.append(child | {"was_told_of_a_cut": seen.was_cut_off})
             seen.digest += fingerprint(event["event_id"], event["sender"], text)
             if away_until:
                 if elapsed - marker[2] / TICKS_PER_SECOND > P99_LIMITS_SECONDS["sync"]:
@@ -52,6 +56,7 @@ class Witness:
             tally.last_read_seconds, longest = elapsed, max(longest, lag)
         if longest:
             tally.note_sync_lag(int(elapsed // 60), longest)
+        return longest, children
 
     def member_was_cut_off(self, member: int, room_id: str) -> None:
         """The server said that events which this member had yet to read were compacted."""
@@ -65,7 +70,9 @@ class Witness:
         room_id = pdu["room_id"]
         if server_of(pdu["sender"]) != self._target_name:
             self.tally.count("relayed_pdus")
-        elif self._note(_entry(self._servers, room_id, server), marker, room_id, "server", server):
+            return
+        seen = _entry(self._servers, room_id, server)
+        if self._note(seen, marker, room_id, "server", server) is not None:
             due = marker[2] / TICKS_PER_SECOND
             self.tally.time(self.tally.remote, "remote", due, now - self.stage.start)
         else:
@@ -93,20 +100,23 @@ class Witness:
             return None
         return marker
 
-    def _note(self, seen: _Seen, marker: Marker, room_id: str, role: str, party: int) -> bool:
-        """Whether the event is new to this party. Its parents must not be."""
+    def _note(
+        self, seen: _Seen, marker: Marker, room_id: str, role: str, party: int
+    ) -> list[int] | None:
+        """None if the party had the event already, or else the parents that it lacks."""
         flags, number = seen.flags, marker[1]
         if number >= len(flags):
             flags.extend(bytes(number + 1 - len(flags)))
         elif flags[number]:
-            return False
-        flags[number] = 1
+            return None
+        flags[number], absent = 1, []
         for distance in marker[3:]:
             if distance and not flags[number - distance]:
                 detail = f"event {number} of {room_id} came before {number - distance}, to {party}"
                 excuse = ", who was told of a cut" if seen.was_cut_off else ""
                 self.tally.wrong.record(f"child before parent at a {role}{excuse}", detail)
-        return True
+                absent.append(number - distance)
+        return absent
 
 
 def _entry(table: dict[tuple[str, int], _Seen], room_id: str, party: int) -> _Seen:
