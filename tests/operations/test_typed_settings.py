@@ -37,6 +37,7 @@ def test_usual_spellings_are_read(tmp_path):
         ("[media]\nquota = “1GB”".encode(), "line 2.*LEFT DOUBLE QUOTATION MARK"),
         (b'[registration]\nshared_secret = "none"', "'none' would be taken literally.*delete"),
         (b'[registration]\nshared_secret = " Off "', "taken literally"),
+        (b'[registration]\nshared_secret = "-1"', "taken literally"),
         (b'[registration]\nshared_secret = " "', "taken literally"),
         (b'[registration]\nshared_secret = "s3cr3t-s3cr3t "', "Remove the space"),
         (b'[federation]\nnotaries = ["none"]', "federation.notaries is wrong"),

@@ -7,7 +7,6 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from humanfriendly import format_timespan
-from humanfriendly.text import pluralize
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -16,13 +15,12 @@ from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.roster import NodeEntry
 from cairn.cluster.front import Front
 from cairn.cluster.site import Site
-from cairn.federation.inbound.unverified_report import Unverified
 from cairn.federation.outbound.backlogs import Backlog
 from cairn.monitoring.activity import NodeActivity
-from cairn.monitoring.survey import LISTED, PATIENCE_S, Survey, Surveyor, find_flaws
+from cairn.monitoring.flaws import NO_FLAWS, Flaws, find_flaws_within
+from cairn.monitoring.survey import LISTED, PATIENCE_S, Survey, Surveyor
 from cairn.monitoring.traffic import Point, gather_activity, plot
 from cairn.move.operator import Operator, Status
-from cairn.rooms.repair.operations import DamagedRooms
 from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
 
@@ -79,8 +77,7 @@ class Observation:
 
 class _Findings(NamedTuple):
     survey: Survey | None
-    unverified: Unverified
-    damaged: DamagedRooms
+    flaws: Flaws
 
 
 async def read_outlook(front: Front) -> Outlook:
@@ -118,41 +115,28 @@ async def observe(front: Front, with_plots: bool) -> Observation:
 
 async def _findings(front: Front) -> _Findings:
     """Flaws are read afresh, since a survey may be minutes old or not finished."""
-
-    async def flaws() -> tuple[Unverified, DamagedRooms] | None:
-        with contextlib.suppress(Unavailable, TimeoutError):
-            return await asyncio.wait_for(find_flaws(front), PATIENCE_S)
-        return None
-
-    survey, found = await asyncio.gather(front.service(Surveyor).latest(), flaws())
-    if found is None:
-        found = (
-            (survey.unverified, survey.damaged) if survey else (Unverified(), DamagedRooms(0, []))
-        )
-    unverified, damaged = found
-    return _Findings(survey and replace(survey, unverified=unverified, damaged=damaged), *found)
+    survey, flaws = await asyncio.gather(
+        front.service(Surveyor).latest(), find_flaws_within(front.cluster, PATIENCE_S)
+    )
+    if flaws is None:
+        flaws = Flaws(survey.unverified, survey.damaged) if survey else NO_FLAWS
+    return _Findings(survey and replace(survey, **flaws._asdict()), flaws)
 
 
 def _outlook(findings: _Findings, activity: dict[str, NodeActivity]) -> Outlook:
-    survey, unverified, damaged = findings
+    survey, flaws = findings
     backlogs = [backlog for node in activity.values() for backlog in node.backlogs]
     lagging = heapq.nlargest(LISTED, backlogs, key=lambda backlog: backlog.lag_ms)
     warnings = list(survey.budget.warnings) if survey else []
-    warnings += unverified.describe()
-    if damaged.count:
-        warnings.append(
-            f"Damage was found in {pluralize(damaged.count, 'room')}: {', '.join(damaged.first)}. "
-            "cairn verify --room ID says what is wrong, and clears this once the room passes."
-        )
+    warnings += flaws.describe()
     if lagging and lagging[0].lag_ms > WORRYING_LAG_MS:
         warnings.append(
             f"Sending to {lagging[0].server} is {format_timespan(lagging[0].lag_ms // 1000)} "
             "behind. If many servers are, add a node with cairn node add --front."
         )
     lag_ms = lagging[0].lag_ms if lagging else 0
-    is_sound = not (unverified.room_count or damaged.count)
     since_ms = survey.complete_since_ms if survey else None
-    return Outlook(survey, lag_ms, lagging, warnings, is_sound, since_ms)
+    return Outlook(survey, lag_ms, lagging, warnings, flaws.is_sound, since_ms)
 
 
 def _row(health: Health, node: NodeEntry) -> NodeRow:

@@ -10,15 +10,12 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.restores import Restore, last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
-from cairn.federation.inbound.unverified_report import (
-    Unverified,
-    merge_unverified,
-    unverified_state,
-)
+from cairn.federation.inbound.unverified_report import Unverified
 from cairn.federation.outbound.absences import ABSENCES
+from cairn.monitoring.flaws import find_flaws
 from cairn.rooms.actions.summaries import state_text
 from cairn.rooms.registry import open_room, room_ids
-from cairn.rooms.repair.operations import DamagedRooms, damaged_rooms
+from cairn.rooms.repair.operations import DamagedRooms
 from cairn.rooms.room import Room
 from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.services.budget.report import BudgetReport, budget_report
@@ -103,14 +100,6 @@ def last_restore_of(shard: Shard, index: int) -> Restore | None:
     return last_restore(shard)
 
 
-async def find_flaws(front: Front) -> tuple[Unverified, DamagedRooms]:
-    """Quick, as it opens no sound room."""
-    call_all = front.cluster.call_all
-    unverified, damaged = await asyncio.gather(call_all(unverified_state), call_all(damaged_rooms))
-    first = [room_id for share in damaged for room_id in share.first][:LISTED]
-    return merge_unverified(unverified), DamagedRooms(sum(share.count for share in damaged), first)
-
-
 def _size(room: Room) -> RoomSize:
     head, checkpoint = room.head, room.checkpoint
     return RoomSize(
@@ -161,7 +150,7 @@ class Surveyor:
         began = monotonic_s()
         call_all = self._front.cluster.call_all
         budget, shares, flaws = await asyncio.gather(
-            budget_report(self._front), call_all(survey_shard), find_flaws(self._front)
+            budget_report(self._front), call_all(survey_shard), find_flaws(self._front.cluster)
         )
         contents, call = _merge(shares), self._front.cluster.call
         listed = [*contents.largest, *contents.last_compacted]

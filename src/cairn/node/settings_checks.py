@@ -13,7 +13,7 @@ Check = Callable[[Any], str | None]
 """Gives the fix, if the value needs one."""
 
 _WORDS_FOR_NO_VALUE = re.compile(
-    r"""[\s"'`(<]*(none|null|nil|no|off|false|0|-+|n/a|empty|unset|not set|default|disabled?"""
+    r"""[\s"'`(<]*(none|null|nil|no|off|false|0|-+1?|n/a|empty|unset|not set|default|disabled?"""
     r"""|true|yes|on|enabled?|self-signed|every address|)[\s"'`)>]*""",
     re.IGNORECASE,
 )

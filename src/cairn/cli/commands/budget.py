@@ -16,7 +16,9 @@ from cairn.cli.connect import AdminClient, with_access
 from cairn.cli.quantities import duration_ms, format_time
 from cairn.cluster.budget.total import set_budget
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.reports import gather_reports
 from cairn.cluster.quantities import parse_size
+from cairn.monitoring.disk_room import disk_room_warnings
 from cairn.move.state import read_standing
 
 
@@ -49,6 +51,8 @@ def set_size(size: int, directory: Path, yes: bool) -> None:
         confirm_loss(yes, lambda: _loss_at(size, client.call("GET", f"{ADMIN}/budget")))
         client.call("PUT", f"{ADMIN}/budget", {"budget_bytes": size})
     click.echo(f"The budget is {format_size(size)}.")
+    for warning in disk_room_warnings(client.charter, with_access(directory, gather_reports), size):
+        click.echo(warning, err=True)
 
 
 @command.command()

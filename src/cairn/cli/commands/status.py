@@ -16,11 +16,13 @@ from cairn.cli import options
 from cairn.cli.batches import ADMIN
 from cairn.cli.connect import AdminClient, with_access
 from cairn.cli.quantities import format_time
+from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.roster import NodeEntry
 from cairn.cluster.ownership.directory import View
+from cairn.monitoring.disk_room import disk_room_warnings
 from cairn.move.cutover import Phase
 from cairn.move.pairing import adopt_terms
 from cairn.move.state import Standing
@@ -59,18 +61,20 @@ async def _status(access: Access) -> dict[str, Any]:
     # A sealed cluster holds or forwards requests.
     is_open = health.view is not None and health.view.is_served() and not health.view.seal
     outlook = await asyncio.to_thread(_outlook, access.home) if is_open else {}
-    history = _history(outlook)
+    findings = outlook or (await _ask_shards(access, health) if is_open else {})
+    budget_bytes = (health.view and health.view.budget_bytes) or charter.budget_bytes
+    warnings = findings.get("warnings", []) + _move_notes(health)
     return {
         "ready": health.is_ready(),
-        "healthy": health.is_healthy() and outlook.get("is_sound", True),
+        "healthy": health.is_healthy() and findings.get("is_sound", True),
         "server_name": charter.server_name,
         "engine": charter.engine,
         "can_lose": health.spare_nodes(),
         "disk_bytes": sum(node["disk_bytes"] for node in nodes),
-        "budget_bytes": (health.view and health.view.budget_bytes) or charter.budget_bytes,
+        "budget_bytes": budget_bytes,
         "problems": health.problems(),
-        "warnings": outlook.get("warnings", []) + _move_notes(health),
-        "history": history,
+        "warnings": warnings + disk_room_warnings(charter, health.reports, budget_bytes),
+        "history": _history(outlook),
         "federation": _federation(outlook) if outlook else None,
         "nodes": nodes,
         "placement": _placement(health.view or View()),
@@ -92,6 +96,17 @@ def _outlook(home: Home) -> dict[str, Any]:
     except SetupError:
         return {}
     return dict(reply) if status == HTTPStatus.OK else {}
+
+
+async def _ask_shards(access: Access, health: Health) -> dict[str, Any]:
+    """The part of the outlook that decides "healthy", for when no front here gives it."""
+    # This imports the code for rooms, which would slow down every `cairn status`.
+    from cairn.monitoring.flaws import find_flaws_within
+
+    cluster = Cluster("", access.charter.shard_count, access.dialer)
+    cluster.adopt(health.view or View())
+    flaws = await find_flaws_within(cluster, PATIENCE_S)
+    return {"is_sound": flaws.is_sound, "warnings": flaws.describe()} if flaws else {}
 
 
 def _move_notes(health: Health) -> list[str]:

@@ -1,0 +1,55 @@
+"""Rooms that are damaged, or whose state is unverified. A server that has any is not healthy."""
+
+import asyncio
+import contextlib
+from typing import NamedTuple
+
+from humanfriendly.text import pluralize
+
+from cairn.cluster.client import Cluster
+from cairn.federation.inbound.unverified_report import (
+    Unverified,
+    merge_unverified,
+    unverified_state,
+)
+from cairn.rooms.repair.operations import MAX_ROOMS_NAMED, DamagedRooms, damaged_rooms
+from cairn.runtime.errors import Unavailable
+
+
+class Flaws(NamedTuple):
+    unverified: Unverified
+    damaged: DamagedRooms
+
+    @property
+    def is_sound(self) -> bool:
+        return not (self.unverified.room_count or self.damaged.count)
+
+    def describe(self) -> list[str]:
+        warnings = self.unverified.describe()
+        if self.damaged.count:
+            warnings.append(
+                f"Damage was found in {pluralize(self.damaged.count, 'room')}: "
+                f"{', '.join(self.damaged.first)}. "
+                "cairn verify --room ID says what is wrong, and clears this once the room passes."
+            )
+        return warnings
+
+
+NO_FLAWS = Flaws(Unverified(), DamagedRooms(0, []))
+
+
+async def find_flaws(cluster: Cluster) -> Flaws:
+    """Quick, as it opens no sound room."""
+    unverified, damaged = await asyncio.gather(
+        cluster.call_all(unverified_state), cluster.call_all(damaged_rooms)
+    )
+    first = [room_id for share in damaged for room_id in share.first][:MAX_ROOMS_NAMED]
+    count = sum(share.count for share in damaged)
+    return Flaws(merge_unverified(unverified), DamagedRooms(count, first))
+
+
+async def find_flaws_within(cluster: Cluster, patience_s: float) -> Flaws | None:
+    """None if a shard does not answer in time."""
+    with contextlib.suppress(Unavailable, TimeoutError):
+        return await asyncio.wait_for(find_flaws(cluster), patience_s)
+    return None
