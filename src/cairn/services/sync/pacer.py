@@ -2,7 +2,8 @@
 
 A reply costs about the same whether it carries one event or ten. So a front answers at once while
 it has CPU to spare, and otherwise in rounds, which lengthen with its load. The replies of a round
-share their excerpts, and run while the code is in the processor's caches.
+share their excerpts, and run while the code is in the processor's caches. Holding saves no more
+than the replies cost, so rounds with few replies stay close together whatever the load.
 """
 
 import asyncio
@@ -15,6 +16,8 @@ from cairn.runtime.load import load
 MOST_IN_A_TURN = 32
 """An event in a large room wakes thousands, and other requests must get in between them."""
 SHORTEST_HOLD_S = 0.002
+HOLD_PER_REPLY_S = 0.004
+"""At this spacing replies take under a tenth of the loop, and a longer hold would gain little."""
 
 Waiter = asyncio.Future[None]
 
@@ -33,13 +36,16 @@ class Pacer:
         self._longest_s = float(settings.longest_hold)
         self._held: tuple[list[Waiter], list[Waiter]] = [], []
         """Without events and with them. At most two for each open request."""
+        self._round_sizes = [0, 0]
+        """The replies in the last round of each kind."""
         self._due: deque[Waiter] = deque()
 
     def hold_s(self, has_events: bool) -> float:
         """Nobody misses typing and receipts for a moment, so they give way first."""
         # The longest hold is reached halfway to a full load, which leaves the rest for writes.
         pressure = min(1.0, 2 * load.hold_s(1.0))
-        return self._longest_s * (pressure**4 if has_events else pressure)
+        by_load_s = self._longest_s * (pressure**4 if has_events else pressure)
+        return min(by_load_s, HOLD_PER_REPLY_S * max(1, sum(self._round_sizes)))
 
     def admits(self, has_events: bool) -> bool:
         """Whether a request that finds news waiting may be answered now."""
@@ -51,14 +57,16 @@ class Pacer:
         """Complete `waiter` in the next round."""
         if not (held := self._held[has_events]):
             if (hold_s := self.hold_s(has_events)) < SHORTEST_HOLD_S:
-                self.loop.call_soon(self._start_round, held)
+                self.loop.call_soon(self._start_round, has_events)
             else:
-                self.loop.call_later(hold_s, self._start_round, held)
+                self.loop.call_later(hold_s, self._start_round, has_events)
         held.append(waiter)
 
-    def _start_round(self, held: list[Waiter]) -> None:
-        is_running = bool(self._due)
-        self._due += held
+    def _start_round(self, has_events: bool) -> None:
+        is_running, held = bool(self._due), self._held[has_events]
+        waiting = [waiter for waiter in held if not waiter.done()]
+        self._round_sizes[has_events] = len(waiting)
+        self._due += waiting
         held.clear()
         if not is_running:
             self._take_turn()
