@@ -5,7 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from cairn.federation.inbound.gap_filler import HEAD_START_S
 from cairn.federation.outbound.sender import ACKNOWLEDGE_INTERVAL_S
+from sim.remote.history import HISTORY_ENDPOINTS
 from sim.wire.client import Response
 from tests.federation.scenes import COMPACTED, Scene, bodies, text
 from tests.federation.test_serving_history import compact, ids
@@ -74,6 +76,16 @@ async def test_a_passing_fault_of_the_origin_opens_no_gap(scene, peers):
     await peers.revive(scene.peer)
     await scene.alice.wait_for_event(scene.room.id, parent.id)
     assert not peers.commons.requests["state_ids"]
+
+
+async def test_a_slow_server_that_has_the_parent_is_not_asked_for_the_state(scene, peers):
+    slow = await peers.add_server()
+    await peers.link(slow).join(scene.room.id, slow.user("carol"))
+    scene.peer.refused, slow.delay_seconds = set(HISTORY_ENDPOINTS), HEAD_START_S + 0.2
+    parent, child = scene.say("parent"), scene.say("child")
+    assert await scene.link.send([child]) == {}
+    await scene.alice.wait_for_event(scene.room.id, child.id, 60)
+    assert (await scene.alice.call("GET", "rooms", scene.room.id, "event", parent.id))["content"]
 
 
 async def test_a_forgotten_parent_leaves_a_marked_gap(scene):

@@ -6,9 +6,10 @@ import msgspec
 import pytest
 
 from cairn.cluster.budget.classes import INBOX, STRANGERS
-from cairn.cluster.budget.reservations import held, release
-from cairn.federation.inbound import fetch_plans, inbox, releasing
+from cairn.cluster.budget.reservations import Ledger, held, own_part, release
+from cairn.federation.inbound import fetch_plans, gaps, inbox, releasing
 from cairn.federation.inbound import fetch_requests as errands
+from cairn.federation.inbound.fetch_plans import Answer
 from cairn.federation.inbound.fetch_requests import Errand, Errands
 from cairn.federation.inbound.gaps import Step, stash
 from cairn.federation.inbound.inbox import EVENTS, Inbox
@@ -30,6 +31,8 @@ class Scene:
 
     def __init__(self, local):
         self.local, self.sent, self.answer = local, [], None
+        self.answers = {}
+        """For the origins that do not get `answer`."""
 
     async def set(self, count):
         def build(shard):
@@ -43,8 +46,8 @@ class Scene:
     def call(self, name, body):
         self.sent.append(msgspec.msgpack.decode(body, type=Errand))
         reply = asyncio.get_running_loop().create_future()
-        if self.answer is not None:
-            reply.set_result(pack(self.answer))
+        if (answer := self.answers.get(self.sent[-1].origin, self.answer)) is not None:
+            reply.set_result(pack(answer))
         return reply
 
     def run(self, work):
@@ -121,7 +124,7 @@ async def test_a_silent_origin_holds_up_others_only_for_a_while(scene, monkeypat
 
 async def test_an_unobtainable_parent_is_not_asked_for_with_each_new_event(scene, monkeypatch):
     monkeypatch.setattr(errands, "BETWEEN_FETCHES", Backoff(3600, 3600))
-    scene.answer = False
+    scene.answer = Answer.REFUSED
     events = await scene.set(200)
     for number, event in enumerate(events[1:]):
         await scene.push(f"{number % 4}.test", event)
@@ -132,7 +135,7 @@ async def test_each_rest_is_twice_the_last(scene, monkeypatch):
     monkeypatch.setattr(errands, "FIRST_REST_S", 0.01)
     monkeypatch.setattr(errands, "BETWEEN_FETCHES", Backoff(0.01, 3600))
     monkeypatch.setattr(fetch_plans, "BYPASS_AFTER_S", 3600)
-    scene.answer = False
+    scene.answer = Answer.REFUSED
     _, child = await scene.set(2)
     await scene.push("a.test", child)
     await eventually(lambda: len(scene.sent) >= 6)
@@ -143,7 +146,7 @@ async def test_the_last_event_to_come_is_tried_as_a_way_past_a_resting_hole(scen
     monkeypatch.setattr(errands, "FIRST_REST_S", 0.0)
     monkeypatch.setattr(errands, "BETWEEN_FETCHES", Backoff(3600, 3600))
     monkeypatch.setattr(fetch_plans, "BYPASS_AFTER_S", 0.0)
-    scene.answer = False
+    scene.answer = Answer.REFUSED
     _, first, *others = await scene.set(12)
     await scene.push("a.test", first)
     await eventually(lambda: scene.sent)
@@ -163,6 +166,66 @@ async def test_a_full_tray_asks_for_a_retry_and_still_takes_what_it_waits_for(sc
     assert refusal.value.status == 429
     await scene.push("a.test", missing)
     await scene.reaches(waiting)
+
+
+async def test_a_full_tray_is_no_reason_to_leave_out_parents_that_can_be_judged(scene, monkeypatch):
+    *missing, waiting = await scene.set(4)
+    await scene.push("a.test", waiting)
+    monkeypatch.setattr(inbox, "has_space", lambda *_: False)
+    monkeypatch.setattr(inbox, "is_quota_full", lambda *_: True)
+    assert await scene.pull("a.test", missing[-1], *missing[1:]) is False
+    assert await scene.pull("a.test", missing[-1], *missing)
+    await scene.reaches(waiting)
+
+
+async def test_a_walk_waits_while_the_lender_of_space_does_not_answer(scene, monkeypatch):
+    first, *missing, waiting = await scene.set(200)
+    await scene.push("a.test", waiting)
+    part = await scene.run(lambda shard: own_part(shard, STRANGERS))
+    monkeypatch.setattr(gaps, "ROW_BYTES", int(part * STRANGERS.owner_share) // 190)
+    with monkeypatch.context() as outage:
+        outage.setattr(Ledger, "_ask", lambda _: None)
+        assert await scene.pull("a.test", missing[-1], *missing) is None
+    await eventually(lambda: scene.pull("a.test", missing[-1], *missing))
+    await scene.push("a.test", first)
+    await scene.reaches(waiting)
+
+
+@pytest.mark.parametrize("fault", [Answer.UNHEARD, Answer.INTERRUPTED])
+async def test_time_in_which_nobody_was_heard_counts_against_no_server(scene, monkeypatch, fault):
+    monkeypatch.setattr(errands, "FIRST_REST_S", 0.01)
+    monkeypatch.setattr(errands, "BETWEEN_FETCHES", Backoff(0.01, 0.01))
+    scene.answer = fault
+    _, child = await scene.set(2)
+    await scene.push("a.test", child)
+    await eventually(lambda: len(scene.sent) >= 5)
+    assert {errand.blocked[0].heard_s for errand in scene.sent} == {0}
+    scene.answer = Answer.WAITING
+    await eventually(lambda: scene.sent[-1].blocked[0].heard_s > 0)
+    scene.answer, count = fault, len(scene.sent)
+    await eventually(lambda: len(scene.sent) >= count + 5)
+    assert scene.sent[-2].blocked[0].heard_s == scene.sent[-1].blocked[0].heard_s
+
+
+async def test_no_server_is_asked_for_a_state_before_it_has_denied_the_parent(scene, monkeypatch):
+    """One server's no used to let the room go past the hole on the word of any other."""
+    monkeypatch.setattr(errands, "PATIENCE_S", 0.0)
+    monkeypatch.setattr(errands, "FIRST_REST_S", 0.01)
+    monkeypatch.setattr(errands, "BETWEEN_FETCHES", Backoff(0.01, 0.01))
+    monkeypatch.setattr(fetch_plans, "BYPASS_AFTER_S", 0.0)
+    scene.answer = Answer.UNHEARD
+    _, *events = await scene.set(4)
+    for origin, event in zip(("away.test", "slow.test", "denies.test"), events, strict=True):
+        await scene.push(origin, event)
+    await eventually(lambda: len({origin for origin, _ in scene.asked()}) == 3)
+
+    def vouchers():
+        return {bypass.origin for errand in scene.sent for bypass in errand.bypasses}
+
+    scene.answers["denies.test"] = Answer.REFUSED
+    assert await eventually(vouchers) == {"denies.test"}
+    scene.answers["slow.test"] = Answer.REFUSED
+    await eventually(lambda: "slow.test" in vouchers())
 
 
 async def test_a_new_owner_finds_the_holes_again(scene):

@@ -15,6 +15,7 @@ from cairn.federation.errors import RemoteError
 from cairn.federation.key_store import (
     Keys,
     PublicKey,
+    merge_keys,
     read_keys,
     store_keys,
     stored_keys,
@@ -169,6 +170,8 @@ class Keyring:
             document = {}
         if keys := read_keys(document, server, now_ms()):
             self._silent.pop(server)
+            # They count at once. Otherwise a failover here would make their owner seem to be away.
+            self._keys[server] = merge_keys(self._keys.get(server) or {}, keys)
             self._keys[server] = await self._front.cluster.call(store_keys, server, keys)
         else:
             self._silent[server] = True

@@ -48,6 +48,27 @@ class Hole:
     others_asked: tuple[str, ...] = ()
     is_behind: bool = False
     """At the last try its children had other parents waiting, so none could be taken across."""
+    first_heard_at: float | None = None
+    """When the first request about it was made that any server answered."""
+    _heard_s: float = 0.0
+    _heard_since: float | None = None
+
+    @property
+    def heard_s(self) -> float:
+        """Its age, without the time in which this server could not ask or could hear nobody."""
+        since = self._heard_since
+        return self._heard_s + (0.0 if since is None else clock.monotonic_s() - since)
+
+    def note_heard(self, asked_at: float) -> None:
+        if self.first_heard_at is None:
+            self.first_heard_at, self.failures = asked_at, 0
+        if self._heard_since is None:
+            self._heard_since = asked_at
+
+    def note_unheard(self, asked_at: float) -> None:
+        if self._heard_since is not None:
+            self._heard_s += max(0.0, asked_at - self._heard_since)
+            self._heard_since = None
 
 
 class Backlog:

@@ -1,5 +1,6 @@
 """What a shard asks a front to fetch, and choosing it from the room's backlog."""
 
+import enum
 from collections.abc import Iterable
 
 import msgspec
@@ -19,7 +20,21 @@ ERRAND = "errand"
 OTHER_SOURCES = 2
 BYPASS_ORIGINS = 4
 BYPASS_AFTER_S = 4.0
-"""A dead end that is this old may be left behind, if the state is known further on."""
+"""A dead end may be left behind this long after it was first asked about and answered."""
+
+
+class Answer(enum.IntEnum):
+    """How an errand ended."""
+
+    HELPED = enum.auto()
+    REFUSED = enum.auto()
+    """The server that it was for answered, and was no help."""
+    WAITING = enum.auto()
+    """For keys, or for a server that is away while others answer."""
+    UNHEARD = enum.auto()
+    """No server answered, so it may be this one that is cut off."""
+    INTERRUPTED = enum.auto()
+    """By a fault of this server's own."""
 
 
 class Blocked(msgspec.Struct):
@@ -30,6 +45,8 @@ class Blocked(msgspec.Struct):
     may_cross: bool
     """Whether a peer's word for the state may be taken, if the parents cannot be had."""
     stuck_s: float
+    heard_s: float = 0.0
+    """The part of that which counts against other servers. See `Hole.heard_s`."""
 
 
 class Bypass(msgspec.Struct):
@@ -40,10 +57,7 @@ class Bypass(msgspec.Struct):
 
 
 class Errand(msgspec.Struct):
-    """With no survey, it is to verify the events whose keys could not be fetched before.
-
-    The front answers True if it helped, False if servers refused, and None if it must wait.
-    """
+    """With no survey, it is to verify the events whose keys could not be fetched before."""
 
     room_id: str
     origin: str
@@ -91,13 +105,19 @@ def plan_bypass(room: Room, only_untried: bool) -> Errand | None:
     return Errand(room.room_id, "", survey_of(room), bypasses=bypasses) if bypasses else None
 
 
+def ripe_at(dead_end: Hole) -> float:
+    return (dead_end.first_heard_at or dead_end.since) + BYPASS_AFTER_S
+
+
 def _stuck(room: Room, backlog: Backlog) -> Iterable[Waiter]:
     """A server that has not refused a hole may only be slow, so its own events go on waiting."""
     backlog.dead_ends = {h for h in backlog.dead_ends if backlog.holes.get(h.event_id) is h}
-    ripe = [h for h in backlog.dead_ends if clock.monotonic_s() >= h.since + BYPASS_AFTER_S]
+    ripe = [hole for hole in backlog.dead_ends if clock.monotonic_s() >= ripe_at(hole)]
     refused = [hole.event_id for hole in ripe if hole.origin in hole.refused_by]
     doubtful = [hole for hole in ripe if hole.origin not in hole.refused_by]
     slow, heirs = {hole.origin for hole in doubtful}, dict[Waiter, None]()
+    for hole in doubtful:
+        slow.update(set(hole.others_asked).difference(hole.refused_by))
     for heir in backlog.heirs(refused):
         heirs[heir] = None
         room.shard.pause()
@@ -118,7 +138,7 @@ def _bypass_at(room: Room, heir: Waiter) -> Bypass | None:
     holes = filter(None, map(backlog.holes.get, missing.auth_events)) if backlog else ()
     if any(hole.refused_by for hole in holes):  # No state would get it judged.
         return None
-    return Bypass(copy[0], Blocked(heir.event_id, missing, True, BYPASS_AFTER_S))
+    return Bypass(copy[0], Blocked(heir.event_id, missing, True, BYPASS_AFTER_S, BYPASS_AFTER_S))
 
 
 def _blocked_by(room: Room, server: str, hole: Hole) -> Blocked | None:
@@ -146,5 +166,5 @@ def _blocked_by(room: Room, server: str, hole: Hole) -> Blocked | None:
         return None
     may_cross = hole.origin == server and not hole.is_behind and aside.keys().isdisjoint(parents)
     parents = [parent for parent in parents if parent not in aside]
-    stuck_s = clock.monotonic_s() - hole.since
-    return Blocked(child.event_id, Missing(parents, missing.auth_events), may_cross, stuck_s)
+    missing, stuck_s = Missing(parents, missing.auth_events), clock.monotonic_s() - hole.since
+    return Blocked(child.event_id, missing, may_cross, stuck_s, hole.heard_s)

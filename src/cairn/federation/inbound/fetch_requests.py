@@ -20,10 +20,16 @@ import msgspec
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Call, Shard
-from cairn.federation.inbound import fetch_plans
 from cairn.federation.inbound.backlog import Hole
 from cairn.federation.inbound.edu_barriers import Escort, Escorted
-from cairn.federation.inbound.fetch_plans import ERRAND, Errand, plan_bypass, plan_fetch
+from cairn.federation.inbound.fetch_plans import (
+    ERRAND,
+    Answer,
+    Errand,
+    plan_bypass,
+    plan_fetch,
+    ripe_at,
+)
 from cairn.federation.inbound.inbox import NO_ORIGIN, Inbox
 from cairn.federation.inbound.left_out_store import TALLIES, rooms_with_left_out
 from cairn.federation.inbound.recheck_store import RECHECKS, rooms_to_recheck
@@ -51,7 +57,7 @@ PATIENCE_S = 1.0
 SORTING_POLL_S = 0.1
 MAX_OTHERS_ASKED = 8
 LONGEST_BYPASS_REST_S = 5.0
-_decode_answer = msgspec.msgpack.Decoder(bool | None).decode
+_decode_answer = msgspec.msgpack.Decoder(Answer).decode
 
 
 @dataclass(slots=True)
@@ -164,17 +170,17 @@ class Errands:
         self._put_to(server, hole)
         return True
 
-    def _rest(self, hole: Hole) -> None:
-        hole.failures += 1
-        hole.due_at = clock.monotonic_s() + BETWEEN_FETCHES.delay_s(hole.failures)
+    def _rest(self, hole: Hole, is_own_fault: bool) -> None:
+        hole.failures += not is_own_fault
+        rest_s = FIRST_REST_S if is_own_fault else BETWEEN_FETCHES.delay_s(hole.failures)
+        hole.due_at = clock.monotonic_s() + rest_s
         self._at(hole.due_at, partial(self._wake, hole, hole.due_at))
 
     def _note_refusal(self, hole: Hole, server: str) -> None:
         if server not in hole.refused_by:
             hole.refused_by += (server,)
         self._inbox.backlogs[hole.room_id].dead_ends.add(hole)
-        ripe_at = hole.since + fetch_plans.BYPASS_AFTER_S
-        self._at(ripe_at, partial(self._ask_to_bypass, hole.room_id, True))
+        self._at(ripe_at(hole), partial(self._ask_to_bypass, hole.room_id, True))
 
     # Asking.
 
@@ -199,21 +205,36 @@ class Errands:
                 del self._queues[room_id, server]
 
     async def _pursue(self, room_id: str, server: str, holes: list[Hole]) -> None:
-        errand, has_helped = None, None
+        await self._attendant()
+        errand, answer, asked_at = None, Answer.UNHEARD, clock.monotonic_s()
         try:
             errand = await self._plan(room_id, lambda room: plan_fetch(room, server, holes))
-            has_helped = await self._send(errand) if errand else None
+            if errand:
+                asked_at = clock.monotonic_s()
+                answer = await self._send(errand)
         finally:
             left = list(filter(self._inbox.is_open, holes)) if self._shard.is_open else []
             for hole in left:
-                if has_helped is False:
-                    self._note_refusal(hole, server)
-                if hole.origin == server and has_helped:
-                    self._put_to(server, hole)
-                elif hole.origin == server:
-                    self._rest(hole)
-        if errand and left and not has_helped:
+                self._note_answer(hole, server, answer, asked_at)
+        if errand and left and answer is not Answer.HELPED:
             await asyncio.sleep(FIRST_REST_S)
+
+    def _note_answer(self, hole: Hole, server: str, answer: Answer, asked_at: float) -> None:
+        is_heard = answer not in (Answer.UNHEARD, Answer.INTERRUPTED)
+        if is_heard:
+            hole.note_heard(asked_at)
+        if answer is Answer.REFUSED:
+            self._note_refusal(hole, server)
+        if server != hole.origin:
+            if answer is not Answer.REFUSED:  # Its own events wait until it says no.
+                again_at = clock.monotonic_s() + BETWEEN_FETCHES.delay_s(max(1, hole.failures))
+                self._at(again_at, partial(self._put_to, server, hole))
+        elif answer is Answer.HELPED:
+            self._put_to(server, hole)
+        else:
+            if not is_heard:
+                hole.note_unheard(asked_at)
+            self._rest(hole, is_own_fault=answer is Answer.INTERRUPTED)
 
     def _plan(
         self, room_id: str, choose: Callable[[Room], Errand | None]
@@ -234,14 +255,18 @@ class Errands:
             give(None)
         return planned
 
-    async def _send(self, errand: Errand) -> bool | None:
+    async def _attendant(self) -> Connection:
         while self._front is None or not self._front.is_open:
             self._attended.clear()
             await self._attended.wait()
+        return self._front
+
+    async def _send(self, errand: Errand) -> Answer:
+        front = await self._attendant()
         try:
-            return _decode_answer(await self._front.call(ERRAND, pack(errand)))
+            return _decode_answer(await front.call(ERRAND, pack(errand)))
         except (Unavailable, MatrixError):
-            return None
+            return Answer.INTERRUPTED
 
     # Going past dead ends.
 
@@ -258,7 +283,7 @@ class Errands:
                     room_id, partial(plan_bypass, only_untried=not is_for_all)
                 )
                 planning_s = clock.monotonic_s() - began_s
-                if errand and await self._send(errand):
+                if errand and await self._send(errand) is Answer.HELPED:
                     self._bypassing[room_id] = True
                 else:  # Planning reads all that is stuck, and gets a bounded share of the time.
                     await asyncio.sleep(min(FIRST_REST_S + 4 * planning_s, LONGEST_BYPASS_REST_S))
@@ -286,8 +311,8 @@ class Errands:
             # A recheck may fetch a whole state, and after an upgrade every room has one due.
             is_heavy = origin == NO_ORIGIN and RECHECKS.get(self._shard, room_id) is not None
             async with self._rechecking if is_heavy else nullcontext():
-                has_helped = await self._send(Errand(room_id, origin))
-            if not has_helped:
+                answer = await self._send(Errand(room_id, origin))
+            if answer is not Answer.HELPED:
                 failures += 1
                 await asyncio.sleep(FIRST_REST_S)
                 with suppress(TimeoutError):

@@ -1,8 +1,9 @@
 """Running the shards' errands: fetching what the events in their inboxes lack.
 
 Walking back to events that we know is preferred, however long the gap, because then we work out
-the state ourselves. A peer's word for the state is taken only where the walk cannot go on. An
-errand is one step of a walk. The shard sees what is still missing, and sends the next.
+the state ourselves. A peer's word for the state is taken only where the walk cannot go on, and
+never because this server was slow, short of a loan or cut off. An errand is one step of a walk.
+The shard sees what is still missing, and sends the next.
 """
 
 import asyncio
@@ -14,7 +15,7 @@ from msgspec import Raw
 
 from cairn.cluster.front import Front, standing
 from cairn.federation.errors import RemoteError
-from cairn.federation.inbound.fetch_plans import ERRAND, Blocked, Bypass, Errand
+from cairn.federation.inbound.fetch_plans import ERRAND, Answer, Blocked, Bypass, Errand
 from cairn.federation.inbound.fetch_requests import attend
 from cairn.federation.inbound.gaps import Step, Survey, cross, stash
 from cairn.federation.inbound.inbox import NO_ORIGIN
@@ -45,7 +46,7 @@ STOCK_STRIDE = 20
 MAX_STARTS = 20
 QUICK_FAILURE_S = 5.0
 AWAY_PATIENCE_S = 60.0
-"""How long an origin may fail to answer before others' word for the state is taken."""
+"""How long an origin may fail, while others answer, before their word for the state is taken."""
 KEY_GRACE_S = 2.5
 """How long to wait for a server's keys before taking a state that lacks its events."""
 HEAD_START_S = 2.0
@@ -78,10 +79,10 @@ class GapFiller:
             raise Unavailable("This front has too many errands")
         errand = _decode_errand(body)
 
-        def answer(run: asyncio.Task[bool | None]) -> None:
+        def answer(run: asyncio.Task[Answer]) -> None:
             self._running -= 1
             has_ended = not run.cancelled() and run.exception() is None
-            connection.reply(number, pack(run.result() if has_ended else None))
+            connection.reply(number, pack(run.result() if has_ended else Answer.UNHEARD))
 
         self._running += 1
         self._front.tasks.spawn(_Run(self._front, errand).run()).add_done_callback(answer)
@@ -94,22 +95,34 @@ class _Run:
         self._errand = errand
         self._room_id = errand.room_id
         self._began_s = clock.monotonic_s()
+        self._wanted = {
+            parent: blocked.event_id
+            for blocked in errand.blocked
+            for parent in blocked.missing.parents
+        }
+        """Each missing parent, with a child."""
+        self._lacking: set[Source] = set()
+        """Those that have answered, and did not give what is wanted."""
 
-    async def run(self) -> bool | None:
+    async def run(self) -> Answer:
         errand = self._errand
         try:
-            if errand.survey and errand.bypasses:
-                return await self._bypass(errand.survey)
-            if errand.survey:
+            if errand.survey and not errand.bypasses:
                 return await self._unblock(errand.survey)
-            if errand.origin == NO_ORIGIN:
-                return await self._verify_left_out()
-            return await self._verify_held()
+            if errand.survey:
+                has_helped = await self._bypass(errand.survey)
+            elif errand.origin == NO_ORIGIN:
+                has_helped = await self._verify_left_out()
+            else:
+                has_helped = await self._verify_held()
+            return Answer.HELPED if has_helped else Answer.REFUSED
+        except Unavailable:
+            return Answer.INTERRUPTED
         except MatrixError as error:
             logger.info(
                 "Events from %s in %s must wait: %s", errand.origin, errand.room_id, error.message
             )
-            return None
+            return Answer.WAITING if self._lacking else Answer.UNHEARD
 
     async def _verify_left_out(self) -> bool:
         version = await self._call(version_of, self._room_id)
@@ -174,20 +187,19 @@ class _Run:
                 return True
         return False
 
-    async def _unblock(self, survey: Survey) -> bool | None:
+    async def _unblock(self, survey: Survey) -> Answer:
         errand = self._errand
         origin, *others = [
             Source(self._front, server, self._room_id, survey)
             for server in (errand.origin, *errand.others)
         ]
-        wanted = {parent: b.event_id for b in errand.blocked for parent in b.missing.parents}
         failure = None
-        for source in (origin, *others) if wanted else ():
+        for source in (origin, *others):
             try:
                 # Once the origin has said no, one that hangs must not put off the crossing.
-                async with asyncio.timeout(None if source is origin or failure else HEAD_START_S):
-                    if await self._step_back(source, wanted, survey.min_depth):
-                        return True
+                patience_s = None if source is origin or failure else HEAD_START_S
+                if await self._step_back(source, patience_s):
+                    return Answer.HELPED
             except RemoteError as error:
                 failure = error if source is origin else failure
             except TimeoutError:
@@ -196,17 +208,36 @@ class _Run:
                 break
         # An origin that is merely away may yet close the gap, which is better than crossing it.
         patience_s = AWAY_PATIENCE_S if failure else 0.0
-        due = [b for b in errand.blocked if b.may_cross and b.stuck_s >= patience_s]
+        due = [b for b in errand.blocked if b.may_cross and b.heard_s >= patience_s]
         sources = others if failure else [origin, *others]
         outcomes = [await self._get_across(blocked, sources) for blocked in due]
-        if any(outcomes) or None in outcomes:
-            return any(outcomes) or None
+        if any(outcomes):
+            return Answer.HELPED
         if failure:
             raise failure
+        return Answer.WAITING if None in outcomes else Answer.REFUSED
+
+    async def _step_back(self, source: Source, patience_s: float | None = None) -> bool:
+        """Whether it gave some of what is wanted. It is not asked again once it has said no."""
+        if self._errand.survey is None or not self._wanted or source in self._lacking:
+            return False
+        async with asyncio.timeout(patience_s):
+            events = await self._ancestors_from(source)
+        step, origin = self._errand.step, self._errand.origin
+        is_stock = step.is_stock or len(events) == STOCK_STRIDE < step.stride
+        events = [event for event in events if event.depth >= self._errand.survey.min_depth]
+        step = Step(min(step.stride * 4, LONGEST_STRIDE), is_stock)
+        if any(event.event_id in self._wanted for event in events):
+            is_taken = await self._call(stash, self._room_id, origin, events, [*self._wanted], step)
+            if is_taken is None:
+                raise Unavailable("The inbox is waiting for a loan of space")
+            if is_taken:
+                return True
+        self._lacking.add(source)
         return False
 
-    async def _step_back(self, source: Source, wanted: dict[str, str], min_depth: int) -> bool:
-        step, starts = self._errand.step, dict(list(wanted.items())[:MAX_STARTS])
+    async def _ancestors_from(self, source: Source) -> list[Event]:
+        step, starts = self._errand.step, dict(list(self._wanted.items())[:MAX_STARTS])
         events = []
         if step.is_stock:
             events = await self._or_nothing(source.history(list(starts), step.stride))
@@ -215,12 +246,7 @@ class _Run:
             events = await self._or_nothing(source.missing_events(children, step.stride))
         if starts.keys().isdisjoint(event.event_id for event in events):
             events = await source.events(list(starts))
-        is_stock = step.is_stock or len(events) == STOCK_STRIDE < step.stride
-        events = [event for event in events if event.depth >= min_depth]
-        if wanted.keys().isdisjoint(event.event_id for event in events):
-            return False
-        step = Step(min(step.stride * 4, LONGEST_STRIDE), is_stock)
-        return await self._call(stash, self._room_id, self._errand.origin, events, [*wanted], step)
+        return events
 
     async def _or_nothing(self, listing: Awaitable[list[Event]]) -> list[Event]:
         """A server that cannot make one list, however that shows, is asked in the next way.
@@ -243,6 +269,9 @@ class _Run:
         """None if it waits only for keys."""
         for source in sources:
             try:
+                # One that failed or was slow a moment ago may have the parents after all.
+                if await self._step_back(source):
+                    return True
                 if self._awaits_keys(blocked, source):
                     return None
                 if (states := await _parent_states(source, blocked)) is None:
@@ -261,8 +290,8 @@ class _Run:
         return False
 
     def _awaits_keys(self, blocked: Blocked, source: Source) -> bool:
-        stuck_s = blocked.stuck_s + clock.monotonic_s() - self._began_s
-        return bool(blocked.missing.parents) and source.is_missing_keys and stuck_s < KEY_GRACE_S
+        waited_s = blocked.heard_s + clock.monotonic_s() - self._began_s
+        return bool(blocked.missing.parents) and source.is_missing_keys and waited_s < KEY_GRACE_S
 
 
 async def _parent_states(source: Source, blocked: Blocked) -> dict[str, StateVersion] | None:

@@ -14,7 +14,9 @@ from cairn.federation.inbound.releasing import (
     absent_parents,
     judge,
     release,
+    release_children,
     release_later,
+    verdict_on,
 )
 from cairn.federation.inbound.restoring import Point
 from cairn.protocol.errors import retry_later
@@ -52,8 +54,11 @@ class Step(msgspec.Struct, array_like=True, frozen=True):
 @operation
 def stash(
     shard: Shard, room_id: str, origin: str, events: list[Event], wanted: list[str], step: Step
-) -> bool:
-    """Take the wanted events, and their ancestors among `events`. Whether that was any help."""
+) -> bool | None:
+    """Take the wanted events, and their ancestors among `events`. Whether that was any help.
+
+    None if there will be space for them once a loan has come.
+    """
     room, inbox = require_room(shard, room_id), shard.local(Inbox)
     aside = shard.local(Escorted).event_ids
     offered = {event.event_id: event for event in events if event.event_id not in inbox.refused}
@@ -61,9 +66,12 @@ def stash(
         return False
     needed = _needed(room, {k: event for k, event in offered.items() if k not in aside}, wanted)
     size = sum(len(event.json) + ROW_BYTES for event, _ in needed)
-    if needed and not inbox.has_space(room_id, origin, size, PULLED_SHARE):
-        return False
+    has_space = not needed or inbox.has_space(room_id, origin, size, PULLED_SHARE)
     room.note_fetched(event for event, _ in needed)
+    if not has_space:
+        if _judge_at_once(room, origin, [event for event, _ in needed]):
+            return True
+        return False if inbox.is_full(room_id, origin, size, PULLED_SHARE) else None
     ready = []
     try:
         # Oldest first, so that the next step of the walk sets out while these are being stored.
@@ -166,6 +174,21 @@ def add_history(
     stored = [outcome for outcome in outcomes.values() if not isinstance(outcome, Missing)]
     orphans = {k: o.parents for k, o in outcomes.items() if isinstance(o, Missing) and o.parents}
     return sum(bool(new.number) and not new.is_duplicate for new in stored), orphans
+
+
+def _judge_at_once(room: Room, origin: str, events: list[Event]) -> bool:
+    """Those that lack nothing need no space in the inbox. Whether there were any."""
+    has_judged = False
+    for event in sorted(events, key=lambda event: event.depth):
+        with room.writing():
+            if absent_parents(room, event):
+                continue
+            if not isinstance(outcome := verdict_on(room, origin, event), Missing):
+                has_judged = True
+                if not outcome.number:
+                    room.shard.local(Inbox).refused[event.event_id] = True
+                release_children(room, event.event_id)
+    return has_judged
 
 
 def _charge_outsider(room: Room, source: str, size: int) -> None:

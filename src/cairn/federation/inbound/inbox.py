@@ -25,7 +25,7 @@ from cairn.cluster.shard.tables import (
     parts_of,
 )
 from cairn.federation.inbound.backlog import Backlog, Hole, Waiter
-from cairn.federation.inbound.quotas import class_for, has_space
+from cairn.federation.inbound.quotas import class_for, has_space, is_quota_full
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
 from cairn.rooms.model import StateVersion
@@ -118,13 +118,15 @@ class Inbox:
 
     def has_space(self, room_id: str, origin: str, size: int = 0, share: float = 1.0) -> bool:
         """Within that share of the origin's quota. It may suspend."""
-        tray = self._trays.get(room_id, {}).get(origin)
-        is_large = tray is not None and tray.size >= SMALL_TRAY_BYTES
-        if is_large and self.backlogs[room_id].links >= MAX_LINKS * share:
+        if self._has_too_many_links(room_id, origin, share):
             return False
-        budget_class = class_for(self._shard, room_id, origin)
-        spare = int(held(self._shard, budget_class, origin) * (1 / share - 1))
-        return has_space(self._shard, budget_class, origin, size + spare + ROW_BYTES)
+        return has_space(self._shard, *self._claim(room_id, origin, size, share))
+
+    def is_full(self, room_id: str, origin: str, size: int, share: float) -> bool:
+        """After `has_space` has failed: whether space is short, and not only a loan of it late."""
+        if self._has_too_many_links(room_id, origin, share):
+            return True
+        return is_quota_full(self._shard, *self._claim(room_id, origin, size, share))
 
     def refusal(self, room_id: str, origin: str, size: int) -> str | None:
         """None if there is space. Otherwise an error for the event, or a 429 for the request.
@@ -228,6 +230,18 @@ class Inbox:
         self.has_news.clear()
         news, self._news = self._news, News()
         return news
+
+    def _has_too_many_links(self, room_id: str, origin: str, share: float) -> bool:
+        tray = self._trays.get(room_id, {}).get(origin)
+        is_large = tray is not None and tray.size >= SMALL_TRAY_BYTES
+        return is_large and self.backlogs[room_id].links >= MAX_LINKS * share
+
+    def _claim(
+        self, room_id: str, origin: str, size: int, share: float
+    ) -> tuple[BudgetClass, str, int]:
+        budget_class = class_for(self._shard, room_id, origin)
+        spare = int(held(self._shard, budget_class, origin) * (1 / share - 1))
+        return budget_class, origin, size + spare + ROW_BYTES
 
     def _tell(self) -> News:
         self.has_news.set()

@@ -6,7 +6,7 @@ stored for good, see `rooms.remote.outsiders`.
 
 from cairn.cluster.budget.classes import EVERYONE, INBOX, STRANGERS, BudgetClass
 from cairn.cluster.budget.lending import capacity
-from cairn.cluster.budget.reservations import has_room, held, make_room
+from cairn.cluster.budget.reservations import has_room, held, is_full, make_room
 from cairn.cluster.shard.shard import Shard
 from cairn.rooms.registry import OpenRooms
 from cairn.rooms.remote.intents import join_under_way
@@ -27,8 +27,17 @@ def has_space(shard: Shard, budget_class: BudgetClass, origin: str, size: int) -
     """It may suspend for a room's own server, which should not be refused just before a loan."""
     if budget_class is STRANGERS:
         return has_room(shard, STRANGERS, origin, size)
-    if held(shard, INBOX, origin) > LIGHT_BYTES:
-        headroom = min(HEADROOM_BYTES, capacity(shard.host, INBOX) // 8)
-        if not make_room(shard, INBOX, EVERYONE, size + headroom):
-            return False
-    return make_room(shard, INBOX, origin, size)
+    return all(make_room(shard, INBOX, *claim) for claim in _claims(shard, origin, size))
+
+
+def is_quota_full(shard: Shard, budget_class: BudgetClass, origin: str, size: int) -> bool:
+    claims = _claims(shard, origin, size) if budget_class is INBOX else [(origin, size)]
+    return any(is_full(shard, budget_class, *claim) for claim in claims)
+
+
+def _claims(shard: Shard, origin: str, size: int) -> list[tuple[str, int]]:
+    """Owners and sizes for which there must be room."""
+    if held(shard, INBOX, origin) <= LIGHT_BYTES:
+        return [(origin, size)]
+    headroom = min(HEADROOM_BYTES, capacity(shard.host, INBOX) // 8)
+    return [(EVERYONE, size + headroom), (origin, size)]

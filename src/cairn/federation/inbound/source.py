@@ -239,6 +239,7 @@ class Source:
                 self._server, method, uri, kind, body, limit=limit
             )
         except Refused as refusal:
-            if refusal.is_passing:
+            # A 401 says that it could not fetch our key, and nothing of what it has.
+            if refusal.is_passing or refusal.remote_status == 401:
                 raise
             return None
