@@ -51,3 +51,5 @@ set aside for logs; the first and last runs had 3.4. Its events are 60 kB of noi
 
 The scenario's bar for the last column is 70%. A flood's segments and unsealed rows take space until it ends, and history is
 cut for them too.
+
+The run of `abuse` in [the manual](../docs/developers/scenarios.md#results) was at 02ba832.

@@ -29,3 +29,9 @@ code, in the same library as the one that we chose, **failed on four**. A test t
 random would very likely have passed it, so `tests/storage/test_vault.py` tries all 792.
 
 [Mending stripes](stripes-without-a-catalogue.md) covers what happens while nodes are down.
+
+## Time to recover, up to 0.3.1
+
+Twelve nodes on one shared 32-core machine at a load average of 100, with 24 rooms each taking up to 20 messages a second
+(`scripts/test tests/node/test_node_five_of_twelve.py -rP`, one run for each engine). After five nodes were erased at once, every room
+took sends again in 3.6 to 5.5 s. Once the five restarted empty, the cluster was healthy in 12 to 20 s.

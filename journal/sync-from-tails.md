@@ -62,3 +62,14 @@ overloaded, and made about as many replies (4,507 and 5,335): a front that is be
 
 The aim was tens of microseconds, and it is not shown. On that busy machine `tests/client/measure_sync.py` gave
 345 µs of server CPU for each long-poll reply, against 188 µs for a `whoami`, so about 160 µs is sync's own.
+
+## From a send to its readers, up to 0.3.1
+
+From `python -m tests.client.measure_sync`: one node with one front and three shard workers, over TLS, on
+a shared 32-core AMD EPYC machine with a load average of about 130. The reader is in 1,000 rooms, ten of them with 5,000
+members.
+
+| | First request | Median | Server CPU |
+|---|---|---|---|
+| A send, and the `/sync` that shows it | 22 ms | 9 ms | 8 ms |
+| A send, and 200 long-polls answered | 120 ms | 89 ms | 69 ms |
