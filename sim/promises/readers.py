@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 from collections import defaultdict
+from collections.abc import Iterable
 
 import orjson
 
@@ -171,18 +172,21 @@ class Reader:
     async def _take(self, room: str, section: Json, since: str | None) -> None:
         timeline = section.get("timeline", {})
         events = _real(timeline.get("events", []))
-        for event in (*section.get("state", {}).get("events", ()), *events):
-            if "state_key" in event:
-                self.state[room][state_name(event)] = event["event_id"]
+        told = self._apply(room, (*section.get("state", {}).get("events", ()), *events))
         fill = None
         if timeline.get("limited"):
             fill = await page_back(self._world, self.member, room, timeline["prev_batch"], since)
-        self._note(room, events, fill, timeline.get(COMPACTED))
+        self._note(room, events, fill, timeline.get(COMPACTED), told)
+
+    def _apply(self, room: str, events: Iterable[Json]) -> dict[str, str]:
+        told = {state_name(event): event["event_id"] for event in events if "state_key" in event}
+        self.state[room].update(told)
+        return told
 
     def _note(
-        self, room: str, events: list[Json], fill: Json | None, compacted: Json | None
+        self, room: str, events: list[Json], fill: Json | None, compacted: Json | None, told: Json
     ) -> None:
-        if events or fill:
+        if events or fill or told:
             shown = [[event["event_id"], digest(event)] for event in events]
             self._graphs[room].theirs.update(event_id for event_id, _ in shown)
             self._world.note(
@@ -191,6 +195,7 @@ class Reader:
                 room=room,
                 events=shown,
                 fill=fill,
+                state=told,
                 compacted=compacted,
             )
 
@@ -217,8 +222,7 @@ class SlidingReader(Reader):
     async def _take(self, room: str, section: Json, since: str | None) -> None:
         """`since` is the newest event that it has, as `/messages` takes no `pos`."""
         events, fill = _real(section.get("timeline", [])), None
-        for event in section.get("required_state", ()):
-            self.state[room][state_name(event)] = event["event_id"]
+        told = self._apply(room, section.get("required_state", ()))
         if section.get("limited"):
             start = section["prev_batch"]
             fill = await page_back(self._world, self.member, room, start, after=since)
@@ -226,4 +230,4 @@ class SlidingReader(Reader):
             self._newest[room] = fill["events"][-1][0]
         if events:
             self._newest[room] = events[-1]["event_id"]
-        self._note(room, events, fill, section.get(COMPACTED))
+        self._note(room, events, fill, section.get(COMPACTED), told)

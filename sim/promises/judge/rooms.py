@@ -8,6 +8,7 @@ from sim.matrix.signing import Json, decode_base64, is_signed_by
 from sim.promises.judge.checkpoints import Checkpoints
 from sim.promises.judge.findings import Findings
 from sim.promises.judge.graph import Graph, by_field
+from sim.promises.judge.removed_keys import last_values
 from sim.promises.record import Record
 
 
@@ -75,13 +76,15 @@ class RoomJudge:
             if self._require("state", after is not None, "the graph has a hole", closed["room"]):
                 final[closed["room"]] = {"|".join(key): value for key, value in after.items()}
                 self._same_state("/state", closed["room"], closed["state"], final)
+        synced = by_field(self._record["synced"], "reader")
         for entry in self._record["caught_up"]:
+            replies = by_field(synced[entry["reader"]], "room")
             for room, state in entry["state"].items():
-                # Resolution removes a key if every contender fails, and `/sync` cannot say that.
                 told = {
                     key: event_id
                     for key, event_id in state.items()
-                    if key in final.get(room, ()) or not self._was_contested(room, event_id)
+                    if key in final.get(room, state)
+                    or event_id not in last_values(self._graphs[room], replies[room], key)
                 }
                 self._same_state(f"the synced state of {entry['reader']}", room, told, final)
         for entry in self._record["state_at"]:
@@ -94,11 +97,6 @@ class RoomJudge:
             for event_id in filter(lambda each: self._is_ours(graph, each), graph.entries):
                 allowed = event_id not in graph.oracle.rejected
                 self._require("state", allowed, "the oracle rejects our event", event_id)
-
-    def _was_contested(self, room: str, event_id: str) -> bool:
-        graph = self._graphs[room]
-        is_contested = graph.entries.get(event_id, {}).get("contested")
-        return bool(is_contested) and event_id not in graph.oracle.rejected
 
     def _same_state(self, what: str, room: str, state: Json, final: dict[str, Json]) -> None:
         if room in final:
