@@ -1,12 +1,16 @@
 """What the federation tests share."""
 
+import asyncio
 from dataclasses import dataclass
 from urllib.parse import quote
 
+from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
+from cairn.federation.outbound.sender import ACKNOWLEDGE_INTERVAL_S
 from sim.clients import Client
 from sim.remote.link import Link
 from sim.remote.room import Room
 from sim.remote.server import RemoteServer
+from tests.operations.watching import ADMIN, ask, operator_token
 from tests.rigs.waiting import eventually
 
 COMPACTED = "coop.kettleworth.compacted"
@@ -21,6 +25,18 @@ def crash(cairn):
     nodes = cairn.nodes()
     cairn.kill(*nodes)
     cairn.restart(*nodes)
+
+
+async def outbound_log_is_trimmed(cairn):
+    """Wait until only debts remain. The shards count their logs when a sender next reports."""
+
+    async def is_empty():
+        path, token = f"{ADMIN}/budget/owners", operator_token(cairn)
+        answer = await asyncio.to_thread(ask, cairn.client_url, path, token)
+        return answer.status == 200 and EVERYONE not in answer.json()[OUTBOUND.name]["owners"]
+
+    await asyncio.sleep(2 * ACKNOWLEDGE_INTERVAL_S)
+    await eventually(is_empty)
 
 
 async def same_state(room_id, *clients, timeout_s=30):

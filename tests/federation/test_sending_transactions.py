@@ -7,7 +7,7 @@ from cairn.federation.outbound.sender import ACKNOWLEDGE_INTERVAL_S
 from cairn.protocol.canonical import encode_canonical
 from sim.remote.federation import Federation
 from sim.target import Target
-from tests.federation.scenes import Scene, crash, text
+from tests.federation.scenes import Scene, crash, outbound_log_is_trimmed, text
 from tests.rigs.waiting import eventually
 
 
@@ -87,7 +87,7 @@ async def test_a_server_that_was_written_off_is_caught_up_when_it_speaks(
             await scene.alice.send(scene.room.id, text(number))
             await to_device(scene, number)
             await asyncio.sleep(0.1)
-        await asyncio.sleep(7)  # Until the log is trimmed, so that only the debts remain.
+        await outbound_log_is_trimmed(cairn)
         assert peers.commons.requests["send"] < 10
         crash(cairn)
         scene.peer.refused = set()

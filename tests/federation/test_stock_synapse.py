@@ -1,15 +1,14 @@
 """Beside a Synapse with its default limits on federation."""
 
 import asyncio
-import json
 from itertools import count
 
 import pytest
 
-from cairn.federation.outbound.sender import ACKNOWLEDGE_INTERVAL_S
 from sim.servers.synapse import Synapse
 from sim.target import Target
-from tests.federation.scenes import text
+from tests.federation.scenes import outbound_log_is_trimmed, text
+from tests.node.notes import status_when
 from tests.rigs.waiting import eventually
 
 BURST = 150
@@ -75,14 +74,14 @@ async def test_what_happened_while_synapse_was_written_off_takes_effect(
         for number in range(15):
             await alice.send(room_id, text(number))
     await alice.call("POST", "rooms", invites, "kick", body={"user_id": bob.user_id})
-    await eventually(lambda: is_written_off(cairn))
+    await status_when(cairn, lambda status: (status["federation"] or {}).get("absent_servers"), 30)
     await alice.call("POST", "rooms", invites, "kick", body={"user_id": dan.user_id})
     await alice.call("POST", "rooms", bans, "ban", body={"user_id": bob.user_id})
     await alice.call("PUT", "rooms", stays, "redact", secret, "1", body={})
     for room_id in (stays, bans):
         for number in range(30):
             await alice.send(room_id, text(number))
-    await asyncio.sleep(3 * ACKNOWLEDGE_INTERVAL_S)  # Until the log is trimmed.
+    await outbound_log_is_trimmed(cairn)
     await asyncio.to_thread(cairn.run, "compact", "--keep-newest", "0")
 
     await asyncio.to_thread(synapse.start)
@@ -98,8 +97,3 @@ async def test_what_happened_while_synapse_was_written_off_takes_effect(
         return is_redacted and not is_invited and [*rooms[0]["join"]] == [stays]
 
     await eventually(is_up_to_date)
-
-
-async def is_written_off(cairn):
-    done = await asyncio.to_thread(cairn.run, "status", "--json", check=False)
-    return json.loads(done.stdout)["federation"]["absent_servers"]

@@ -8,6 +8,7 @@ import aiohttp
 from sim.moving.chatter import Chatter
 from sim.remote.federation import Federation
 from sim.target import Target
+from tests.rigs.waiting import eventually
 
 in_thread = asyncio.to_thread
 
@@ -67,6 +68,11 @@ def files_holding(directory, secret):
             if path.is_file() and secret in path.read_bytes():
                 found.append(path)
     return found
+
+
+async def erased_from(directory, secret):
+    """Each old node erases the key when it sees the handover, which a cutover does not await."""
+    await eventually(lambda: not files_holding(directory, secret))
 
 
 def tracebacks(*clusters):

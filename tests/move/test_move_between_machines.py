@@ -5,7 +5,6 @@ import shutil
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 from sim.servers.ports import free_port
@@ -95,9 +94,10 @@ def follow_the_runbook(old, new, invitation):
     new.start(2)
     new.wait_for(new.is_healthy)
     old.wait_for(old.is_healthy)
-    time.sleep(1)
-    for home in new.homes:
-        assert files_holding(home, key.split()[-1]) == [home / "secrets/signing.key"]
-    for home in old.homes:
-        assert files_holding(home, key.split()[-1]) == []
+
+    def copies(machines):
+        return [path for home in machines.homes for path in files_holding(home, key.split()[-1])]
+
+    new.wait_for(lambda: copies(new) == [home / "secrets/signing.key" for home in new.homes])
+    old.wait_for(lambda: not copies(old))
     new.run("verify")

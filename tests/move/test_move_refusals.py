@@ -1,6 +1,7 @@
 """What a move refuses, what survives an interruption, and going back."""
 
 import asyncio
+import contextlib
 import json
 import os
 import ssl
@@ -20,7 +21,7 @@ from sim.moving.chatter import same_device
 from sim.target import Target
 from tests.move.moving_rig import (
     download,
-    files_holding,
+    erased_from,
     in_thread,
     move,
     refusal,
@@ -80,9 +81,12 @@ async def check_that_only_the_secret_opens_the_port(old, secret):
             await dialer.call(addresses[0], source.read_log, 0, 0)
 
     await in_thread(old.run, "move", "abort")
-    await asyncio.sleep(2)
     with pytest.raises(Unavailable):
-        await Peer(addresses, secret).call(source.read_log, 0, 0)
+        async with asyncio.timeout(30):
+            while True:
+                with contextlib.closing(Peer(addresses, secret)) as peer:
+                    await peer.call(source.read_log, 0, 0)
+                await asyncio.sleep(0.1)
 
 
 async def test_a_copy_resumes_and_the_server_moves_back(start_cairn):
@@ -128,7 +132,7 @@ async def test_a_copy_resumes_and_the_server_moves_back(start_cairn):
     back = await in_thread(start_cairn, standby=True, engine="sqlite")
     await move(new, "start", "--to", back.data)
     await move(new, "cutover")
-    assert files_holding(new.data, key.split()[-1]) == []
+    await erased_from(new.data, key.split()[-1])
     await in_thread(new.stop)
     alice = same_device(alice, target_of(back, old))
     assert (

@@ -13,7 +13,7 @@ from sim.moving.chatter import same_device
 from sim.target import Target
 from tests.move.moving_rig import (
     chatting,
-    files_holding,
+    erased_from,
     in_thread,
     move,
     start_pair,
@@ -55,7 +55,7 @@ async def test_no_request_fails_and_the_old_cluster_can_be_erased(start_cairn, o
         assert chatter.retries == []
 
         assert (new.data / "secrets/signing.key").read_bytes() == key
-        assert files_holding(old.data, key.split()[-1]) == []
+        await erased_from(old.data, key.split()[-1])
         await in_thread(old.erase, *await in_thread(old.nodes))
         assert await chatter.faults(target_of(new, old)) == []
         async with asyncio.timeout(30):

@@ -20,6 +20,7 @@ from cairn.node.settings_file import known_sections, load_settings
 from sim.clients import Client
 from sim.servers.ports import free_port
 from sim.target import Target
+from tests.rigs.waiting import eventually
 
 
 def run(directory, *arguments):
@@ -122,7 +123,7 @@ async def test_a_server_keeps_its_accounts_and_identity_across_restarts(start_ca
     server.start()
     client = await Client(Target.of(server)).login("ada", made["password"])
     assert client.user_id == made["user_id"]
-    assert abs(server.status()["disk_bytes"] - server.disk_bytes()) < 1_000_000
+    await eventually(lambda: abs(server.status()["disk_bytes"] - server.disk_bytes()) < 1_000_000)
 
 
 def test_parts_of_two_clusters_are_not_run_as_one(start_cairn):
@@ -167,15 +168,15 @@ def test_internal_ports_admit_only_members(start_cairn, authority):
         node.log_address,
         node.log_peer_address,
     ):
-        assert [is_admitted(address, context) for context in contexts] == [False, False]
-        assert is_admitted(address, member.context(is_server=False))
+        assert [is_admitted(address, context, 30) for context in contexts] == [False, False]
+        assert is_admitted(address, member.context(is_server=False), 1)
 
 
-def is_admitted(address, context):
+def is_admitted(address, context, patience_s):
     """Under TLS 1.3, a refused client learns of it on its first read."""
     try:
-        with context.wrap_socket(socket.create_connection(address.split(":"), 5)) as connection:
-            connection.settimeout(1)
+        with context.wrap_socket(socket.create_connection(address.split(":"), 30)) as connection:
+            connection.settimeout(patience_s)
             return connection.recv(1) != b""
     except TimeoutError:
         return True

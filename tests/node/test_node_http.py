@@ -15,6 +15,7 @@ from cairn.api.router import Router
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.runtime.errors import Unavailable
 from tests.rigs.http import bare_server
+from tests.rigs.waiting import eventually
 
 V3 = "/_matrix/client/v3"
 
@@ -148,9 +149,10 @@ async def test_a_path_arrives_as_it_was_sent_and_is_decoded_once(serve):
 
 
 async def test_a_body_that_is_cut_short_is_never_taken_for_whole(serve):
-    outcome = asyncio.Future()
+    started, outcome = asyncio.Event(), asyncio.Future()
 
     async def upload(request):
+        started.set()
         try:
             outcome.set_result(await request.body())
         except MatrixError as error:
@@ -159,7 +161,7 @@ async def test_a_body_that_is_cut_short_is_never_taken_for_whole(serve):
 
     _, writer = await connect(serve("PUT", "/x", upload), "PUT", "Content-Length: 10\r\n")
     writer.write(b"half")
-    await asyncio.sleep(0.2)
+    await started.wait()
     writer.close()
     assert await outcome == 400
 
@@ -229,8 +231,9 @@ async def test_a_stream_waits_for_its_reader_and_ends_with_it(serve):
         return Response(endless())
 
     _, writer = await connect(serve("GET", "/x", download), "GET")
+    await eventually(lambda: made)
     await asyncio.sleep(1)
-    assert 0 < made < 100
+    assert made < 100
     writer.transport.abort()
     await ended.wait()
     assert made < 100

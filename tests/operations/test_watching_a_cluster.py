@@ -29,16 +29,14 @@ async def test_any_node_reports_on_all_even_without_a_majority(start_cairn, new_
     def is_counted(url):
         metrics = Metrics(url, token)
         counts = metrics.total("request_seconds_count", kind="send"), metrics.total("events_total")
-        return counts == (30, events) and metrics.total("rooms") == 1 and metrics
+        shards = metrics.total("node_shards"), metrics.total("unserved_shards")  # One may move.
+        is_whole = shards == (4, 0) and metrics.total("rooms") == 1
+        return counts == (30, events) and is_whole and metrics
 
     for url in urls:
         metrics = await eventually(lambda url=url: is_counted(url))
         assert metrics.total("request_seconds_count", kind="send", node="node2") == 10
-        assert [metrics.total(n) for n in ("node_up", "node_shards", "unserved_shards")] == [
-            3,
-            4,
-            0,
-        ]
+        assert metrics.total("node_up") == 3
         assert [ask(url, path).status for path in ("/health", "/ready")] == [200, 200]
     watched = set(re.findall(r"cairn_\w+", ALERTS.read_text()))
     assert watched - {sample.name for sample in metrics.samples} == LATER
@@ -86,8 +84,12 @@ async def test_status_tells_of_history_and_of_slow_and_absent_servers(
         assert status["history"]["complete_since_ms"] is None
         await asyncio.to_thread(cairn.run, "compact", "--keep-newest", "2")
         await status_with(lambda status: status["history"]["complete_since_ms"])
-        shown = await asyncio.to_thread(cairn.run, "status")
-        assert "History: complete for the last" in shown.stdout
+
+        async def history_in_words():
+            shown = (await asyncio.to_thread(cairn.run, "status")).stdout
+            return "not known" not in shown and shown
+
+        assert "History: complete for the last" in await eventually(history_in_words, 60)
 
         scene.peer.delay_seconds, scene.peer.refused = 15, {"send"}
         await scene.alice.send(scene.room.id, text("slow"))
