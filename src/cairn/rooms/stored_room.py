@@ -131,10 +131,6 @@ class StoredRoom:
         """Like `event(number).event_id`, with no parsing. Fastest by rising number."""
         return self.events.event_id(number)
 
-    def event_json(self, number: int) -> bytes:
-        """Like `event(number).json`, with no parsing. Fastest in rising order of number."""
-        return self.events.json(number)
-
     # The timeline.
 
     def timeline(

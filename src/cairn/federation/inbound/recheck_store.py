@@ -1,19 +1,16 @@
-"""The shard's side of `rechecking`, and taking over what format 3 kept of unverified events."""
+"""The shard's side of `rechecking`."""
 
 import msgspec
 
 from cairn.cluster.budget.classes import WORKING
-from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.federation.inbound.arrivals import arrival_in
 from cairn.federation.inbound.gaps import Survey, survey_of
 from cairn.federation.inbound.inbox import NO_ORIGIN, Inbox
 from cairn.federation.inbound.left_out_store import (
-    LEFT_OUT,
     TALLIES,
-    LeftOut,
-    keep,
     note_omissions,
     remove_banned,
     restore,
@@ -22,34 +19,17 @@ from cairn.federation.inbound.restoring import Point, put_back
 from cairn.federation.inbound.room_keys import Standing, standing_in
 from cairn.protocol.names import MEMBER
 from cairn.rooms.model import Entry, Found, StateVersion
-from cairn.rooms.registry import open_room, require_room, room_ids
+from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
 
 MAX_ATTEMPTS = 60
 """About two weeks of them."""
-_ALL_LISTED = ""
-"""The key of a row which says that the rooms from before format 4 have been listed."""
 
 RECHECKS = Records(
     64,
     "rooms to compare with a peer",
     int,
     Retention(Keep.QUEUE, "A row a room, until a peer answers or for 60 tries.", (WORKING,)),
-)
-
-
-class _LeftOutInFormat3(msgspec.Struct, array_like=True):
-    server: str
-    event_id: str
-    json: bytes
-    is_in_state: bool
-
-
-_FORMAT_3 = Records(
-    154,
-    "events left out of joins",
-    _LeftOutInFormat3,
-    Retention(Keep.QUEUE, "Emptied when the shard is first opened.", (WORKING,)),
 )
 
 
@@ -61,20 +41,6 @@ class Recheck(msgspec.Struct):
     newest_id: str
 
 
-@job(3600.0)
-def list_old_rooms(shard: Shard) -> None:
-    """Format 3 dropped some unverified events with no trace, so any shared room may lack state."""
-    if RECHECKS.get(shard, _ALL_LISTED) is not None:
-        return
-    for room_id in room_ids(shard):
-        if (room := open_room(shard, room_id)) is not None and _is_shared(room):
-            _take_over(room)
-            ask_to_recheck(shard, room_id)
-        _FORMAT_3.delete_under(shard, room_id)
-        shard.pause()
-    RECHECKS.put(shard, _ALL_LISTED, value=0)
-
-
 @operation
 def ask_to_recheck(shard: Shard, room_id: str) -> None:
     require_room(shard, room_id)
@@ -83,6 +49,7 @@ def ask_to_recheck(shard: Shard, room_id: str) -> None:
 
 
 def rooms_to_recheck(shard: Shard) -> list[str]:
+    """The row with no room ID is `left_out_migration`'s."""
     return [room_id for key, _ in RECHECKS.under(shard) if (room_id := parts_of(key, str)[0])]
 
 
@@ -98,7 +65,7 @@ def plan_recheck(shard: Shard, room_id: str, has_gained: bool) -> Recheck | None
     if (attempts := RECHECKS.get(shard, room_id)) is None:
         return None
     room, standing = open_room(shard, room_id), standing_in(shard, room_id, "")
-    if room is None or standing is None or not _is_shared(room) or attempts >= MAX_ATTEMPTS:
+    if room is None or standing is None or not is_shared(room) or attempts >= MAX_ATTEMPTS:
         RECHECKS.delete(shard, room_id)
         return None
     RECHECKS.put(shard, room_id, value=attempts + 1)
@@ -137,18 +104,8 @@ def end_recheck(shard: Shard, room_id: str) -> None:
     RECHECKS.delete(shard, room_id)
 
 
-def _is_shared(room: Room) -> bool:
+def is_shared(room: Room) -> bool:
     return room.is_joined and (len(room.joined_servers) > 1 or arrival_in(room).depth > 0)
-
-
-def _take_over(room: Room) -> None:
-    with room.writing():
-        for _, old in _FORMAT_3.under(room.shard, room.room_id):
-            if LEFT_OUT.get(room.shard, room.room_id, old.event_id) is None:
-                keep(room, LeftOut(old.event_id, old.json, old.server, "", True, True))
-            if old.is_in_state:
-                remove_banned(room, note_omissions(room, [old.event_id], Point()))
-            room.shard.pause()
 
 
 def _own_join(room: Room) -> Entry | None:

@@ -66,10 +66,6 @@ def standing_in(shard: Shard, room_id: str, source: str) -> Standing | None:
     return Standing(_best_placed(room, ranks), ranks)
 
 
-def witnesses_of(room: Room) -> list[str]:
-    return _best_placed(room, _moderator_ranks(room))
-
-
 def _best_placed(room: Room, ranks: dict[str, float]) -> list[str]:
     counts = dict(room.joined_servers)
     counts.pop(room.shard.server_name, None)

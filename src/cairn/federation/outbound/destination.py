@@ -1,7 +1,6 @@
 """What is waiting for one remote server, sent one transaction at a time and in order."""
 
 import asyncio
-import logging
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import chain
@@ -13,16 +12,12 @@ from cairn.federation.outbound.absences import postpone
 from cairn.federation.outbound.catch_up import catch_up, write_off_rows
 from cairn.federation.outbound.pacing import Pacer
 from cairn.federation.outbound.sightings import Sightings
-from cairn.federation.outbound.transmitter import RETRY, Transmitter
+from cairn.federation.outbound.transmitter import Transmitter, rest_after
 from cairn.federation.settings import FederationSettings
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, Signal, how_many_fit, pack_signals
-from cairn.protocol.errors import MatrixError
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu, SentRow
 from cairn.runtime.clock import monotonic_s, now_ms
-from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
-
-logger = logging.getLogger(__name__)
 
 MAX_QUEUED = 10_000
 MAX_SIGNALS = 2000
@@ -160,12 +155,8 @@ class Destination:
             try:
                 if await self._step():
                     break
-            except (Unavailable, MatrixError) as error:
-                logger.warning("Sending to %s is delayed: %s", self.server, error)
-                await RETRY.wait(failures := failures + 1)
-            except Exception:
-                logger.exception("Sending to %s failed, and will be tried again", self.server)
-                await RETRY.wait(failures := failures + 1)
+            except Exception as error:
+                await rest_after(error, f"Sending to {self.server}", failures := failures + 1)
         self.is_active = self._is_running = False
         if self.pdus or self._edus or self._signals:
             self._wake()

@@ -6,7 +6,6 @@ repeats at most the last few seconds. Receivers ignore repeats.
 
 import asyncio
 import heapq
-import logging
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -18,7 +17,7 @@ from cairn.cluster.front import Front, standing
 from cairn.federation.outbound.backlogs import Backlog
 from cairn.federation.outbound.destination import Context, Destination, Parcel
 from cairn.federation.outbound.sender_count import SenderCount
-from cairn.federation.outbound.transmitter import RETRY, Equipment, Transmitter
+from cairn.federation.outbound.transmitter import Equipment, Transmitter, rest_after
 from cairn.federation.outside import remote, web
 from cairn.federation.signer import Signer
 from cairn.federation.transactions import Signal, TransactionMaker
@@ -32,8 +31,6 @@ from cairn.rooms.remote.subscribers import OUTBOUND_PUSH, WINDOW_BYTES
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
-
-logger = logging.getLogger(__name__)
 
 ACKNOWLEDGE_INTERVAL_S = 2.0
 MAX_BACKLOGS = 10
@@ -204,12 +201,9 @@ class _Assignment:
                 failures = 0
             except Moved:
                 return
-            except (Unavailable, MatrixError) as error:
-                logger.warning("Shard %d's events cannot be sent yet: %s", stream.index, error)
-                await RETRY.wait(failures := failures + 1)
-            except Exception:
-                logger.exception("Shard %d's events could not be read", stream.index)
-                await RETRY.wait(failures := failures + 1)
+            except Exception as error:
+                what = f"Sending shard {stream.index}'s events"
+                await rest_after(error, what, failures := failures + 1)
 
     async def _read(self, stream: _Stream) -> None:
         """Until the shard moves, or the link to it breaks."""

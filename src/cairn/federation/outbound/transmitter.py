@@ -13,15 +13,26 @@ from cairn.federation.outbound.connection import ClosedUnanswered, Connection
 from cairn.federation.request_signing import authorisation
 from cairn.federation.transactions import Transaction, TransactionMaker
 from cairn.federation.web import WebClient
+from cairn.protocol.errors import MatrixError
 from cairn.protocol.signing import SigningKey
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
+from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 
 RETRY = Backoff(0.25, 5.0, jitter=0.3)
 MALFORMED = (400, 413)
 REFUSALS_TO_SPLIT, REFUSALS_TO_DROP = 2, 6
+
+
+async def rest_after(error: Exception, what: str, failures: int) -> None:
+    """Log a failure of sending, which is never given up, and wait for the next try."""
+    if isinstance(error, Unavailable | MatrixError):
+        logger.warning("%s is delayed: %s", what, error)
+    else:
+        logger.error("%s failed, and will be tried again", what, exc_info=error)
+    await RETRY.wait(failures)
 
 
 @dataclass(frozen=True, slots=True)
