@@ -8,11 +8,12 @@ import pytest
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.ownership.directory import BUDGET_KEY, DIVIDED_KEY
-from cairn.storage.log import Change
+from cairn.cluster.ownership.directory import BUDGET_KEY, DIVIDED_KEY, PACE_KEY
+from cairn.storage.log import Change, read_key
 from sim.clients import Client
 from sim.scenarios.rig import sampling
 from sim.target import Target
+from tests.rigs.waiting import eventually
 
 MB = 1_000_000
 COMPACTED = "coop.kettleworth.compacted"
@@ -51,6 +52,13 @@ async def until(condition):
             await asyncio.sleep(0.3)
 
 
+def is_at_rest(server):
+    """Little is left to cut or to give back. Scratch space is outside the room."""
+    report = server.report("budget", "show")
+    data_bytes = report["disk_bytes"] - report["layers"]["logs"]
+    return data_bytes <= 1.1 * report["room_bytes"] and report["refusing"] == "nothing"
+
+
 @pytest.mark.parametrize("engine", ["rocksdb", "sqlite"])
 async def test_five_budgets_of_traffic_stay_inside_one(start_cairn, engine):
     server = start_cairn(engine=engine, budget="60MB", settings=NO_MINIMUM)
@@ -74,10 +82,8 @@ async def test_a_server_over_its_budget_shrinks_while_it_serves_and_keeps_what_f
     server.run("budget", "set", "60MB")
     await client.send(rooms[0], noise(random.Random(0), 10))
     await until(lambda: server.disk_bytes() < 60 * MB)
-    await asyncio.sleep(10)
-    report = server.report("budget", "show")
-    assert report["layers"]["messages"] > 20 * MB
-    assert report["refusing"] == "nothing"
+    await until(lambda: is_at_rest(server))
+    assert server.report("budget", "show")["layers"]["messages"] > 20 * MB
     assert (await fetch(client, spared, treasured[0])).status == 200
 
 
@@ -87,6 +93,7 @@ async def test_shares_are_not_set_aside_at_the_cost_of_history_until_the_budget_
     sent = await chatter(client, rooms, 150 * MB, size=40_000)
     # The log as format 3 leaves it, with about 70% of the space in use.
     access = Access(Home(server.data))
+    pace = await read_key(access.log, PACE_KEY)
     await access.log.commit(
         [
             Change(
@@ -94,8 +101,13 @@ async def test_shares_are_not_set_aside_at_the_cost_of_history_until_the_budget_
             )
         ]
     )
+
+    async def has_the_governor_seen_it():
+        return await read_key(access.log, PACE_KEY) != pace
+
+    await eventually(has_the_governor_seen_it, 120)
     await access.close()
-    await asyncio.sleep(10)
+    await until(lambda: is_at_rest(server))
     assert "Nothing is set aside" in "".join(server.report("budget", "show")["warnings"])
     for room, events in zip(rooms, sent, strict=True):
         assert (await fetch(client, room, events[0])).status == 200

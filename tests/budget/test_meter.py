@@ -3,15 +3,23 @@
 import asyncio
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
-from cairn.cluster.ownership.directory import View
+from cairn.cluster.deployment.allowances import log_reserve
+from cairn.cluster.ownership.directory import DIVIDED_KEY, View
 from cairn.cluster.settings import Settings
 from cairn.protocol.errors import MatrixError
 from cairn.services.budget import freeing, governor, meter
 from cairn.services.budget.holdings import Survey
 
 GB = 10**9
+
+
+class Charter(msgspec.Struct):
+    budget_bytes: int
+    roster: object
+    has_etcd: bool = True
 
 
 class Log:
@@ -28,7 +36,7 @@ class Log:
 def cluster(monkeypatch):
     """Three nodes with 45 GB of lasting data, a little under what 100 GB has room for."""
     reports = {name: report(vault=12, engines=3) for name in ("n1", "n2", "n3")}
-    surveys = [Survey(0, 24 * GB, GB, 0, {})]
+    surveys, time = [Survey(0, 24 * GB, GB, 0, {})], SimpleNamespace(now_s=0)
 
     async def gather_reports(access):
         return reports
@@ -38,11 +46,12 @@ def cluster(monkeypatch):
 
     monkeypatch.setattr(meter, "gather_reports", gather_reports)
     monkeypatch.setattr(meter, "allowances", lambda charter: SimpleNamespace(process_logs=0))
-    monkeypatch.setattr(meter, "log_reserve", lambda charter, size: 0)
+    monkeypatch.setattr(meter, "log_reserve", lambda charter, size: size)
+    monkeypatch.setattr(meter, "clock", SimpleNamespace(monotonic_s=lambda: time.now_s))
     monkeypatch.setattr(View, "is_settled", lambda view: True)
     nodes = [SimpleNamespace(name=name) for name in reports]
     access = SimpleNamespace(
-        charter=SimpleNamespace(roster=SimpleNamespace(storage=lambda: nodes)),
+        charter=Charter(100 * GB, SimpleNamespace(storage=lambda: nodes)),
         vault=SimpleNamespace(parity_cost=lambda: 1.5),
         log=Log(),
     )
@@ -53,11 +62,19 @@ def cluster(monkeypatch):
             view=View(budget_bytes=100 * GB, is_divided=True), call_all=call_all
         ),
     )
-    return SimpleNamespace(front=front, reports=reports, surveys=surveys)
+    return SimpleNamespace(front=front, reports=reports, surveys=surveys, time=time, access=access)
 
 
 def report(**parts):
     return SimpleNamespace(disk={part: size * GB for part, size in parts.items()})
+
+
+def governor_of(cluster, disk):
+    front, budget_bytes = cluster.front, cluster.front.cluster.view.budget_bytes
+    service = SimpleNamespace(meter=disk, budget_bytes=budget_bytes, access=cluster.access)
+    front.service = lambda kind: service
+    front.tasks = SimpleNamespace(repeat=lambda step, interval_s: None)
+    return governor.Governor(front)
 
 
 async def read(disk):
@@ -85,6 +102,44 @@ async def test_an_outage_and_its_end_cost_no_history(cluster):
         cluster.reports.update(n1=swollen, n2=swollen, n3=third)
         gauge = await read(disk)
         assert (gauge.data, gauge.lasting(), gauge.excess()) == (75 * GB, 45 * GB, 0)
+
+
+async def test_a_lowered_budget_is_not_charged_the_overhead_of_the_old_one(cluster, monkeypatch):
+    monkeypatch.setattr(meter, "log_reserve", log_reserve)
+    cluster.front.cluster.view = View(budget_bytes=10 * GB, is_divided=True)
+    before = await read(meter.Meter(cluster.front))
+    cluster.access.charter.budget_bytes = 10 * GB
+    assert before.space == (await read(meter.Meter(cluster.front))).space == 9.1 * GB
+
+
+async def test_swollen_logs_slow_writes_at_once_and_cost_history_only_if_they_last(cluster):
+    disk = meter.Meter(cluster.front)
+    await read(disk)
+    cluster.reports.update(dict.fromkeys(cluster.reports, report(vault=12, engines=3, log=17)))
+    gauge = await read(disk)
+    assert (gauge.excess(), gauge.pace((1, 1, 1), False)) == (0, (0, 0, 0))
+    cluster.time.now_s += 3600
+    assert (await read(disk)).excess() > 0
+
+
+@pytest.mark.parametrize(
+    ("engines", "vault", "blobs", "fits"),
+    [(3, 12, 24, True), (9, 12, 24, False), (3, 8, 36, False)],
+)
+async def test_shares_are_set_aside_only_on_a_reading_that_cannot_be_too_low(
+    cluster, engines, vault, blobs, fits
+):
+    """Engines count for nothing just after a start, and a replaced node's vault is empty."""
+    front, disk = cluster.front, meter.Meter(cluster.front)
+    front.cluster.view, cluster.surveys[0].blob_bytes = View(budget_bytes=100 * GB), blobs * GB
+    cluster.reports.update(dict.fromkeys(cluster.reports, report(vault=vault, engines=engines)))
+    disk.distrust_sizes()
+    deciding = governor_of(cluster, disk)
+    for expected in None, [(DIVIDED_KEY, b"1")] if fits else None:
+        await read(disk)
+        await deciding._divide_if_harmless()
+        assert cluster.access.log.rows == expected
+        cluster.time.now_s += 3600
 
 
 async def test_a_new_governor_counts_what_a_dead_node_held(cluster):
@@ -117,8 +172,6 @@ async def test_a_round_that_fails_still_waits_for_the_space_to_come_back(cluster
     monkeypatch.setattr(governor.Governor, "_settle", settle)
     front.cluster.view = View(budget_bytes=50 * GB, is_divided=True)
     await disk.read()
-    front.service = lambda kind: SimpleNamespace(meter=disk, budget_bytes=50 * GB)
-    front.tasks = SimpleNamespace(repeat=lambda step, interval_s: None)
     with pytest.raises(RuntimeError):
-        await governor.Governor(front)._govern()
+        await governor_of(cluster, disk)._govern()
     assert settled.is_set()

@@ -53,6 +53,9 @@ async def restore_backup(access: Access, point: Point, files: BlobFiles, tell: T
     for index, copy in enumerate(point.shards):
         tell(f"Restoring {total}: {index * 10 // len(point.shards) * 10}%")
         heads.append(await _restore_shard(access, index, copy, files, restore))
+    # The governor sets the shares aside again, if this budget holds them without a cut.
+    undivide = Change(delete=[(directory.DIVIDED_KEY, directory.DIVIDED_KEY + b"\0")])
+    await patiently(lambda: access.log.commit([undivide]))
     await _activate(access, point, heads)
     return restore
 

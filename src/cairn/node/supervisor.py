@@ -201,9 +201,8 @@ class Supervisor:
             first = {
                 ROSTER_KEY: encode(access.charter.roster),
                 BUDGET_KEY: b"%d" % access.charter.budget_bytes,
+                DIVIDED_KEY: b"1",
             }
-            if access.charter.is_standby:
-                first[DIVIDED_KEY] = b"1"
             await access.log.commit([Change([(k, None)], [(k, v)]) for k, v in first.items()])
             return
         roster, budget_bytes = decode(rosters[0][1], type=Roster), int(budgets[0][1])

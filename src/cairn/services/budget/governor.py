@@ -44,7 +44,7 @@ class Throttle:
             self.budget_bytes = 0
             return
         if not self.budget_bytes:
-            meter.distrust_engines()
+            meter.distrust_sizes()
         gauge, view = await meter.read(), front.cluster.view
         if view.budget_bytes != self.budget_bytes:
             self.budget_bytes = view.budget_bytes
@@ -93,7 +93,9 @@ class Governor:
             await self._settle()
 
     async def _divide_if_harmless(self) -> None:
-        if self._meter.divided_gauge().has_room_for_all():
+        """It is for good, so a reading that may be too low, as after a start, does not count."""
+        meter = self._meter
+        if self._front.cluster.view.is_settled() and meter.is_calm() and meter.has_room_to_divide():
             log = self._front.service(Site).access.log
             await log.commit([Change(put=[(directory.DIVIDED_KEY, b"1")])])
 

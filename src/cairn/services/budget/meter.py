@@ -7,6 +7,8 @@ up, which leaves out narrow stripes, dead nodes' engines, scratch space and garb
 import math
 from collections import Counter, deque
 
+import msgspec
+
 from cairn.accounts.media.files import MEDIA_CACHE
 from cairn.cluster.budget.classes import CLASSES, ROW_COST, SCRATCH, shared_classes
 from cairn.cluster.deployment.allowances import allowances, log_reserve
@@ -27,13 +29,34 @@ OVERHEAD_PARTS = ("log", "process-logs")
 MIN_SETTLING_S, MAX_SETTLING_S = 3.0, 120.0
 SETTLING_BYTES_PER_S = 2_000_000_000
 """A larger disk takes longer to give space back and to be measured."""
-ENGINE_WINDOW = 10
-"""Engines count as lasting at their smallest within this many settling times. They swell for a
-while when shards move, and before they drop deleted rows."""
+WINDOW = 10
+"""Engines and logs count as lasting at their smallest within this many settling times. They swell
+for a while in a burst, when shards move, and before they drop deleted rows."""
 DISKS_KEY = b"b/disks"
 """Each node's parts, for a governor that takes over while that node is down."""
 
 Disks = dict[str, dict[str, int]]
+
+
+class SlidingMinimum:
+    def __init__(self) -> None:
+        self._readings: deque[tuple[float, int]] = deque()
+        """Those that may yet be the smallest. The first one is."""
+
+    def add(self, size: int) -> None:
+        while self._readings and self._readings[-1][1] >= size:
+            self._readings.pop()
+        self._readings.append((clock.monotonic_s(), size))
+
+    def forget(self, age_s: float) -> None:
+        while len(self._readings) > 1 and self._readings[0][0] < clock.monotonic_s() - age_s:
+            self._readings.popleft()
+
+    def least(self) -> int:
+        return self._readings[0][1] if self._readings else 0
+
+    def latest(self) -> int:
+        return self._readings[-1][1] if self._readings else 0
 
 
 class Meter:
@@ -44,8 +67,7 @@ class Meter:
         """A node that is down still holds what it last reported."""
         self._up: set[str] = set()
         self.surveys: list[Survey] = []
-        self._engines: deque[tuple[float, int]] = deque()
-        """Readings that may yet be the smallest in the window. The first one is."""
+        self._engines, self._logs = SlidingMinimum(), SlidingMinimum()
         self._disturbed_at = -math.inf
         """When a node was last silent."""
 
@@ -60,7 +82,7 @@ class Meter:
             name: report.disk if report else self._disks.get(name, {})
             for name, report in reports.items()
         }
-        self._note_engines()
+        self._note_sizes()
         return self.gauge()
 
     async def survey(self) -> None:
@@ -69,17 +91,18 @@ class Meter:
     async def save(self) -> None:
         await self._access.log.commit([Change(put=[(DISKS_KEY, directory.encode(self._disks))])])
 
-    def distrust_engines(self) -> None:
+    def distrust_sizes(self) -> None:
         """For a governor that has not been watching: shards may just have moved."""
         self._disturbed_at = clock.monotonic_s()
-        self._engines = deque([(self._disturbed_at, 0)])
+        self._engines.add(0)
+        self._logs.add(0)
 
     def gauge(self) -> Gauge:
         gauge = self.divided_gauge()
         return gauge if self._front.cluster.view.is_divided else gauge.undivided()
 
     def divided_gauge(self) -> Gauge:
-        parts, space, parity = self.parts(), self._space(), self._parity_cost()
+        parts, (space, swelling), parity = self.parts(), self._space(), self._parity_cost()
         nodes, reserved = self._nodes(), self.reserved()
         snapshots = [each.snapshot_bytes for each in self.surveys]
         # Segments grow to about their snapshot's size, and further only during a burst or a move.
@@ -91,7 +114,7 @@ class Meter:
         outage = engines * lost + archived * narrowing + bool(lost) * OUTAGE_WRITES * space
         return Gauge(
             space=space,
-            data=self.data(),
+            data=self.data() + swelling,
             normal=min(parts["vault"], self._listed()) + engines,
             reserved=reserved.total(),
             unproven=engines - least + burst,
@@ -102,6 +125,15 @@ class Meter:
             stranded=int(reserved[MEDIA_CACHE.name] * lost),
             largest_snapshot=int(max(snapshots, default=0) * parity),
         )
+
+    def has_room_to_divide(self) -> bool:
+        """Whether history fits beside the shares, even once missing fragments are rebuilt."""
+        gauge = self.divided_gauge()
+        return self._listed() + self._engines.latest() - gauge.reserved <= gauge.room()
+
+    def is_calm(self) -> bool:
+        """Every node has answered for so long that the engines count at their present size."""
+        return clock.monotonic_s() - self._disturbed_at > WINDOW * self.settling_s()
 
     def parts(self) -> Counter[str]:
         """Allocated bytes on all nodes, as of the last reading."""
@@ -149,12 +181,20 @@ class Meter:
             room for share in await self._front.cluster.call_all(message_ages) for room in share
         ]
 
-    def _space(self) -> int:
+    def _space(self) -> tuple[int, int]:
+        """The space for data, and how much of it swollen logs have taken for now."""
         charter = self._access.charter
-        logs = [self._disks.get(node.name, {}).get("log", 0) for node in charter.roster.storage()]
-        overhead = sum(log_reserve(charter, size) for size in logs)
-        overhead += len(self._disks) * allowances(charter).process_logs
-        return max(0, (self._front.cluster.view.budget_bytes or charter.budget_bytes) - overhead)
+        # The node's copy of the budget lags, and an old budget's overhead can dwarf a new one.
+        budget_bytes = self._front.cluster.view.budget_bytes or charter.budget_bytes
+        charter = msgspec.structs.replace(charter, budget_bytes=budget_bytes)
+        lasting = self._nodes() * log_reserve(charter, self._logs.least() // self._nodes())
+        present = sum(log_reserve(charter, size) for size in self._log_sizes())
+        overhead = lasting + len(self._disks) * allowances(charter).process_logs
+        return max(0, budget_bytes - overhead), max(0, present - lasting)
+
+    def _log_sizes(self) -> list[int]:
+        nodes = self._access.charter.roster.storage()
+        return [self._disks.get(node.name, {}).get("log", 0) for node in nodes]
 
     def _shares(self, space: int) -> int:
         """Scratch space is in the margin, and the cache gives way."""
@@ -172,25 +212,19 @@ class Meter:
         blocks = sum(each.blobs for each in self.surveys) * self._nodes()
         return int(size) + blocks * DISK_BLOCK_BYTES // 2
 
-    def _note_engines(self) -> None:
-        now, readings = clock.monotonic_s(), self._engines
-        size = sum(self._disks[name].get("engines", 0) for name in self._up)
-        while readings and readings[-1][1] >= size:
-            readings.pop()
-        readings.append((now, size))
+    def _note_sizes(self) -> None:
+        self._engines.add(sum(self._disks[name].get("engines", 0) for name in self._up))
+        self._logs.add(sum(self._log_sizes()))
         if self.silent_nodes():
-            self._disturbed_at = now
+            self._disturbed_at = clock.monotonic_s()
         if self._front.cluster.view.is_settled():
-            while readings[0][0] < now - ENGINE_WINDOW * self.settling_s():
-                readings.popleft()
+            self._engines.forget(WINDOW * self.settling_s())
+            self._logs.forget(WINDOW * self.settling_s())
 
     def _engine_sizes(self) -> tuple[int, int]:
         """Their least in the window, and their normal size: the present one, unless disturbed."""
-        if not self._engines:
-            return 0, 0
-        least, latest = self._engines[0][1], self._engines[-1][1]
-        calm_s = clock.monotonic_s() - self._disturbed_at
-        return least, latest if calm_s > ENGINE_WINDOW * self.settling_s() else least
+        least = self._engines.least()
+        return least, self._engines.latest() if self.is_calm() else least
 
     def _nodes(self) -> int:
         return len(self._access.charter.roster.storage())

@@ -39,7 +39,7 @@ class Gauge:
     space: int
     """The budget, less the most that the log and the process logs may take."""
     data: int
-    """Measured, with what silent nodes last held."""
+    """Measured, with what silent nodes last held, and what logs take beyond that for now."""
     normal: int = 0
     """What `data` would be with every node up, and nothing half written or awaiting deletion."""
     reserved: int = 0
@@ -69,9 +69,6 @@ class Gauge:
         """With nothing set aside: the classes count for what they hold."""
         shares = self.reserved - self.cached + int((ALL_FULL - UNDIVIDED_FULL) * self.space)
         return replace(self, shares=shares, outage=0, stranded=0)
-
-    def has_room_for_all(self) -> bool:
-        return self.normal - self.reserved <= self.room()
 
     def excess(self) -> int:
         """How much history to cut now."""

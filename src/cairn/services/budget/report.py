@@ -77,7 +77,7 @@ async def budget_report(front: Front) -> BudgetReport:
     )
     if view.pressure:
         report.warnings.append(f"{_REFUSALS[view.pressure]} {_advice(meter.silent_nodes())}")
-    if not (view.is_divided or meter.divided_gauge().has_room_for_all()):
+    if not (view.is_divided or meter.has_room_to_divide()):
         report.warnings.append(
             "Nothing is set aside for uploads, queues or an outage, as that would cut history. "
             "Run cairn budget set with 1.5 times the budget, or with the same to accept the cut."
