@@ -17,6 +17,7 @@ from cairn.services.budget.by_hand import ByHand
 from sim.clients import Client
 from sim.target import Target
 from tests.rigs.local import LocalCluster
+from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import new_room, say
 
 
@@ -74,11 +75,11 @@ async def test_a_cut_looks_up_few_anchors_and_a_short_room_none(tmp_path, monkey
 
 
 async def test_nothing_more_is_begun_for_a_command_that_has_gone(monkeypatch):
-    begun = []
+    begun, may_end, earlier = [], asyncio.Event(), asyncio.all_tasks()
 
     async def call(operation, *arguments):
         begun.append(operation)
-        await asyncio.sleep(0.05)
+        await may_end.wait()
 
     async def everywhere(*_):
         return [0] * 8
@@ -100,8 +101,8 @@ async def test_nothing_more_is_begun_for_a_command_that_has_gone(monkeypatch):
     for request, task in zip(requests, tasks, strict=True):
         if request.is_dispensable:
             task.cancel()
-    await asyncio.wait(tasks)
-    await asyncio.sleep(0.2)
+    may_end.set()
+    await eventually(lambda: asyncio.all_tasks() <= earlier)
     assert len(begun) == 2
 
 

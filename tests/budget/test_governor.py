@@ -163,6 +163,7 @@ async def test_a_room_s_age_limit_applies_without_any_shortage(start_cairn):
     server = start_cairn()
     client, rooms = await member_of(server, 2)
     sent = await chatter(client, rooms, 4000, size=100)
+    await until(lambda: server.report("compact", "--older-than", "1s", "--dry-run")["events"] > 30)
     server.run("budget", "room", rooms[0], "--keep", "1s")
     await until(lambda: server.report("verify")["checkpoints"])
     statuses = [(await fetch(client, rooms[n], sent[n][0])).status for n in (0, 1)]

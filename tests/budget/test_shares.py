@@ -13,6 +13,7 @@ from sim.scenarios.abusers import junk
 from sim.scenarios.rig import sampling
 from sim.target import Target
 from tests.move.moving_rig import in_thread, move, refusal, start_pair
+from tests.rigs.waiting import eventually
 
 MB = 1_000_000
 SMALL = {"processes.fronts": "1", "processes.shard_workers": "1"}
@@ -35,12 +36,6 @@ async def is_served(server, client, reply):
 async def is_kept(client, room, event_id):
     reply = await client.request("GET", f"/rooms/{quote(room)}/event/{quote(event_id)}")
     return reply.status == 200
-
-
-async def until(condition):
-    async with asyncio.timeout(60):
-        while not await condition():
-            await asyncio.sleep(0.3)
 
 
 def at_a_terminal(server, answer, *arguments):
@@ -82,7 +77,7 @@ async def test_uploads_are_refused_at_their_share_and_cost_no_message(start_cair
     async def is_taken():
         return (await upload(server, stored[0], 5 * MB)).status == 200
 
-    await until(is_taken)
+    await eventually(is_taken, 120)
 
 
 async def test_uploads_expire_by_age_only_if_asked_and_an_avatar_stays(start_cairn):
@@ -99,7 +94,7 @@ async def test_uploads_expire_by_age_only_if_asked_and_an_avatar_stays(start_cai
     async def has_expired():
         return not await is_served(server, ada, photo)
 
-    await until(has_expired)
+    await eventually(has_expired, 120)
     assert await is_served(server, ada, avatar)
 
 
@@ -138,7 +133,7 @@ async def test_a_standby_stops_at_its_budget_and_takes_over_only_once_it_is_rais
 
     with sampling(new.disk_bytes, 0.1) as samples:
         sent = [await ada.send(room, junk()) for _ in range(800)]
-        await until(is_waiting)
+        await eventually(is_waiting, 120)
     assert max(samples) <= 30 * MB
     assert "would drop messages" in await refusal(old, "cutover", "--force")
     await in_thread(new.run, "budget", "set", "1GB")
