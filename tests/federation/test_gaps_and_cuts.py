@@ -181,6 +181,66 @@ async def test_ancestors_of_a_compacted_event_go_behind_the_cut(cairn, scene):
     await asyncio.to_thread(cairn.run, "verify", "--room", scene.room.id)
 
 
+def change(scene, user, membership):
+    content = {"membership": membership}
+    return scene.room.add(scene.peer.signer, user, "m.room.member", content, user)
+
+
+@pytest.mark.parametrize("depth", ["true", "understated"])
+@pytest.mark.parametrize("way", ["backfill", "pushed"])
+async def test_a_banned_member_cannot_speak_through_a_gap(scene, way, depth):
+    room, troll = scene.room, scene.peer.user("troll")
+    await scene.link.send([joined := change(scene, troll, "join")])
+    auth = room.auth_events(troll, "m.room.message", {}, None)
+    await scene.alice.call("POST", "rooms", room.id, "ban", body={"user_id": troll})
+    await eventually(lambda: joined.id not in room.tips)
+    parent = joined if depth == "true" else SimpleNamespace(id=joined.id, depth=1)
+    spam = room.build(
+        scene.peer.signer, troll, "m.room.message", text("spam"), parents=[parent], auth=auth
+    )
+    honest = scene.say("honest", [*room.tips.values(), spam])
+    last = scene.say("last")
+    room._state_before[last.id] = room.state_before(last.id)
+    del room.events[spam.id], room.events[honest.id]
+    await scene.link.send([last])
+    await scene.alice.wait_for_event(room.id, last.id)
+    room.hold(spam)
+    room.hold(honest)
+    if way == "pushed":
+        await scene.link.send([honest, spam])
+    assert await bodies(scene.alice, room.id) == ["honest", "last"]
+
+
+async def test_what_was_said_in_a_gap_is_shown_though_its_sender_has_left_since(scene):
+    room, carol = scene.room, scene.peer.user("carol")
+    await scene.link.send([change(scene, carol, "join")])
+    said = [room.add(scene.peer.signer, carol, "m.room.message", text(n)) for n in range(2)]
+    left = change(scene, carol, "leave")
+    room._state_before[left.id] = room.state_before(left.id)
+    del room.events[said[0].id], room.events[said[1].id]
+    await scene.link.send([left])
+    await scene.alice.wait_for_event(room.id, left.id)
+    room.hold(said[0])
+    room.hold(said[1])
+    assert await bodies(scene.alice, room.id) == ["0", "1"]
+
+
+async def test_history_from_an_earlier_gap_is_not_held_to_what_followed_that_gap(scene):
+    """Both gaps lead to Carol's message. She leaves after the first, and the second is read."""
+    room, carol = scene.room, scene.peer.user("carol")
+    await scene.link.send([change(scene, carol, "join")])
+    said = room.add(scene.peer.signer, carol, "m.room.message", text("carol"))
+    between, left = scene.say("between"), change(scene, carol, "leave")
+    sibling = scene.say("sibling", [said])
+    room._state_before |= {event.id: room.state_before(event.id) for event in (left, sibling)}
+    del room.events[said.id], room.events[between.id]
+    for event in (left, sibling):
+        await scene.link.send([event])
+        await scene.alice.wait_for_event(room.id, event.id)
+    room.hold(said)
+    assert "carol" in await bodies(scene.alice, room.id)
+
+
 async def test_a_gap_before_a_rejected_event_makes_the_sync_limited(scene):
     forgotten = scene.say("forgotten")
     stranger = scene.peer.user("stranger")

@@ -69,6 +69,38 @@ async def test_another_server_cannot_bring_a_redacted_message_back(cairn, peers,
     await asyncio.to_thread(cairn.run, "verify", "--room", story.room.id)
 
 
+async def test_nor_can_its_own_server(cairn, peers, new_user):
+    story = await expired_story(cairn, peers, new_user)
+    alice, room = story.alice, story.room
+    assert await story.link.send(story.old[4:5]) == {}
+
+    async def has_its_verdict():
+        return await story.status_of(story.old[4]) != "unknown_or_expired"
+
+    await eventually(has_its_verdict)
+    assert await story.link.send([*story.old, story.late]) == {}
+    timeline = (await alice.sync(0, EVERYTHING))["rooms"]["join"][room.id]["timeline"]
+    assert [event["event_id"] for event in timeline["events"]] == [story.late.id]
+    assert await bodies(alice, room.id) == ["new", "late"]
+    assert {await story.status_of(event) for event in story.old} == {"compacted"}
+    await asyncio.to_thread(cairn.run, "verify", "--room", room.id)
+
+
+async def test_a_message_that_is_newer_than_its_servers_last_is_shown(cairn, peers, new_user):
+    """It forks from before the expired messages, so its depth says nothing."""
+    story = await expired_story(cairn, peers, new_user)
+    room, first = story.room, story.old[0].pdu
+    fork = room.build(
+        story.link.signer,
+        first["sender"],
+        "m.room.message",
+        text("fork"),
+        parents=[room.get(parent) for parent in first["prev_events"]],
+    )
+    assert await story.link.send([fork]) == {}
+    assert await bodies(story.alice, room.id) == ["new", "fork"]
+
+
 async def test_its_ancestors_are_not_shown_again(cairn, peers, new_user):
     story = await expired_story(cairn, peers, new_user)
     alice, room, late = story.alice, story.room, story.late

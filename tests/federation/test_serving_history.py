@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from cairn.protocol.signing import decode_base64, verify_json
+from cairn.rooms.remote.reading import MAX_MEMBERS_SEARCHED
 from sim.matrix.events import Event
 from sim.remote.federation import Federation
 from sim.remote.history import HISTORY_ENDPOINTS
@@ -97,6 +98,22 @@ async def test_what_a_server_could_not_see_is_served_redacted(cairn, peers, new_
     pdus = (await link.read("backfill", room_id, v=shared, limit=3)).ok()["pdus"]
     assert [pdu["content"] for pdu in pdus[::2]] == [text("shared"), {}]
     assert (await link.read("event", secret)).ok()["pdus"][0]["content"] == {}
+
+
+async def test_a_large_room_knows_what_a_departed_user_saw(cairn, peers, new_user):
+    joined = {"type": "m.room.history_visibility", "content": {"history_visibility": "joined"}}
+    scene = await Scene.set(await new_user(cairn), peers, initial_state=[joined])
+    await scene.link.send_all([scene.join(f"a{n}") for n in range(MAX_MEMBERS_SEARCHED)])
+    other = await peers.add_server()
+    link, zoe = peers.link(other), other.user("zoe")
+    unseen = await scene.alice_says("unseen")
+    await link.join(scene.room.id, zoe, omit_members=True)
+    seen = await scene.alice_says("seen")
+    leave = scene.room.add(other.signer, zoe, "m.room.member", {"membership": "leave"}, zoe)
+    await link.send([leave])
+    await link.join(scene.room.id, other.user("zack"), omit_members=True)
+    served = [(await link.read("event", event.id)).ok()["pdus"][0] for event in (unseen, seen)]
+    assert [pdu["content"] for pdu in served] == [{}, text("seen")]
 
 
 async def test_compacted_history_gets_a_signed_answer(cairn, scene):

@@ -31,6 +31,13 @@ def assert_names_the_remedy(reply, old):
     assert old.gone.name in reply.json()["error"] and "federation.notaries" in reply.json()["error"]
 
 
+async def assert_serves_the_state_before(old, event_id):
+    reply = await old.peers.link(old.host).read("state_ids", old.room.id, event_id=event_id)
+    state = old.room.state_before(event_id).values()
+    assert sorted(reply.ok()["pdu_ids"]) == sorted(event.id for event in state)
+    assert {event.id for event in old.room.auth_chain(state)} == set(reply.ok()["auth_chain_ids"])
+
+
 async def test_a_join_fails_safe_through_a_crash_and_mends_with_the_key(
     start_cairn, authority, new_user
 ):
@@ -56,6 +63,7 @@ async def test_a_join_fails_safe_through_a_crash_and_mends_with_the_key(
 
         await peers.revive(old.gone)
         await old.has_the_state(alice)
+        await assert_serves_the_state_before(old, old.room.state[MEMBER, alice.user_id].id)
         assert "banned" in (await old.join(troll)).json()["error"].lower()
         await status_when(cairn, lambda status: status["healthy"] and not status["warnings"])
         await verify(cairn, old.room.id)
@@ -70,7 +78,7 @@ async def test_what_a_crossed_gap_left_out_takes_its_place_later(cairn, peers, a
         old.add(old.mod, VISIBILITY, {"history_visibility": "joined"}, ""),
         old.enter(new),
     ]
-    await old.bob_is_heard(alice)
+    between = await old.bob_is_heard(alice)
     assert old.gone.name in await warning_about(cairn, old.room.id)
     # By now the moderator could do none of it, but could at the time.
     demotion = {"users": {alice.user_id: 100}}
@@ -86,6 +94,8 @@ async def test_what_a_crossed_gap_left_out_takes_its_place_later(cairn, peers, a
     await old.push(said := old.say(new, "can you hear me?"))
     await alice.wait_for_event(old.room.id, said.id)
     assert ("at once" in await bodies(alice, old.room.id)) == (key_comes == "with its events")
+    for event_id in (between.id, demoted):
+        await assert_serves_the_state_before(old, event_id)
     await verify(cairn, old.room.id)
 
 

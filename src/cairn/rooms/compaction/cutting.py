@@ -22,6 +22,7 @@ from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import KEPT, KIND, MARK, PLACED, UNSETTLED
 from cairn.rooms.store.schema import NUMBER_BYTES, unpack_numbers
 from cairn.rooms.store.timeline import MAX_PAGE
+from cairn.rooms.write import last_heard
 from cairn.runtime.clock import now_ms
 
 UNSWEPT = Table(
@@ -57,6 +58,7 @@ def make_cut(room: Room, cut: int) -> Checkpoint:
     previous, state = room.checkpoint, room.events.kept_record(cut).current
     extremities = _extremities_at(room, cut, previous)
     digest, size = digest_at_cut(room, state, previous)
+    last_heard.note_cut(room, cut)
     held = set(pins.held(room))
     seen_through, listed = room.end, relied_on.pinned_events(room)
     relied = relied_on.keep(room, chain(listed, relied_on.thread_roots(room, _past(cut))), cut)

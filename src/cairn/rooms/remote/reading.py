@@ -22,14 +22,23 @@ from cairn.rooms.client.dates import nearest_event
 from cairn.rooms.model import REJECTED, Compacted, Entry, Found, Lookup, StateVersion, Unknown
 from cairn.rooms.registry import find_event, require_room
 from cairn.rooms.remote.servers import is_allowed, may_ask_about, shared_room
+from cairn.rooms.remote.state_reads import WholeState, whole_state_before
 from cairn.rooms.room import Room
+from cairn.rooms.store.record import PLACED
 from cairn.rooms.write.precautions import visibility_in
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 MAX_LIST_BYTES = 4 << 20
 MAX_MEMBERS_SEARCHED = 2000
 PAGE_EVENTS = 512
 """Few enough for the allocator to reuse the buffers of a page."""
 NEIGHBOURS = 3
+
+_past_users: Cache[tuple[int, str], tuple[StateVersion, list[str]]] = Cache(
+    MemoryClass("past users of servers", 4 * MIB)
+)
+"""By room and server: a version of the trunk, and all that had a membership by then."""
 
 Body = tuple[str, bytes]
 """An event's ID and its JSON."""
@@ -41,7 +50,7 @@ class Reading(msgspec.Struct):
     version: str = ""
     events: list[Event] = []
     notice: JsonObject | None = None
-    state: StateVersion | None = None
+    state: WholeState | None = None
     numbers: list[int] | None = None
 
 
@@ -104,11 +113,27 @@ class Viewer:
         return self._verdicts[state]
 
     def _users(self, state: StateVersion) -> Iterator[str]:
-        """The server's users. In a large room, one who has since left may be overlooked."""
+        """The server's users, the likeliest first. Some come twice."""
         joined = islice(self._room.members("join", self._server), MAX_MEMBERS_SEARCHED)
         yield from (user_id for user_id, _ in joined)
-        members = islice(self._room.state_items(state, type=MEMBER), MAX_MEMBERS_SEARCHED)
+        members = list(islice(self._room.state_items(state, type=MEMBER), MAX_MEMBERS_SEARCHED))
         yield from (user_id for (_, user_id), _ in members if server_of(user_id) == self._server)
+        if len(members) == MAX_MEMBERS_SEARCHED:
+            yield from self._all_users(state)
+
+    def _all_users(self, state: StateVersion) -> list[str]:
+        """Those who left have no index, so one search of a large room serves all earlier states."""
+        room, history = self._room, self._room.history
+        searched, users = _past_users.get(key := (history.owner, self._server), (-1, []))
+        if searched < history.ancestry(state)[0]:
+            searched, users = room.current, []
+            with room.shard.in_background():
+                for (_, user_id), _ in room.state_items(searched, type=MEMBER):
+                    if server_of(user_id) == self._server:
+                        users.append(user_id)
+                    room.shard.pause()
+            _past_users.put(key, (searched, users), 200 + sum(60 + len(user) for user in users))
+        return users
 
 
 class _Walk:
@@ -212,8 +237,9 @@ def read_state_version(shard: Shard, room_id: str, origin: str, event_id: str) -
     room = shared_room(shard, room_id, origin, [event_id])
     found = room.lookup(event_id)
     reading = Reading(room.version.identifier, notice=Viewer(room, origin).notice(event_id, found))
-    if not isinstance(found, Unknown):
-        reading.state = (found.entry if isinstance(found, Found) else found).state_before
+    if (record := room.events.find(event_id)) is not None and record.flags & PLACED:
+        with shard.in_background():
+            reading.state = whole_state_before(room, record)
     is_expired = reading.state is None and reading.notice is None and room.head.horizon
     if is_expired and (checkpoint := room.checkpoint):
         reading.notice = compacted_answer(room_id, None, checkpoint)

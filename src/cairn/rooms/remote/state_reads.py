@@ -16,6 +16,8 @@ from cairn.cluster.shard.shard import Shard
 from cairn.rooms.model import StateVersion
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
+from cairn.rooms.store.record import Record
+from cairn.rooms.write.restored import lacking_before
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
@@ -26,11 +28,18 @@ IN_STATE, IN_CHAIN = 1, 2
 _PAGES = MemoryClass("pages of state for fronts", 24 * MIB)
 
 
-class Turnover(msgspec.Struct, array_like=True, gc=False):
+class Turnover(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Between two states, as packed event numbers."""
 
     removed: bytes
     added: bytes
+
+
+class WholeState(msgspec.Struct, array_like=True, frozen=True):
+    """A stored state, and what has to be changed in it. See `cairn.rooms.write.restored`."""
+
+    version: StateVersion
+    amendment: Turnover | None = None
 
 
 class GraphPage(msgspec.Struct, array_like=True, gc=False):
@@ -49,6 +58,12 @@ class GraphPage(msgspec.Struct, array_like=True, gc=False):
 _turnovers: Cache[tuple[int, int], Turnover] = Cache(_PAGES)
 _graph_pages: Cache[tuple[int, int], GraphPage] = Cache(_PAGES)
 _id_pages: Cache[tuple[int, int, int], bytes] = Cache(_PAGES)
+
+
+def whole_state_before(room: Room, record: Record) -> WholeState:
+    changes = lacking_before(room, record).values()
+    removed, added = [old for old, _ in changes if old], [new for _, new in changes]
+    return WholeState(record.before, Turnover(_pack(removed), _pack(added)) if added else None)
 
 
 @operation

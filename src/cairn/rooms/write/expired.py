@@ -3,7 +3,7 @@
 A late event's parents are fetched until a known one is reached, which past the anchor horizon is a
 state event. The messages on the way cannot be told from ones that we never had. So each gets an
 anchor and a state, for its descendants' sake, and counts as compacted from the start: showing it
-could repeat it out of order, and undo its redaction.
+could repeat it out of order, and undo its redaction. So does one that is sent to us again.
 """
 
 from collections.abc import Iterable
@@ -14,6 +14,7 @@ from cairn.rooms.model import Cursor
 from cairn.rooms.store import checkpoints
 from cairn.rooms.store.schema import FETCHED_AGAIN, NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import last_heard
 from cairn.rooms.write.arrival import Arrival
 
 CLOCK_ERROR_MS = 3_600_000
@@ -30,8 +31,12 @@ def note_fetched(room: StoredRoom, events: Iterable[Event]) -> None:
                 FETCHED_AGAIN.put(room.shard, key, room.head.last.to_bytes(NUMBER_BYTES))
 
 
-def was_fetched(room: StoredRoom, arrival: Arrival) -> bool:
-    return FETCHED_AGAIN.get(room.shard, room.prefix + arrival.fingerprint) is not None
+def is_history(room: StoredRoom, arrival: Arrival, origin: str | None) -> bool:
+    """Whether we fetched it, or its own server sends it after later messages that have gone."""
+    if FETCHED_AGAIN.get(room.shard, room.prefix + arrival.fingerprint) is not None:
+        return True
+    event = arrival.event
+    return origin == server_of(event.sender) and last_heard.is_covered(room, event)
 
 
 def is_replayed(room: StoredRoom, arrival: Arrival, origin: str) -> bool:

@@ -3,6 +3,7 @@
 import heapq
 from collections.abc import Mapping, Sequence
 
+from cairn.protocol.auth import check_against_state
 from cairn.protocol.building import MAX_PREV_EVENTS, TOO_MANY_PARENTS
 from cairn.protocol.events import Event
 from cairn.rooms.model import (
@@ -20,9 +21,10 @@ from cairn.rooms.resolution.lag import Lag
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import expired, failures, precautions
+from cairn.rooms.write import expired, failures, latecomers, precautions
 from cairn.rooms.write.arrival import (
     Arrival,
+    authorities,
     check_auth_events,
     check_state,
     find_parents,
@@ -52,10 +54,12 @@ def receive(
     arrival = _judge(room, event, supplied, is_own)
     if not isinstance(arrival, Arrival):
         return arrival
-    if room.head.horizon and expired.was_fetched(room, arrival) and _has_expired(room, arrival):
-        return Received(arrival.verdict, admit(room, arrival, moves_tips=False).number)
-    if room.head.horizon and delivery and expired.is_replayed(room, arrival, delivery.origin):
-        return Received(SOFT_FAILED, 0, expired.REPLAYED, state_after=arrival.before)
+    if room.head.horizon:
+        origin = delivery.origin if delivery else None
+        if expired.is_history(room, arrival, origin) and _has_expired(room, arrival):
+            return Received(arrival.verdict, admit(room, arrival, moves_tips=False).number)
+        if origin and expired.is_replayed(room, arrival, origin):
+            return Received(SOFT_FAILED, 0, expired.REPLAYED, state_after=arrival.before)
     if arrival.before != room.head.current:
         if arrival.absent_parents or not arrival.cites_current:
             check_state(room, arrival, _state_for_soft_failure(room, arrival), SOFT_FAILED)
@@ -87,6 +91,7 @@ def backfill(
     filler = GapFiller(room.shard, room.order, room.events)
     places = _plan_places(room, ordered, filler)
     results: dict[str, Received | Missing] = {}
+    depths: dict[str, int] = {}
     for event in ordered:
         room.shard.pause()
         if event.event_id not in places:
@@ -95,7 +100,9 @@ def backfill(
         elif event.event_id not in sound:
             _pass_over(room, event, states)
         elif isinstance(arrival := _judge(room, event, states), Arrival):
+            depth = depths[event.event_id] = latecomers.true_depth(room, arrival, depths)
             if not (room.head.horizon and _has_expired(room, arrival)):
+                _check_latecomer(room, arrival, places[event.event_id], depth)
                 _take_place(room, arrival, filler, places[event.event_id])
             number = admit(room, arrival, moves_tips=False).number
             results[event.event_id] = Received(arrival.verdict, number, arrival.reason)
@@ -214,6 +221,21 @@ def _state_for_soft_failure(room: StoredRoom, arrival: Arrival) -> StateVersion:
     if not arrival.absent_parents or arrival.verdict is not ACCEPTED:
         return room.head.current
     return state_before(room, {arrival.before, *room.head.tip_states()})
+
+
+def _check_latecomer(room: StoredRoom, arrival: Arrival, place: Cursor, depth: int) -> None:
+    def allows(state: StateVersion) -> bool:
+        return check_against_state(arrival.event, room.version, authorities(room, state)) is None
+
+    if arrival.verdict is not ACCEPTED:
+        return
+    then = latecomers.state_before_gap(room, place)
+    if then and not allows(then):
+        then = latecomers.state_before_gap(
+            room, latecomers.first_possible_place(room, place, depth)
+        )
+        if then and not allows(then):
+            check_state(room, arrival, state_before(room, {arrival.before, then}), SOFT_FAILED)
 
 
 def _has_expired(room: StoredRoom, arrival: Arrival) -> bool:

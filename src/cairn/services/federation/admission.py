@@ -20,6 +20,7 @@ from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.remote import admission
 from cairn.rooms.remote.admission import Door
+from cairn.rooms.remote.state_reads import WholeState
 from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.federation.history import History, stream_object
 from cairn.services.federation.previews import stripped_state
@@ -71,7 +72,7 @@ async def accept_join(
         fields["servers_in_room"] = welcome.servers
         state = history.events(origin, room_id, version, welcome.partial_state)
     else:
-        state, cited = history.state_and_chain(origin, room_id, version, welcome.state)
+        state, cited = history.state_and_chain(origin, room_id, version, WholeState(welcome.state))
         chain.append(cited)
     return stream_object(fields, {"state": [state], "auth_chain": chain})
 

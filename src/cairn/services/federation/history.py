@@ -14,10 +14,10 @@ from cairn.protocol.events import Event, load_event
 from cairn.protocol.signing import SigningKey
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.answers import compacted_answer
-from cairn.rooms.model import StateVersion, Unknown
+from cairn.rooms.model import Unknown
 from cairn.rooms.remote import reading
 from cairn.rooms.remote.reading import PAGE_EVENTS, Body, Reading
-from cairn.rooms.remote.state_reads import IN_CHAIN, IN_STATE
+from cairn.rooms.remote.state_reads import IN_CHAIN, IN_STATE, WholeState
 from cairn.runtime.cache import Cache
 from cairn.runtime.clock import now_ms
 from cairn.runtime.memory import MIB, MemoryClass
@@ -146,7 +146,7 @@ class History:
         return stream_object(self._notice(found), lists)
 
     def state_and_chain(
-        self, origin: str, room_id: str, version: RoomVersion | None, state: StateVersion
+        self, origin: str, room_id: str, version: RoomVersion | None, state: WholeState
     ) -> tuple[Runs, Runs]:
         """Events, or with no `version` their IDs."""
 

@@ -14,9 +14,8 @@ from typing import NamedTuple
 import orjson
 
 from cairn.cluster.front import Front
-from cairn.rooms.model import StateVersion
 from cairn.rooms.remote import state_reads
-from cairn.rooms.remote.state_reads import IN_STATE, GraphPage, Marks, Turnover, having
+from cairn.rooms.remote.state_reads import IN_STATE, GraphPage, Marks, Turnover, WholeState, having
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.runtime.shared_work import SharedWork
@@ -40,18 +39,18 @@ class WholeStates:
         self._call = front.cluster.call
         self._reads = front.service(SharedReads)
         self._under_way = SharedWork[list[_Marked]]()
-        self._selections: Cache[tuple[str, StateVersion], list[_Marked]] = Cache(SELECTIONS)
+        self._selections: Cache[tuple[str, WholeState], list[_Marked]] = Cache(SELECTIONS)
         self._large = asyncio.Semaphore(LARGE_AT_ONCE)
 
     async def numbers(
-        self, origin: str, room_id: str, state: StateVersion, flag: int
+        self, origin: str, room_id: str, state: WholeState, flag: int
     ) -> AsyncIterator[list[int]]:
         """Of the events that are `IN_STATE` or `IN_CHAIN`, rising, a page at a time."""
         for page, marks in await self._selection(origin, room_id, state):
             yield list(compress(page.event_numbers(), having(marks, flag)))
 
     async def ids(
-        self, origin: str, room_id: str, state: StateVersion, flag: int
+        self, origin: str, room_id: str, state: WholeState, flag: int
     ) -> AsyncIterator[bytes]:
         """Like `numbers`, as runs of a JSON array."""
         selection = await self._selection(origin, room_id, state)
@@ -70,7 +69,7 @@ class WholeStates:
                 ids = orjson.loads(await self._reads.shared(origin, room_id, span, read, len))
                 yield orjson.dumps(list(compress(ids, selectors)))[1:-1]
 
-    async def _selection(self, origin: str, room_id: str, state: StateVersion) -> list[_Marked]:
+    async def _selection(self, origin: str, room_id: str, state: WholeState) -> list[_Marked]:
         key = room_id, state
         if (selection := self._selections.get(key)) is None:
             selection = await self._under_way.run(key, partial(self._select, origin, *key))
@@ -78,8 +77,8 @@ class WholeStates:
             self._selections.put(key, selection, size)
         return selection
 
-    async def _select(self, origin: str, room_id: str, state: StateVersion) -> list[_Marked]:
-        read_last = partial(self._call, state_reads.read_last_turnover, room_id, state)
+    async def _select(self, origin: str, room_id: str, state: WholeState) -> list[_Marked]:
+        read_last = partial(self._call, state_reads.read_last_turnover, room_id, state.version)
         pages, last = await self._reads.in_turn(origin, room_id, read_last)
         async with self._large if pages > LARGE_PAGES else nullcontext():
             marks = Marks()
@@ -87,6 +86,8 @@ class WholeStates:
                 marks.apply(await self._turnover(origin, room_id, index))
                 await asyncio.sleep(0)
             marks.apply(last)
+            if state.amendment:
+                marks.apply(state.amendment)
             selection = []
             for page in reversed(await self._graph(origin, room_id, marks.highest)):
                 selection.append(_Marked(GraphPage(page.numbers, b"", b""), marks.sweep(page)))
