@@ -20,7 +20,6 @@ from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.budget.reservations import (
     has_room,
     is_full,
-    is_lender_heard,
     make_room,
     most_for_one,
 )
@@ -152,7 +151,7 @@ def _make_room(shard: Shard, uploader: str, size: int) -> None:
         raise too_large(f"This server's disk budget has no space for a file over {most} bytes")
     if make_room(shard, budget_class, owner, size):
         return
-    if not (is_lender_heard(shard) or is_full(shard, budget_class, owner, size)):
+    if not is_full(shard, budget_class, owner, size):
         raise Unavailable("The space for media cannot be borrowed yet")
     if not uploader:
         evict_media(shard, shard.index, size, now_ms() - GRACE_MS)

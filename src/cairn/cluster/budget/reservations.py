@@ -90,11 +90,6 @@ def make_room(shard: Shard, budget_class: BudgetClass, owner: str, size: int) ->
     return has_room(shard, budget_class, owner, size)
 
 
-def is_lender_heard(shard: Shard) -> bool:
-    """If not, a lack of room may be only a failover, and is no reason to delete anything."""
-    return shard.local(Ledger).is_answered
-
-
 def charge(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> None:
     """Count bytes that cannot be refused, such as those for which `has_room` was asked."""
     ledger = shard.local(Ledger)
@@ -219,10 +214,6 @@ class Ledger:
             }
             self.accounts[budget_class] = Account(budget_class, stem, owners, sum(owners.values()))
         self._read_budget()
-
-    @property
-    def is_answered(self) -> bool:
-        return bool(self._recorded)
 
     def ask_for(self, account: Account, owner: str, size: int) -> None:
         most, now = account.capacity * account.budget_class.owner_share, clock.monotonic_s()

@@ -14,7 +14,7 @@ from cairn.cluster.budget.reservations import (
     charge,
     deletes,
     has_room,
-    is_lender_heard,
+    is_full,
     make_room,
     own_part,
     release,
@@ -159,7 +159,7 @@ def _has_space(shard: Shard, server: str, size: int) -> bool:
     """It may suspend for a loan."""
     if make_room(shard, OUTBOUND, server, size):
         return True
-    if not is_lender_heard(shard):
+    if not is_full(shard, OUTBOUND, server, size):
         raise Unavailable("The space for EDUs cannot be borrowed yet")
     return False
 
