@@ -21,6 +21,7 @@ from sim.servers.processes import (
     LaunchError,
     allocated_bytes,
     environment,
+    is_awake,
     is_running,
     wait_until,
 )
@@ -132,7 +133,11 @@ class Cairn(Homeserver):
             time.sleep(0.01)
 
     def pause(self, *nodes: Node) -> None:
-        self._signal(nodes, signal.SIGSTOP)
+        """Return once they stand still, which on a busy machine is some time after the signal."""
+        sleepers = self._signal(nodes, signal.SIGSTOP)
+        deadline = time.monotonic() + 5  # The parent of a child that is just starting never stops.
+        while any(map(is_awake, sleepers)) and time.monotonic() < deadline:
+            time.sleep(0.005)
 
     def resume(self, *nodes: Node) -> None:
         self._signal(nodes, signal.SIGCONT)

@@ -131,6 +131,14 @@ def is_running(process: psutil.Process) -> bool:
         return False
 
 
+def is_awake(process: psutil.Process) -> bool:
+    """Whether any of its threads has neither stopped nor ended."""
+    with contextlib.suppress(psutil.Error):
+        states = {psutil.Process(thread.id).status() for thread in process.threads()}
+        return not states <= {psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE}
+    return False
+
+
 def send_signal(processes: Iterable[psutil.Process], number: int) -> None:
     for process in processes:
         with contextlib.suppress(psutil.NoSuchProcess):
