@@ -11,7 +11,7 @@ from cairn.cluster.ownership import directory
 from cairn.rooms.compaction.operations import expire_anchors
 from sim.remote import hosting
 from sim.remote.room import Room
-from tests.federation.scenes import COMPACTED, bodies, text
+from tests.federation.scenes import COMPACTED, Scene, bodies, text
 from tests.rigs.waiting import eventually
 
 EVERYTHING = '{"room":{"timeline":{"limit":1000}}}'
@@ -99,6 +99,33 @@ async def test_a_message_that_is_newer_than_its_servers_last_is_shown(cairn, pee
     )
     assert await story.link.send([fork]) == {}
     assert await bodies(story.alice, room.id) == ["new", "fork"]
+
+
+async def test_a_member_can_redact_their_own_expired_message(cairn, peers, new_user):
+    """The peer's copy shows whose it is."""
+    scene = await Scene.set(await new_user(cairn), peers)
+    room_id, ben, eve = scene.room.id, await new_user(cairn), await new_user(cairn)
+    for member in (ben, eve):
+        await member.join(room_id)
+    secret = await ben.send(room_id, text("my password"))
+    await eventually(lambda: secret in scene.room.events)
+    read, redact = (
+        f"/rooms/{quote(room_id)}/{verb}/{quote(secret)}" for verb in ("event", "redact")
+    )
+
+    async def has_expired():
+        await scene.alice_says("new")
+        await asyncio.to_thread(cairn.run, "compact", "--room", room_id, "--keep-newest", "0")
+        await expire_now(cairn, room_id)
+        return b"unknown_or_expired" in (await ben.request("GET", read)).body
+
+    await eventually(has_expired, 60)
+    assert (await eve.request("PUT", redact + "/1", {})).status == 403
+    redaction = (await ben.request("PUT", redact + "/1", {})).ok()["event_id"]
+    assert [e["redacts"] for e in await eve.history(room_id) if "redacts" in e] == [secret]
+    await eventually(lambda: redaction in scene.room.events)
+    assert b"my password" not in (await ben.request("GET", read)).body
+    await asyncio.to_thread(cairn.run, "verify", "--room", room_id)
 
 
 async def test_its_ancestors_are_not_shown_again(cairn, peers, new_user):

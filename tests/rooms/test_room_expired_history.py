@@ -2,10 +2,21 @@
 
 import pytest
 
+from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
 from cairn.rooms.model import Compacted, Missing, Unknown, Verdict
 from cairn.runtime.clock import now_ms
-from tests.rooms.room_rig import Branch, facts, new_room, receive, say, state_ids, whole_timeline
+from cairn.services.rooms.redaction import note_sender, plan_sender_search
+from tests.rooms.room_rig import (
+    BEN,
+    Branch,
+    facts,
+    new_room,
+    receive,
+    say,
+    state_ids,
+    whole_timeline,
+)
 
 
 def expired_story(shard):
@@ -46,6 +57,29 @@ def test_expired_messages_that_are_fetched_again_stay_compacted(on_shard, way):
             assert all(outcome.is_duplicate for outcome in receive(room, *old))
             assert verify_room(shard, room.room_id).problems == []
             compact_room(shard, room.room_id, 0)
+
+    on_shard(check)
+
+
+def test_a_copy_shows_who_sent_a_message_that_format_3_compacted(on_shard):
+    def check(shard):
+        room = new_room(shard)
+        with room.writing():
+            room.send(BEN, "m.room.member", {"membership": "join"}, BEN)
+        secret = say(room, "my password", BEN)
+        for n in range(5):
+            say(room, str(n))
+        compact_room(shard, room.room_id, 0)
+        record, content = room.events.record(secret.number), {"redacts": secret.event.event_id}
+        record.author = 0
+        room.events.save(record)
+        with room.writing(), pytest.raises(MatrixError):
+            room.send(BEN, "m.room.redaction", content)
+        assert plan_sender_search(shard, room.room_id, BEN, secret.event.event_id) is not None
+        note_sender(shard, room.room_id, secret.event)
+        with room.writing():
+            assert room.send(BEN, "m.room.redaction", content).verdict is Verdict.ACCEPTED
+        assert verify_room(shard, room.room_id).problems == []
 
     on_shard(check)
 

@@ -14,6 +14,7 @@ from cairn.services.accounts.limits import CREATE_ROOM, SEND
 from cairn.services.rooms.aliases import check_canonical_aliases
 from cairn.services.rooms.creation import NewRoom, create_room
 from cairn.services.rooms.membership import change_membership
+from cairn.services.rooms.redaction import send_redaction
 from cairn.services.rooms.upgrade import upgrade_room
 
 MAX_CONTENT_BYTES = 6 * MAX_EVENT_BYTES
@@ -48,10 +49,10 @@ async def upgrade(request: Request, room_id: str) -> Reply:
 async def send(request: Request, room_id: str, type: str, txn_id: str) -> Reply:
     who = await authenticate(request, SEND)
     content = await request.body(MAX_CONTENT_BYTES)
-    event_id = await request.front.cluster.call(
-        send_message, room_id, who.user_id, who.device_id, f"send/{type}", txn_id, type, content
-    )
-    return {"event_id": event_id}
+    sending = room_id, who.user_id, who.device_id, f"send/{type}", txn_id
+    if type == names.REDACTION:
+        return {"event_id": await send_redaction(request.front, *sending, content)}
+    return {"event_id": await request.front.cluster.call(send_message, *sending, type, content)}
 
 
 @route("PUT", _ROOM + "/redact/{event_id}/{txn_id}")
@@ -59,11 +60,8 @@ async def redact(request: Request, room_id: str, event_id: str, txn_id: str) -> 
     who = await authenticate(request, SEND)
     fields = decode_object(await request.body(MAX_CONTENT_BYTES) or b"{}")
     content = encode_checked(fields | {"redacts": event_id}, strict=False)
-    path = f"redact/{event_id}"
-    redaction_id = await request.front.cluster.call(
-        send_message, room_id, who.user_id, who.device_id, path, txn_id, names.REDACTION, content
-    )
-    return {"event_id": redaction_id}
+    sending = room_id, who.user_id, who.device_id, f"redact/{event_id}", txn_id
+    return {"event_id": await send_redaction(request.front, *sending, content)}
 
 
 @route("PUT", _ROOM + "/state/{type}")
