@@ -16,6 +16,7 @@ from cairn.rooms.store import schema
 from cairn.rooms.store.cache import new_owner
 from cairn.rooms.store.head import Head
 from cairn.rooms.store.horizon import HORIZONS, SPARED
+from cairn.rooms.store.novelty import Novelty
 from cairn.rooms.store.record import (
     AUTH,
     DISPLACED,
@@ -101,6 +102,7 @@ class EventStore:
         self.version = ROOM_VERSIONS[head.version]
         self.room_id = head.room_id
         self.fingerprint = shard.local(Anchors).fingerprint
+        self.novelty = Novelty(head, self.version)
         self.held: dict[int, Event] = {}
         """Those of the room's `Ground`, which outlast their place in the cache."""
         self.lapses = 0
@@ -297,6 +299,7 @@ class EventStore:
         number, is_kept, size = record.number, flags & KEPT, len(event.json)
         # An event number takes five bytes, and the last one says whether the anchor stays.
         self._put_anchor(fingerprint, self._prefix + (number << 8 | is_kept >> 7).to_bytes(6))
+        self.novelty.note_stored(fingerprint, event.depth)
         _numbers[self._owner, event.event_id] = number
         if not keeps_body:
             return record

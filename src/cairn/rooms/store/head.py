@@ -120,6 +120,10 @@ class Head(Struct, array_like=True):
     parked: list[Parked] = []
     """By rising ID."""
     slots: SlotBlock | None = None
+    deepest: int = 0
+    """The greatest depth of any event that was ever given an anchor. See `store.novelty`."""
+    is_deepest_known: bool = False
+    """False for a room from before these two fields."""
 
     def tip_states(self) -> set[StateVersion]:
         """The states whose resolution is the current one."""

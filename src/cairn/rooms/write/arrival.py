@@ -59,7 +59,8 @@ class Arrival(Struct, gc=False):
 def identify(room: StoredRoom, event: Event) -> Arrival | None:
     """None if the event, or in old room versions its ID, belongs to another room."""
     fingerprint = room.events.fingerprint(event.event_id)
-    anchor = ANCHORS.get(room.shard, fingerprint)
+    is_new = room.events.novelty.is_surely_new(fingerprint, event.depth)
+    anchor = None if is_new else ANCHORS.get(room.shard, fingerprint)
     if event.room_id != room.room_id or (anchor and anchor[:PREFIX_BYTES] != room.prefix):
         return None
     return Arrival(event, fingerprint, (anchor and room.events.anchored(anchor)) or None)
