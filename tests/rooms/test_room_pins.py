@@ -1,3 +1,6 @@
+import random
+
+from cairn.cluster.sealed import settle
 from cairn.rooms.compaction import pins
 from cairn.rooms.compaction.operations import (
     compact_room,
@@ -7,7 +10,7 @@ from cairn.rooms.compaction.operations import (
 )
 from cairn.rooms.model import Unknown
 from cairn.rooms.registry import require_room
-from cairn.rooms.store import horizon
+from cairn.rooms.store import event_store, horizon
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 
 
@@ -94,3 +97,25 @@ def test_a_pinned_message_outlasts_the_anchor_horizon_and_does_not_hold_it_back(
         assert not horizon.spared_in(shard, room.prefix)
 
     on_shard(first, second)
+
+
+def test_a_cut_pins_the_same_whether_or_not_records_say_how_far_back_parents_lie(on_shard):
+    def check(shard):
+        room, chance = new_room(shard), random.Random(2)
+        forks = [Branch(room) for _ in range(4)]
+        for n in range(400):
+            fork, other = chance.choices(forks, [20, 10, 3, 1], k=2)
+            also = other.parents if other is not fork and chance.random() < 0.3 else ()
+            receive(room, fork.say(body=str(n), also=also))
+        settle(shard)
+        event_store._records.clear()
+        cuts = range(1, room.last_number)
+        with_reach = [pins.needed_lately(room, cut, []) for cut in cuts]
+        records = [room.events.record(number) for number in cuts]
+        assert sum(record.reach > 0 for record in records) > 350
+        for record in records:
+            record.reach = 0
+            room.events.save(record)
+        assert [pins.needed_lately(room, cut, []) for cut in cuts] == with_reach
+
+    on_shard(check)

@@ -5,7 +5,7 @@ parents in turn. So a cut keeps two generations behind anything we may still pus
 generation, the boundary layer, behind everything that stays in the timeline.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from cairn.rooms.compaction.descent import Descents
@@ -44,7 +44,7 @@ def needed_lately(room: StoredRoom, cut: int, extremities: list[int]) -> set[int
     pushed = {tip.number for tip in (*head.tips, head.own_tip) if tip is not None}
     pushed.update(extremities, _lasting(room))
     parents = _parents(room, pushed)
-    listed = parents.union(range(cut + 1, min(cut + NEAR, head.last) + 1))
+    listed = parents.union(_near_children(room, cut))
     return {number for number in pushed | parents | _parents(room, listed) if number <= cut}
 
 
@@ -62,6 +62,13 @@ def _lasting(room: StoredRoom) -> list[int]:
             PINS.delete(room.shard, key)
         room.shard.pause()
     return numbers
+
+
+def _near_children(room: StoredRoom, cut: int) -> Iterator[int]:
+    """The events just after a cut that may have a parent behind it."""
+    for number in range(cut + 1, min(cut + NEAR, room.head.last) + 1):
+        if (record := room.events.record(number)) and not 0 < record.reach < number - cut:
+            yield number
 
 
 def _parents(room: StoredRoom, numbers: set[int]) -> set[int]:

@@ -25,6 +25,10 @@ OTHER: Final = 0xC0
 KEPT: Final = 0x80
 """The bit that both kinds of state event have."""
 
+MAX_REACH: Final = 255
+
+_AUTHOR_BITS = 56
+"""The byte above them is the reach."""
 _LAYOUT = struct.Struct(">BQQQQIQ")
 _LAYOUT_BEFORE_FORMAT_4 = struct.Struct(">BQQQQI")
 _VERDICTS = tuple(Verdict)
@@ -42,6 +46,8 @@ class Record(Struct, gc=False):
     author: int = 0
     """For a message, its sender's member event, which decides who may redact it once it is
     compacted. Zero if it was stored before format 4."""
+    reach: int = 0
+    """Its number less that of its oldest parent. Zero if only its body can tell."""
 
     @property
     def verdict(self) -> Verdict:
@@ -59,10 +65,13 @@ class Record(Struct, gc=False):
             self.current,
             self.position,
             self.received_s,
-            self.author,
+            self.reach << _AUTHOR_BITS | self.author,
         )
 
 
 def decode_record(number: int, data: bytes) -> Record:
-    layout = _LAYOUT if len(data) == _LAYOUT.size else _LAYOUT_BEFORE_FORMAT_4
-    return Record(number, *layout.unpack(data))
+    if len(data) != _LAYOUT.size:
+        return Record(number, *_LAYOUT_BEFORE_FORMAT_4.unpack(data))
+    record = Record(number, *_LAYOUT.unpack(data))
+    record.reach, record.author = divmod(record.author, 1 << _AUTHOR_BITS)
+    return record

@@ -25,6 +25,7 @@ from cairn.rooms.store.record import (
     DISPLACED,
     KEPT,
     MARK,
+    MAX_REACH,
     MESSAGE,
     PLACED,
     REDACTED,
@@ -210,9 +211,15 @@ def _place(
         order.close_gap(arrival.event.event_id, arrival.fingerprint, arrival.children)
     if arrival.absent_parents:
         order.open_gap(record.number, arrival.event.depth, cursor, arrival.absent_parents)
+    reach = 0
     for parent in arrival.parents:
-        if slot - parent.number > NEAR and not parent.flags & KEPT:
+        if (distance := slot - parent.number) > reach:
+            reach = distance
+        if distance > NEAR and not parent.flags & KEPT:
             FAR_CHILDREN.put(room.shard, room.events.key(parent.number), pack_numbers([slot]))
+    has_all = len(arrival.parents) == len(arrival.event.prev_events)
+    if has_all and slot == record.number and reach <= MAX_REACH:
+        record.reach = reach
     return cursor
 
 
