@@ -32,6 +32,9 @@ class Rows:
     def clear(self, start, end):
         self.write([(key, None) for key, _ in self.scan(start, end, 0)])
 
+    def watch_files(self):
+        return None
+
     async def reclaim(self):
         pass
 

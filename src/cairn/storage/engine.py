@@ -1,11 +1,23 @@
 """The ordered key-value interface behind which an engine keeps a worker's live data."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from contextlib import AbstractContextManager
 from typing import Protocol
 
 Row = tuple[bytes, bytes]
 Write = tuple[bytes, bytes | None]
 """A key and its new value. None deletes the key."""
+
+
+Scan = Callable[[bytes, bytes, int], list[Row]]
+"""Like `Engine.scan`, upwards."""
+
+
+class Files(Protocol):
+    """What an engine has put on disk, which is a prefix of its writes. It can be pickled."""
+
+    def opened(self) -> AbstractContextManager[Scan]:
+        """For another process. `Unavailable` may only mean that the engine has moved on."""
 
 
 class Engine(Protocol):
@@ -24,6 +36,12 @@ class Engine(Protocol):
 
     def clear(self, start: bytes, end: bytes) -> None:
         """Delete every key in the range. A crash may leave some of them."""
+
+    def watch_files(self) -> Callable[[], Files | None] | None:
+        """A poll, which gives the files once they have all that was written before this call.
+
+        None if no other process can read them.
+        """
 
     async def reclaim(self) -> None:
         """Give the space of deleted rows back to the file system, without stalling the loop."""

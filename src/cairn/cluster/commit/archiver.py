@@ -4,7 +4,7 @@ A record leaves them by the same fenced commit that lists the segment holding it
 """
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from msgspec.structs import replace
@@ -12,8 +12,9 @@ from msgspec.structs import replace
 from cairn.cluster.budget.reservations import scratch_space
 from cairn.cluster.commit.ensembles import head_at
 from cairn.cluster.commit.holding import Holding
-from cairn.cluster.commit.records import LargeRecord, encode_segment
+from cairn.cluster.commit.records import encode_segment
 from cairn.cluster.commit.replica import RECORDS_PER_READ
+from cairn.cluster.commit.snapshots import Snapshot
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Manifest, Segment
 from cairn.cluster.shard.blobs import Condemned, Staging, epoch_of, folder_of, listed_blobs
@@ -21,6 +22,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.timetable import Timetable
 from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.errors import Unavailable
+from cairn.storage.engine import Files
 from cairn.storage.log import Change, Log, read_key
 
 TICK_S = 0.5
@@ -35,7 +37,8 @@ LOG_SHARE_OF_BUDGET = 1 / 2000
 MAX_SEGMENTS = 256
 SPARE_SHARE_OF_BUDGET = 1 / 500
 """For segments that are kept only to put off a snapshot."""
-SNAPSHOT_BLOB_BYTES = 2 << 20
+LARGE_SNAPSHOT_BYTES = 1 << 20
+"""Such a one waits for the engine's files, if the budget can spare as much in segments."""
 SNAPSHOT_MAX_AGE_MS = 24 * 3600 * 1000
 """Deleted and overwritten rows linger in segments for no longer than this."""
 PINNED_GROWTH, MIN_PINNED_BYTES = 3, 16 << 20
@@ -62,6 +65,8 @@ class Archiver:
         self._stored_manifest = manifest
         self._recent_heads = deque([holding.sequence], STANDBY_GRACE_TICKS + 1)
         self._segment_due = 0.0
+        self._watch: tuple[int, Callable[[], Files | None]] | None = None
+        """While a snapshot waits for the engine's files: the sequence that they must reach."""
         self._shard.local(Archived).manifest = self.manifest
 
     def start(self) -> None:
@@ -126,13 +131,28 @@ class Archiver:
 
     async def _snapshot_if_due(self) -> None:
         await self._delete_condemned()
-        if self._is_snapshot_due() and not await self._is_pinned():
+        if not self._is_snapshot_due():
+            return
+        files, least_sequence = None, 0
+        if watch := self._watch_files():
+            least_sequence, files = watch[0], watch[1]()
+        if (files or not watch) and not await self._is_pinned():
             most = self.manifest.snapshot_bytes + self.manifest.segment_bytes()
             async with scratch_space(self._shard, most + self._holding.logged_bytes) as has_room:
                 if has_room:
-                    self._shard.wants_snapshot = False
-                    await self._snapshot()
+                    if self._shard.wants_snapshot:
+                        self._shard.wants_snapshot, files = False, None
+                    await self._snapshot(files, least_sequence)
                     await self._delete_condemned()
+
+    def _watch_files(self) -> tuple[int, Callable[[], Files | None]] | None:
+        """None if the snapshot is small, or cannot wait."""
+        is_large = min(self.manifest.snapshot_bytes, self._spare_bytes()) >= LARGE_SNAPSHOT_BYTES
+        if not is_large or self._is_snapshot_urgent():
+            return None
+        if self._watch is None and (poll := self._shard.store.engine.watch_files()):
+            self._watch = self._holding.sequence, poll
+        return self._watch
 
     async def _delete_condemned(self) -> None:
         condemned = self._shard.local(Condemned)
@@ -142,15 +162,22 @@ class Archiver:
 
     def _is_snapshot_due(self) -> bool:
         """When the segments outgrow the snapshot, or later where disk is plentiful."""
-        host, manifest = self._shard.host, self.manifest
-        affordable = int(host.budget_bytes * SPARE_SHARE_OF_BUDGET) // host.shard_count
-        spare = min(manifest.snapshot_bytes + MAX_SEGMENT_BYTES, affordable)
+        manifest = self.manifest
+        spare = min(manifest.snapshot_bytes + MAX_SEGMENT_BYTES, self._spare_bytes())
         return self._holding.sequence > manifest.snapshot_sequence and (
-            self._shard.wants_snapshot
-            or manifest.segment_bytes() > manifest.snapshot_bytes + spare
-            or len(manifest.segments) > MAX_SEGMENTS
-            or now_ms() - manifest.snapshot_ms > SNAPSHOT_MAX_AGE_MS
+            manifest.segment_bytes() > manifest.snapshot_bytes + spare or self._is_snapshot_urgent()
         )
+
+    def _is_snapshot_urgent(self) -> bool:
+        return (
+            self._shard.wants_snapshot
+            or len(self.manifest.segments) > MAX_SEGMENTS
+            or now_ms() - self.manifest.snapshot_ms > SNAPSHOT_MAX_AGE_MS
+        )
+
+    def _spare_bytes(self) -> int:
+        host = self._shard.host
+        return int(host.budget_bytes * SPARE_SHARE_OF_BUDGET) // host.shard_count
 
     async def _is_pinned(self) -> bool:
         """A new snapshot would make a cluster that is copying the present one start again."""
@@ -161,17 +188,13 @@ class Archiver:
             return False
         return int(await read_key(self._log, directory.pin_key(self._shard.index)) or 0) > now_ms()
 
-    async def _snapshot(self) -> None:
-        sequence, digest, stored = self._holding.sequence, self._holding.replica.digest, 0
+    async def _snapshot(self, files: Files | None = None, least_sequence: int = 0) -> None:
+        snapshot, stored = Snapshot(self._holding.replica, self._holding.sequence), 0
+        self._watch = None
         with self._staged() as names:
-            record = LargeRecord()
-            async for page in self._holding.replica.pages():
-                record.add(page)
-                if record.size > SNAPSHOT_BLOB_BYTES:
-                    stored += await self._put(names, await record.finish())
-                    record = LargeRecord()
-            if record.size:
-                stored += await self._put(names, await record.finish())
+            async for blob in snapshot.blobs(files, least_sequence):
+                stored += await self._put(names, blob)
+            sequence, digest = snapshot.sequence, snapshot.digest
             async with self._holding.changing:
                 later = [segment for segment in self.manifest.segments if segment.last > sequence]
                 await self._publish(

@@ -50,9 +50,10 @@ class Packed:
     last: bytes
 
 
-def pack_pages(recipe: Recipe, pages: Sequence[bytes]) -> Packed | None:
-    """Each page is a list of entries in MessagePack."""
-    return pack_rows(recipe, chain.from_iterable(map(msgspec.msgpack.decode, pages)))
+def pack_pages(recipe: Recipe, pages: Sequence[bytes], stem_bytes: int) -> Packed | None:
+    """Each page is a list of the engine's hot rows, in MessagePack."""
+    rows = chain.from_iterable(map(msgspec.msgpack.decode, pages))
+    return pack_rows(recipe, ((key[stem_bytes:], hot[1:] if hot else None) for key, hot in rows))
 
 
 def pack_rows(recipe: Recipe, entries: Iterable[Entry]) -> Packed | None:

@@ -11,8 +11,8 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
-from itertools import groupby
-from operator import attrgetter
+from itertools import filterfalse, groupby
+from operator import attrgetter, itemgetter
 
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
@@ -25,6 +25,7 @@ from cairn.cluster.sealed.tree import Sealing, Tree
 from cairn.cluster.shard.blobs import store_blob
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS
+from cairn.storage.engine import prefix_end
 
 MAX_SEAL_BYTES = 8 << 20
 MAX_UNMERGED_RUNS = 16
@@ -39,7 +40,7 @@ LEAST_REMOVALS = 512
 class _Page:
     """Hot rows, encoded. As objects, a part's worth would stall the loop to pickle and to free."""
 
-    entries: bytes
+    rows: bytes
     keys: bytes
 
 
@@ -98,32 +99,44 @@ def merge(tree: Tree, runs: list[Run]) -> None:
 
 
 def _gather(tree: Tree, start: bytes) -> tuple[list[_Page], bytes | None]:
-    """One part's worth of hot rows, and where the next would start."""
-    most_bytes = min(4 * limits_of(tree.shard).part_bytes, MAX_SEAL_BYTES)
+    """One part's worth of hot rows, and where the next would start.
+
+    They come straight from the engine. What it lacks after this commit is noted as rewritten.
+    """
+    shard, stem = tree.shard, _stem(tree)
+    if shard.store.is_ahead_of_engine:
+        _wait_for_commit(shard)
+    most_bytes = min(4 * limits_of(shard).part_bytes, MAX_SEAL_BYTES)
     pages: list[_Page] = []
-    size = 0
-    for entries in tree.hot_pages(start, None):
-        pages.append(_Page(encode(entries), encode([key for key, _ in entries])))
-        size += len(pages[-1].entries)
-        tree.shard.pause()
+    size, start = 0, stem + start
+    while rows := shard.store.engine.scan(start, prefix_end(stem), PAGE_ROWS):
+        pages.append(_Page(encode(rows), encode(list(map(itemgetter(0), rows)))))
+        size, start = size + len(pages[-1].rows), rows[-1][0] + b"\0"
+        shard.pause()
+        if len(rows) < PAGE_ROWS:
+            break
         if size >= most_bytes or len(pages) * PAGE_ROWS >= MAX_PART_ROWS:
-            return pages, entries[-1][0] + b"\0"
+            return pages, start[len(stem) :]
     return pages, None
 
 
+def _stem(tree: Tree) -> bytes:
+    """What the table's keys start with in the engine."""
+    return tree.shard.store.prefix + tree.shape.prefix
+
+
 def _seal_pages(tree: Tree, sealing: Sealing, pages: list[_Page]) -> None:
-    recipe = _recipe(tree, is_bottom=not tree.manifest.runs)
-    work = partial(pack_pages, recipe, [page.entries for page in pages])
+    recipe, store = _recipe(tree, is_bottom=not tree.manifest.runs), tree.shard.store
+    work = partial(pack_pages, recipe, [page.rows for page in pages], len(_stem(tree)))
     tree.change_parts(_store(tree, work, tree.manifest.tick(), sealing.gathered), [])
     tree.unmerged_runs += 1
     # Until it is removed, a hot row only repeats what the new part says.
-    allowance = LEAST_REMOVALS
+    allowance, within_shard = LEAST_REMOVALS, itemgetter(slice(len(store.prefix), None))
     for page in pages:
         if allowance <= 0:
             allowance = max(LEAST_REMOVALS, 2 * _wait_for_commit(tree.shard))
-        for key in decode(page.keys):
-            if key not in sealing.rewritten:
-                tree.remove_hot_row(key)
+        keys = map(within_shard, decode(page.keys))
+        store.delete_all(list(filterfalse(sealing.rewritten.__contains__, keys)))
         allowance -= PAGE_ROWS
         tree.shard.pause()
 

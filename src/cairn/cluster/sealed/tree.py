@@ -49,7 +49,7 @@ class Sealing:
 
     gathered: int
     rewritten: set[bytes]
-    """Keys written since, which must stay hot."""
+    """Keys written since, which must stay hot. They have the table's prefix."""
 
 
 class PartReplaced(Exception):
@@ -81,13 +81,14 @@ class Tree:
         self._loading: dict[tuple[object, str, int], asyncio.Task[Any]] = {}
 
     def put(self, key: bytes, value: bytes) -> None:
-        self.hot_bytes += self._set(self._prefix + key, PRESENT + value)
+        self.hot_bytes += self._set(key := self._prefix + key, PRESENT + value)
         self.write_count += 1
         if self.sealing is not None:
             self.sealing.rewritten.add(key)
 
     def delete(self, key: bytes) -> None:
-        self.hot_bytes += self._set(self._prefix + key, DELETED if self.has_sealed_rows() else None)
+        key = self._prefix + key
+        self.hot_bytes += self._set(key, DELETED if self.has_sealed_rows() else None)
         self.write_count += 1
         if self.sealing is not None:
             self.sealing.rewritten.add(key)

@@ -17,14 +17,18 @@ class Overlay:
         self.pending: Writes = {}
         self.pending_bytes = 0
         self.write_count = 0
-        self._engine = engine
-        self._prefix = prefix
+        self.engine = engine
+        self.prefix = prefix
         self._outdated: dict[bytes, Callable[[], bytes]] = {}
         self._cuts: deque[Writes] = deque()
         self._in_flight: Writes = {}  # all of those, the later over the earlier
         self._sorted_keys: list[bytes] | None = None  # built by the first scan after a commit
         self._sorted_pending = 0
         """How many of the pending keys, in the order they came, are among those."""
+
+    @property
+    def is_ahead_of_engine(self) -> bool:
+        return bool(self.pending or self._in_flight)
 
     def get(self, key: bytes) -> bytes | None:
         if key in self.pending:
@@ -33,7 +37,7 @@ class Overlay:
             return self.pending[key]
         if key in self._in_flight:
             return self._in_flight[key]
-        return self._engine.get(self._prefix + key)
+        return self.engine.get(self.prefix + key)
 
     def set(self, key: bytes, value: bytes | None) -> int:
         """Gives the row's size."""
@@ -42,6 +46,11 @@ class Overlay:
         self.pending_bytes += size
         self.write_count += 1
         return size
+
+    def delete_all(self, keys: list[bytes]) -> None:
+        self.pending.update(dict.fromkeys(keys))
+        self.pending_bytes += sum(map(len, keys))
+        self.write_count += len(keys)
 
     def refresh(self, key: bytes, make: Callable[[], bytes]) -> None:
         """Like `set(key, make())`, for a row that changes many times in a commit.
@@ -59,8 +68,8 @@ class Overlay:
         rows: list[Row] = []
         fetch = limit
         while len(rows) < limit and start < end:
-            stored = self._engine.scan(self._prefix + start, self._prefix + end, fetch, reverse)
-            page = [(key[len(self._prefix) :], value) for key, value in stored]
+            stored = self.engine.scan(self.prefix + start, self.prefix + end, fetch, reverse)
+            page = [(key[len(self.prefix) :], value) for key, value in stored]
             if len(page) < fetch:
                 rows += self._merge(page, start, end, reverse)
                 break

@@ -7,14 +7,18 @@ in order, so a crash leaves a prefix of the writes.
 import asyncio
 import logging
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import rocksdict
 from rocksdict import ReadOptions, WriteBatch
 
 from cairn.runtime.clock import monotonic_s
-from cairn.storage.engine import Row, Write
+from cairn.runtime.errors import Unavailable
+from cairn.storage.engine import Files, Row, Scan, Write
 from cairn.storage.engines.directory import EngineDirectory
 
 logger = logging.getLogger(__name__)
@@ -34,6 +38,26 @@ BUSY_ROWS = 4096
 soon enough, and a full one is worth its cost only if the files take much of the allowance."""
 AMPLE_SHARE_OF_ALLOWANCE = 1 / 4
 MAX_SKIPPED_ROWS = 64
+MAX_OPEN_FILES = 512
+
+
+@dataclass(frozen=True, slots=True)
+class RocksFiles:
+    path: str
+
+    @contextmanager
+    def opened(self) -> Iterator[Scan]:
+        """The engine may delete a file meanwhile, and then the read fails."""
+        options = rocksdict.Options(raw_mode=True)
+        options.set_max_open_files(MAX_OPEN_FILES)
+        options.set_skip_stats_update_on_db_open(True)
+        read_only = rocksdict.AccessType.read_only()
+        try:
+            # Not closed, which would try to flush. It goes with its last reference.
+            db = rocksdict.Rdict(self.path, options, {"default": options}, read_only)
+            yield partial(_ascend, db)
+        except Exception as error:  # rocksdict raises nothing more specific.
+            raise Unavailable(f"The engine's files could not be read: {error}") from None
 
 
 class RocksEngine:
@@ -71,7 +95,7 @@ class RocksEngine:
         try:
             if reverse:
                 return self._scan_down(start, end, limit)
-            return self._scan_up(start, end, limit)
+            return _ascend(self._db, start, end, limit)
         except Exception as error:
             # The traceback's frames hold an iterator, which would keep the database open.
             raise self._explain(error.with_traceback(None)) from error
@@ -97,6 +121,21 @@ class RocksEngine:
         self._has_cleared = True
         self._apply(batch)
 
+    def watch_files(self) -> Callable[[], Files | None]:
+        """A memtable has fewer rows than before only if it is a new one."""
+        active = partial(self._figure, "num-entries-active-mem-table")
+        last_rows = active()
+
+        def poll() -> Files | None:
+            nonlocal last_rows
+            if last_rows:
+                last_rows = rows if (rows := active()) >= last_rows else 0
+            if last_rows or self._figure("num-immutable-mem-table"):
+                return None
+            return RocksFiles(str(self._home.data))
+
+        return poll
+
     async def reclaim(self) -> None:
         now = monotonic_s()
         is_busy, self._recent_rows = self._recent_rows >= BUSY_ROWS, 0
@@ -120,24 +159,6 @@ class RocksEngine:
                 logger.warning("The engine did not close cleanly: %s", self._home.condemn(error))
         self._home.release()
 
-    def _cursor(self, end: bytes, most_skipped: int = 0) -> Any:
-        options = ReadOptions()
-        options.set_iterate_upper_bound(end)
-        options.set_max_skippable_internal_keys(most_skipped)
-        return self._db.iter(options)
-
-    def _scan_up(self, start: bytes, end: bytes, limit: int) -> list[Row]:
-        rows: list[Row] = []
-        cursor = self._cursor(end)
-        cursor.seek(start)
-        while (key := cursor.key()) is not None:
-            rows.append((key, cursor.value()))
-            if len(rows) == limit:
-                return rows
-            cursor.next()
-        cursor.status()
-        return rows
-
     def _scan_down(self, start: bytes, end: bytes, limit: int) -> list[Row]:
         """rocksdict's lower bound is broken: it sets the upper one.
 
@@ -145,12 +166,12 @@ class RocksEngine:
         meets many, we find the lowest row from below, and stop at that one.
         """
         try:
-            return _descend(self._cursor(end, MAX_SKIPPED_ROWS), start, limit)
+            return _descend(_cursor(self._db, end, MAX_SKIPPED_ROWS), start, limit)
         except Exception as error:
             if not str(error).startswith("Result incomplete"):
                 raise
-        lowest = self._scan_up(start, end, 1)
-        return _descend(self._cursor(end), lowest[0][0], limit) if lowest else []
+        lowest = _ascend(self._db, start, end, 1)
+        return _descend(_cursor(self._db, end), lowest[0][0], limit) if lowest else []
 
     def _apply(self, batch: WriteBatch) -> None:
         self._home.check()
@@ -196,6 +217,26 @@ class RocksEngine:
         return RuntimeError(f"The engine was misused: {error!r}")
 
 
+def _cursor(db: Any, end: bytes, most_skipped: int = 0) -> Any:
+    options = ReadOptions()
+    options.set_iterate_upper_bound(end)
+    options.set_max_skippable_internal_keys(most_skipped)
+    return db.iter(options)
+
+
+def _ascend(db: Any, start: bytes, end: bytes, limit: int) -> list[Row]:
+    rows: list[Row] = []
+    cursor = _cursor(db, end)
+    cursor.seek(start)
+    while (key := cursor.key()) is not None:
+        rows.append((key, cursor.value()))
+        if len(rows) == limit:
+            return rows
+        cursor.next()
+    cursor.status()
+    return rows
+
+
 def _descend(cursor: Any, start: bytes, limit: int) -> list[Row]:
     rows: list[Row] = []
     cursor.seek_to_last()
@@ -230,7 +271,7 @@ def _options(disk_allowance_bytes: int) -> rocksdict.Options:
     options.set_level_zero_file_num_compaction_trigger(waiting_files)
     options.add_compact_on_deletion_collector_factory(4096, 2048, 0.3)
     options.set_max_background_jobs(3)
-    options.set_max_open_files(512)
+    options.set_max_open_files(MAX_OPEN_FILES)
     options.set_manifest_preallocation_size(0)
     options.set_max_manifest_file_size(memtable_bytes // 4)
     options.set_keep_log_file_num(1)

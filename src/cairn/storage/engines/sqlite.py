@@ -83,6 +83,9 @@ class SqliteEngine:
     def clear(self, start: bytes, end: bytes) -> None:
         self._query("DELETE FROM rows WHERE key >= ? AND key < ?", start, end)
 
+    def watch_files(self) -> None:
+        """With no journal, the file is whole only once it is closed."""
+
     async def reclaim(self) -> None:
         ((free_pages,),) = self._query("PRAGMA freelist_count")
         for _ in range(free_pages // VACUUM_STEP_PAGES + 1):

@@ -1,0 +1,106 @@
+"""A snapshot restores the exact state, wherever its rows were read."""
+
+import asyncio
+import random
+from pathlib import Path
+
+import pytest
+
+from cairn.cluster.commit import archiver, snapshots
+from cairn.cluster.commit.replica import Replica
+from cairn.storage.engines import open_engine
+from cairn.storage.engines.rocksdb import RocksFiles
+from tests.cluster import ledger
+from tests.rigs.local import ALLOWANCE_BYTES, LocalCluster
+
+
+class Scene:
+    def __init__(self, local):
+        self.local, self.chance = local, random.Random(1)
+        self.engine = local.running["w0"].engine
+        self.controller = local.running["w0"].worker.controllers[0]
+        self.archiver, self.holding = self.controller.archiver, self.controller.holding
+
+    async def write(self, rows=1500):
+        def work(shard):
+            for _ in range(rows):
+                key = b"\xf0%d" % self.chance.randrange(4000)
+                shard.store.set(key, self.chance.choice([None, b"", self.chance.randbytes(40)]))
+
+        await self.local.on_shard(0, work)
+        await self.local.call(ledger.put_note, "n", b"x")
+        await self.archiver._trim(self.holding.sequence)
+
+    async def flush(self):
+        await asyncio.to_thread(self.engine._flush, then_compact=False)
+
+    async def restores_exactly(self):
+        engine = open_engine("rocksdb", self.local.directory / "copy", ALLOWANCE_BYTES)
+        try:
+            copy = Replica(0, engine, self.local.log, self.local.vault)
+            while copy.sequence != self.holding.sequence:
+                await copy.catch_up()
+            return engine.scan(b"\0", b"\1", 10**6) == self.engine.scan(b"\0", b"\1", 10**6)
+        finally:
+            engine.close()
+
+
+@pytest.fixture
+async def scene(tmp_path, monkeypatch):
+    async def never(self):
+        pass
+
+    monkeypatch.setattr(archiver.Archiver, "start", lambda self: None)
+    monkeypatch.setattr("cairn.storage.engines.rocksdb.RocksEngine.reclaim", never)
+    monkeypatch.setattr(snapshots, "BLOB_BYTES", 1000)
+    settings = {"failover": {"timeout": "60s"}}
+    async with LocalCluster(tmp_path, shards=1, settings=settings) as local:
+        await local.shard(0)
+        yield Scene(local)
+
+
+async def test_a_large_snapshot_waits_for_the_files_and_is_not_read_on_the_loop(scene, monkeypatch):
+    monkeypatch.setattr(archiver, "LARGE_SNAPSHOT_BYTES", 0)
+    monkeypatch.setattr(archiver, "MAX_SEGMENT_BYTES", 10_000)
+    await scene.write(rows=10)
+    await scene.archiver._snapshot()
+    first = scene.archiver.manifest.snapshot
+    monkeypatch.delattr(Replica, "pages")
+    for _ in range(3):
+        await scene.write()
+    await scene.archiver._snapshot_if_due()
+    assert scene.archiver.manifest.snapshot == first
+
+    flushed = scene.holding.sequence
+    await scene.flush()
+    await scene.write(rows=100)
+    await scene.archiver._snapshot_if_due()
+    manifest = scene.archiver.manifest
+    assert len(manifest.snapshot) > 1
+    assert flushed <= manifest.snapshot_sequence < scene.holding.sequence
+    assert await scene.restores_exactly()
+
+
+@pytest.mark.parametrize("trouble", ["old", "gone", "gone halfway", "moving on"])
+async def test_files_that_are_old_or_gone_or_changing_do_no_harm(scene, trouble):
+    await scene.write(rows=6000)
+    await scene.flush()
+    files = RocksFiles(str(scene.engine._home.data))
+    least = scene.holding.replica.sequence if trouble == "old" else 1
+    await scene.write()
+    put, link = scene.local.vault.put, Path(files.path).with_name("link")
+    if trouble != "gone":
+        link.symlink_to(files.path)
+
+    async def put_in_trouble(name, data):
+        await put(name, data)
+        scene.local.vault.put = put
+        if trouble == "gone halfway":
+            link.unlink()
+        await scene.write()
+        await scene.flush()
+
+    scene.local.vault.put = put_in_trouble
+    await scene.archiver._snapshot(RocksFiles(str(link)), least + (trouble == "old"))
+    assert scene.archiver.manifest.snapshot_sequence >= least + (trouble == "old")
+    assert await scene.restores_exactly()
