@@ -4,7 +4,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from cairn.cluster.ownership.directory import LoadReport, WorkerInfo
+from cairn.cluster.ownership.directory import LoadReport, Seat, WorkerInfo
 from cairn.cluster.ownership.placement import replan
 
 SHARDS = 48
@@ -98,3 +98,22 @@ def test_noise_in_the_figures_soon_moves_nothing(seed):
         moves.append(sum(old.owner != new.owner for old, new in zip(before, plan, strict=True)))
     assert moves[0] > 0
     assert sum(moves[20:]) <= 2
+
+
+def test_a_worker_takes_busy_shards_from_live_owners_one_at_a_time():
+    def owners(plan, work, serving=(), **changes):
+        old = WorkerInfo(
+            "a", "a", "", "", "", 99, 1, False, [], {0: 0, 1: 0}, [], False, LoadReport(1)
+        )
+        new = replace(old, name="b", node="b", warm=[0, 1], serving=dict.fromkeys(serving, 0))
+        workers = {"a": old, "b": replace(new, **changes)}
+        return "".join(seat.owner for seat in replan(plan, workers, 2, work, may_balance=False))
+
+    moving, busy = Seat("a", "b", True), {0: 0.2, 1: 0.2}
+    assert owners([moving, moving], {}) == "bb"
+    assert owners([moving, moving], busy) == "ba"
+    halfway = [Seat("b", "a"), moving]
+    assert owners(halfway, busy) == "ba"
+    assert owners(halfway, busy, serving=[0], is_settling=True) == "ba"
+    assert owners(halfway, busy, serving=[0]) == "bb"
+    assert owners([Seat("dead", "b")] * 2, busy, is_settling=True) == "bb"

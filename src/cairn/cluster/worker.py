@@ -99,7 +99,7 @@ class Worker:
         self._ledgers = LedgerWriter(log, self.cluster, ledgers, self._holdings)
         self._committer = Committer(log, self._proxy, self._ledgers)
         self._heartbeat = Heartbeat(
-            identity.name, log, self._proxy, identity.shard_count, self._note_absence
+            identity.name, log, self._proxy, self.cluster, self._note_absence
         )
         self._viewpoint = Viewpoint(self.cluster, self.has_lease)
         self.controllers = [
@@ -178,7 +178,8 @@ class Worker:
         return elapsed_s() < self._heartbeat.lease_end
 
     def wants_commit(self, shard: Shard) -> None:
-        if shard.is_open and (holding := self.controllers[shard.index].holding):
+        holding = self.controllers[shard.index].holding
+        if shard.is_open and holding and holding.may_commit:
             self._committer.add(holding)
 
     def give_up(self, shard: Shard, error: BaseException) -> None:
@@ -252,6 +253,7 @@ class Worker:
             fronts=self._viewpoint.recent_fronts(),
             is_beside_leader=self.log.is_led_here(),
             load=self._meter.report,
+            is_settling=any(controller.is_settling for controller in self.controllers),
         )
 
     def _shard_at(self, index: int) -> Shard | None:

@@ -63,15 +63,17 @@ def parse_head(value: bytes | None) -> Head:
 
 async def read_sighting(log: Log, shard_count: int) -> Sighting:
     spans = [single(DEPARTURE_KEY), directory.HEAD_SPAN, TENURES, directory.INCARNATION_SPAN]
-    departure, stored, tenures, members = await log.read(spans)
+    departure, stored, tenures, members, expelled = await log.read(
+        [*spans, directory.EXPELLED_SPAN]
+    )
     by_key = dict(stored)
     heads = [parse_head(by_key.get(directory.head_key(index))) for index in range(shard_count)]
     owners = {directory.decode(value, type=Tenure).incarnation for _, value in tenures}
     return Sighting(
         directory.decode(departure[0][1], type=Departure),
         tuple((head.sequence, head.digest) for head in heads),
-        # A worker is removed only once its lease, and so those of its fronts, has run out.
-        is_quiet=owners.isdisjoint(value.decode() for _, value in members),
+        # A worker is in one of those until its lease, and so those of its fronts, has run out.
+        is_quiet=not expelled and owners.isdisjoint(value.decode() for _, value in members),
     )
 
 

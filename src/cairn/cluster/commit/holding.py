@@ -24,6 +24,8 @@ class Holding:
     logged_bytes: int = 0
     """Committed since the archiver last moved records to the vault."""
     is_trim_urgent: bool = False
+    may_commit: bool = True
+    """Not while an earlier owner's lease may be running. Until then nothing that it does shows."""
     in_flight: deque["Attempt"] = field(default_factory=deque)
     recent: RecentRecords = field(init=False)
     ensemble: bytes | None = None

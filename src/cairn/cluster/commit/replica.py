@@ -21,6 +21,7 @@ from cairn.cluster.ownership.directory import Manifest
 from cairn.cluster.shard.overlay import Writes
 from cairn.runtime.background import background_queue
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.scheduler import scheduler
 from cairn.storage.engine import Engine, Row, prefix_end
 from cairn.storage.log import Log, single
 from cairn.storage.vault import BlobMissing, Vault
@@ -29,10 +30,13 @@ RECORDS_PER_READ = 128
 ROWS_PER_SLICE = 1000
 ROWS_PER_IDLE_STEP = 100
 """For a copy that nobody waits for, beside shards that are being served."""
+BACKLOG_REST_S = 0.02
+"""After each step of a spare copy's restore, while operations are waiting."""
 BLOBS_AHEAD = 16
 FIRST_KEY, END_KEY = b"\1", b"\xff"
 
 _long_steps: WeakKeyDictionary[Engine, asyncio.Lock] = WeakKeyDictionary()
+_spare_steps: WeakKeyDictionary[Engine, asyncio.Lock] = WeakKeyDictionary()
 
 
 def extend_digest(digest: int, record: bytes) -> int:
@@ -56,9 +60,13 @@ class Replica:
         self.on_replay: Callable[[Writes], None] | None = None
         self.is_awaited = False
         """Whether the shard cannot be served until this copy is up to date."""
+        self.is_spare = False
+        """Whether it is kept only in case its owner fails."""
+        self._is_restoring = False
         self._per_read = RECORDS_PER_READ
         self._catching_up = asyncio.Lock()
         self._long_step = _long_steps.setdefault(engine, asyncio.Lock())
+        self._spare_step = _spare_steps.setdefault(engine, asyncio.Lock())
 
     def apply(self, sequence: int, digest: int, writes: Writes) -> None:
         keys = sorted(writes)  # An engine finds each row's place sooner from that of the last.
@@ -108,10 +116,13 @@ class Replica:
             self._per_read = min(4 * count, RECORDS_PER_READ)
             manifest = directory.parse_manifest(found)
             if self.sequence is None or self.sequence < manifest.trimmed:
+                self._is_restoring = True
                 try:
                     await self._restore(manifest, through)
                 except BlobMissing as error:
                     raise Unavailable(f"Shard {self.index} cannot read {error}") from error
+                finally:
+                    self._is_restoring = False
                 continue
             if records:
                 first = directory.sequence_of(records[0][0])
@@ -184,5 +195,10 @@ class Replica:
 
     async def _give_way(self) -> None:
         """Long steps take turns, so that many restores together leave the heartbeat its time."""
+        if self.is_spare and self._is_restoring:
+            async with self._spare_step:
+                is_behind = scheduler(asyncio.get_running_loop()).has_backlog
+                await asyncio.sleep(BACKLOG_REST_S if is_behind else 0)
+            return
         async with self._long_step if self.is_awaited else nullcontext():
             await asyncio.sleep(0)

@@ -23,7 +23,7 @@ from cairn.cluster.shard.shard import Host, Shard
 from cairn.cluster.shard.timetable import Timetable
 from cairn.cluster.subscriptions.audience import Audience
 from cairn.net.rpc.peers import remote
-from cairn.runtime.clock import monotonic_s
+from cairn.runtime.clock import elapsed_s, monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.engine import Engine
 from cairn.storage.log import Change, Log, read_keys, single
@@ -36,6 +36,8 @@ STANDBY_REST_S = 0.7
 """Between a standby's reads, and the longest that it waits for the owner to answer one."""
 WARM_LAG_S = 2.0
 """A standby that has been trying to catch up for longer is not given a shard that has an owner."""
+SETTLING_S = 2.0
+"""About what a shard's backlog, its cold caches and its returning followers cost a busy worker."""
 SLOW_OPENING_S = 1.0
 COMPLAINT_INTERVAL_S = 60.0
 
@@ -68,12 +70,18 @@ class ShardController:
         self._dismissal: asyncio.Future[list[None]] | None = None
         self._needed_at = monotonic_s()
         self._complain_at = 0.0
+        self._commits_from = -inf
+        """When every lease that an earlier owner may hold is over."""
         self._behind_since = -inf
         """Infinite while the copy is as new as the last look at the log."""
 
     @property
     def is_warm(self) -> bool:
         return monotonic_s() < self._behind_since + WARM_LAG_S
+
+    @property
+    def is_settling(self) -> bool:
+        return self.holding is not None and elapsed_s() < self._commits_from + SETTLING_S
 
     def note_absence(self) -> None:
         """The worker was out of the cluster, which went on without it."""
@@ -83,6 +91,7 @@ class ShardController:
     def has_work(self) -> bool:
         seat = self._seat()
         self.replica.is_awaited = seat.owner == self._name
+        self.replica.is_spare = seat.standby == self._name and not seat.is_moving
         if self._dismissal is not None:
             return True
         if self._should_serve():
@@ -193,7 +202,8 @@ class ShardController:
 
     async def _stake_claim(self) -> Tenure | None:
         key = directory.tenure_key(self.index)
-        found, members = await self._log.read([single(key), directory.INCARNATION_SPAN])
+        spans = [single(key), directory.INCARNATION_SPAN, directory.EXPELLED_SPAN]
+        found, members, expelled = await self._log.read(spans)
         stored = found[0][1] if found else None
         last = directory.decode(stored, type=Tenure) if stored else Tenure()
         claim = Tenure(last.epoch + 1, self._heartbeat.incarnation)
@@ -204,6 +214,9 @@ class ShardController:
         if not await directory.commit_for_certain(self._log, change):
             return None
         self._claim = claim
+        # Of all who were expelled, as the shard may have passed through other hands since.
+        lease_ends = map(self._heartbeat.detector.lease_end, directory.expelled_in(expelled))
+        self._commits_from = max(lease_ends, default=-inf)
         return claim
 
     async def _recover(self, claim: Tenure) -> None:
@@ -235,6 +248,7 @@ class ShardController:
         shard = Shard(self._host, self.index, claim.epoch, store)
         self.holding = Holding(shard, self.replica, directory.encode(claim), head, last.sequence)
         self._behind_since = inf
+        self._hold_commits(self.holding)
         shard.local(Eras)
         shard.local(OutboxSender).resume(self._cluster)
         self.archiver = Archiver(self.holding, self._log, manifest)
@@ -243,6 +257,21 @@ class ShardController:
         for job in JOBS:
             is_wanted = timetable.has_new_writes() if job.follows_writes else None
             timetable.add(partial(shard.run, partial(job.step, shard)), job.interval_s, is_wanted)
+
+    def _hold_commits(self, holding: Holding) -> None:
+        """Operations run meanwhile, but every reply and effect waits for the first commit."""
+
+        async def release() -> None:
+            while (left_s := self._commits_from - elapsed_s()) > 0:
+                await asyncio.sleep(left_s)
+            holding.may_commit = True
+            self._host.wants_commit(holding.shard)
+
+        self._commits_from = max(self._commits_from, now := elapsed_s())
+        if self._commits_from > now:
+            holding.may_commit = False
+            holding.shard.after_commit(lambda: None)  # So that a read has a commit to wait for.
+            holding.shard.tasks.spawn(release())
 
 
 @remote

@@ -1,6 +1,7 @@
 """What the cluster keeps in the log, under which keys, and how to change it for certain."""
 
 import enum
+from collections.abc import Iterable
 
 import msgspec
 
@@ -31,6 +32,8 @@ COPYING_KEY = b"c/copying"
 HEAD_SPAN = Span(b"h/", prefix_end(b"h/"))
 ENSEMBLE_SPAN = Span(b"l/", prefix_end(b"l/"))
 WORKER_PREFIX = b"c/w/"
+EXPELLED_SPAN = Span(b"c/x/", prefix_end(b"c/x/"))
+"""The last heartbeats of workers that were removed while their leases may have been running."""
 INCARNATION_SPAN = Span(b"i/", prefix_end(b"i/"))
 VIEW_SPAN = Span(b"c/", prefix_end(b"c/"))
 
@@ -76,6 +79,8 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     is_beside_leader: bool = False
     """The log's leader is on its node."""
     load: LoadReport = msgspec.field(default_factory=LoadReport)
+    is_settling: bool = False
+    """It has just opened a shard, and may still have that shard's backlog."""
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):
@@ -197,12 +202,20 @@ def parse_view(rows: list[Row]) -> View:
     )
 
 
+def expelled_in(rows: Iterable[Row]) -> list[WorkerInfo]:
+    return [decode(v, type=WorkerInfo) for k, v in rows if k.startswith(EXPELLED_SPAN.start)]
+
+
 def parse_manifest(rows: list[Row]) -> Manifest:
     return decode(rows[0][1], type=Manifest) if rows else Manifest()
 
 
 def worker_key(name: str) -> bytes:
     return WORKER_PREFIX + name.encode()
+
+
+def expelled_key(incarnation: str) -> bytes:
+    return EXPELLED_SPAN.start + incarnation.encode()
 
 
 def incarnation_key(name: str) -> bytes:

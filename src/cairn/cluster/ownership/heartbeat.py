@@ -1,9 +1,10 @@
-"""A worker's membership of the cluster: its heartbeat, its lease, and noticing who has died.
+"""A worker's membership of the cluster: its heartbeat, its lease, and removing the dead.
 
-A worker is removed only by a write guarded on a heartbeat that someone saw unchanged for the whole
-timeout, and its lease ends a little sooner, counted from before that heartbeat was sent. So a
-lease and a successor never overlap, given only that monotonic clocks run at about the same rate.
-No heartbeat is sent twice, or a late copy could hide the one after it.
+A worker is removed only by a write guarded on its last heartbeat, and no successor answers until
+someone has seen that unchanged for the whole timeout: see `failure_detector`. Its lease ends a
+little sooner, counted from before that heartbeat was sent. So a lease and a successor never
+overlap, given only that monotonic clocks run at about the same rate. No heartbeat is sent twice, or
+a late copy could hide the one after it.
 """
 
 import logging
@@ -14,9 +15,11 @@ from itertools import compress
 
 from msgspec.structs import replace
 
+from cairn.cluster.client import Cluster
 from cairn.cluster.commit.proxy import ProxyRoute
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import View, WorkerInfo
+from cairn.cluster.ownership.failure_detector import FailureDetector
 from cairn.cluster.ownership.placement import replan, seniority
 from cairn.runtime.clock import elapsed_s
 from cairn.storage.log import Change, Log, single
@@ -25,6 +28,7 @@ logger = logging.getLogger(__name__)
 
 BEAT_INTERVAL_S = 0.3
 LEASE_SHARE = 0.9
+LATE_S = 1.5 * BEAT_INTERVAL_S
 BLIND_S = 1.0
 """After a gap this long in our own view, others' silence may be the log's fault and not theirs."""
 AFTERMATH_S = 5.0
@@ -39,21 +43,21 @@ class Heartbeat:
         name: str,
         log: Log,
         proxy: ProxyRoute,
-        shard_count: int,
+        cluster: Cluster,
         on_removed: Callable[[], None],
     ) -> None:
         self.incarnation = secrets.token_hex(8)
         self.is_member = False
         self.lease_end = 0.0
+        self.detector = FailureDetector(cluster, LATE_S, BLIND_S + BEAT_INTERVAL_S)
         self._name = name
         self._log = log
         self._proxy = proxy
-        self._shard_count = shard_count
+        self._shard_count = cluster.shard_count
         self._on_removed = on_removed
         self._beats = 0
         self._has_applied = False
-        self._seen: dict[str, tuple[WorkerInfo, float]] = {}
-        self._last_look = 0.0
+        self._names: set[str] = set()
         self._lost_at = -math.inf
         self._settled_inputs: object = None
         self._balance_due = 0.0
@@ -71,15 +75,17 @@ class Heartbeat:
         """Say that we are alive, do our part in running the cluster, and return its state."""
         if self.is_member:
             await self._renew(describe, [self.guard()], [], can_wait)
-        rows, holder = await self._proxy.read([directory.VIEW_SPAN, single(self.guard()[0])])
-        view = directory.parse_view(rows)
+        view, stored = await self._look()
         if not self.is_member:
-            if not holder:
+            if (holder := stored.get(self.guard()[0])) is None:
                 await self._join(describe)
-            elif holder[0] == self.guard() and self._has_applied:
+            elif holder == self.guard()[1] and self._has_applied:
                 self.is_member = True
-        await self._remove_dead(view, dict(rows))
-        return await self._replan(view, dict(rows).get(directory.PLAN_KEY))
+        await self._forget_expelled(stored)
+        if await self._remove_dead(view, stored):
+            view, stored = await self._look()
+        # If another worker's plan came first, that is to be followed now, and not a beat later.
+        return await self._replan(view, stored.get(directory.PLAN_KEY)) or (await self._look())[0]
 
     async def leave(self) -> None:
         """Call only once nothing is being answered under this worker's lease."""
@@ -109,34 +115,50 @@ class Heartbeat:
             self.is_member, self.lease_end, self._has_applied = False, 0.0, False
             self._on_removed()
 
-    async def _remove_dead(self, view: View, stored: dict[bytes, bytes]) -> None:
-        now = elapsed_s()
-        earlier = self._seen if now - self._last_look < BLIND_S + BEAT_INTERVAL_S else {}
-        self._last_look = now
-        if self._seen.keys() - view.workers.keys():
-            self._lost_at = now
-        self._seen = {
-            name: earlier[name] if name in earlier and earlier[name][0] == info else (info, now)
-            for name, info in view.workers.items()
-        }
-        removals = {
-            name: Change([(key := directory.worker_key(name), stored[key])], delete=_keys_of(name))
-            for name, (info, since) in self._seen.items()
-            if now - since > info.timeout_s
-        }
-        if not removals:
-            return
-        self._lost_at = now
-        # In one commit, so that no plan is made which gives shards to the rest of the dead.
-        outcomes = await self._log.commit(list(removals.values()))
-        for name in compress(removals, outcomes):
-            logger.warning("Worker %s has stopped answering", name)
-            del view.workers[name]
+    async def _look(self) -> tuple[View, dict[bytes, bytes]]:
+        """The view, and the rows that it was made from, with our incarnation's."""
+        rows, holder = await self._proxy.read([directory.VIEW_SPAN, single(self.guard()[0])])
+        view, expelled = directory.parse_view(rows), directory.expelled_in(rows)
+        self.detector.note([*view.workers.values(), *expelled])
+        if self._names - view.workers.keys():
+            self._lost_at = elapsed_s()
+        self._names = set(view.workers)
+        return view, dict([*rows, *holder])
 
-    async def _replan(self, view: View, stored_plan: bytes | None) -> View:
+    async def _remove_dead(self, view: View, stored: dict[bytes, bytes]) -> bool:
+        """Whether any was due. Another worker may have been quicker to remove it."""
+        detector, removals = self.detector, {}
+        others = [worker for name, worker in view.workers.items() if name != self._name]
+        # Under a seal no shard opens, so nothing would be gained.
+        refusing = await detector.refusing(others) if view.seal is None else []
+        for name, worker in view.workers.items():
+            key = directory.worker_key(name)
+            if detector.is_dead(worker):
+                removals[name] = Change([(key, stored[key])], delete=_keys_of(name))
+            elif worker in refusing:
+                guards = [(key, stored[key]), (directory.SEAL_KEY, None)]
+                kept = (directory.expelled_key(worker.incarnation), stored[key])
+                removals[name] = Change(guards, [kept], _keys_of(name))
+        if removals:
+            # In one commit, so that no plan is made which gives shards to the rest of the dead.
+            for name in compress(removals, await self._log.commit(list(removals.values()))):
+                logger.warning("Worker %s has stopped answering", name)
+        return bool(removals)
+
+    async def _forget_expelled(self, stored: dict[bytes, bytes]) -> None:
+        expelled = directory.expelled_in(stored.items())
+        over = [each for each in expelled if self.detector.lease_end(each) < elapsed_s()]
+        if keys := [directory.expelled_key(each.incarnation) for each in over]:
+            await self._log.commit([Change(delete=[(key, key + b"\0") for key in keys])])
+
+    async def _replan(self, view: View, stored_plan: bytes | None) -> View | None:
+        """None if the plan was changed meanwhile."""
         for worker in view.workers.values():
             self.work |= {i: work for i, work in worker.load.work.items() if i in worker.serving}
-        wishes = [(w.name, w.is_draining, w.warm, seniority(w)) for w in view.workers.values()]
+        wishes = [
+            (w.name, w.is_draining, w.warm, seniority(w), w.is_settling, list(w.serving))
+            for w in view.workers.values()
+        ]
         # One worker balances, as each has slightly different figures. One that has just joined
         # asks for its share at once, so that the cluster never looks settled without it.
         staying = [name for name, worker in view.workers.items() if not worker.is_draining]
@@ -158,7 +180,7 @@ class Heartbeat:
                 if new.is_moving and new != old and index in self.work:
                     logger.info("Shard %d is moving from %s to %s", index, new.owner, new.standby)
             return replace(view, plan=plan)
-        return view
+        return None
 
 
 def _keys_of(name: str) -> list[tuple[bytes, bytes]]:

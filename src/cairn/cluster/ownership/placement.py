@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Mapping
 
-from cairn.cluster.ownership.balance import Layout
+from cairn.cluster.ownership.balance import LEAST_CORES, Layout
 from cairn.cluster.ownership.directory import Seat, View, WorkerInfo
 
 NEWCOMER_BEATS, FOUNDER_BEATS = 16, 50
@@ -40,6 +40,8 @@ def replan(
     seats = [
         _promote(index, seat, workers) for index, seat in enumerate(plan or [Seat()] * shard_count)
     ]
+    for index in (postponed := _handovers_to_postpone(plan, seats, workers, work)):
+        seats[index] = plan[index]
     layout = Layout(staying, work)
     homeless: list[int] = []
     for index, seat in enumerate(seats):
@@ -48,10 +50,10 @@ def replan(
         name = layout.best_place(index)
         layout.held[name].append(index)
         seats[index] = _bound_for(seats[index], name)
-    if may_balance:
+    if may_balance and not postponed:
         for index, name in layout.rebalance():
             seats[index] = _bound_for(seats[index], name)
-    _choose_standbys(seats, list(staying), workers)
+    _choose_standbys(seats, list(staying), workers, may_spread=not postponed)
     return seats
 
 
@@ -61,6 +63,34 @@ def _bound_for(seat: Seat, heir: str) -> Seat:
 
 def _heir(seat: Seat) -> str:
     return seat.standby if seat.is_moving else seat.owner
+
+
+def _handovers_to_postpone(
+    plan: list[Seat],
+    seats: list[Seat],
+    workers: Mapping[str, WorkerInfo],
+    work: Mapping[int, float],
+) -> list[int]:
+    """A worker takes busy shards from live owners one at a time, as each brings a backlog."""
+    optional = [
+        index
+        for index, (old, new) in enumerate(zip(plan, seats, strict=False))
+        if (owner := workers.get(old.owner))
+        and new.owner != old.owner
+        and not owner.is_draining
+        and work.get(index, 0.0) * owner.load.pace_s > LEAST_CORES
+    ]
+    occupied = {name for name, worker in workers.items() if worker.is_settling} | {
+        seat.owner
+        for index, seat in enumerate(seats)
+        if seat.owner and index not in optional and index not in workers[seat.owner].serving
+    }
+    postponed = []
+    for index in optional:
+        if (heir := seats[index].owner) in occupied:
+            postponed.append(index)
+        occupied.add(heir)
+    return postponed
 
 
 def _promote(index: int, seat: Seat, workers: Mapping[str, WorkerInfo]) -> Seat:
@@ -78,7 +108,7 @@ def _promote(index: int, seat: Seat, workers: Mapping[str, WorkerInfo]) -> Seat:
 
 
 def _choose_standbys(
-    seats: list[Seat], staying: list[str], workers: Mapping[str, WorkerInfo]
+    seats: list[Seat], staying: list[str], workers: Mapping[str, WorkerInfo], may_spread: bool
 ) -> None:
     """Spread each owner's standbys, so that no one worker inherits all of its shards."""
     load = Counter(seat.standby for seat in seats)
@@ -88,7 +118,7 @@ def _choose_standbys(
         if seat.is_moving or not others:
             continue
         best = min(others, key=lambda name: (load[name] + pairs[seat.owner, name], load[name]))
-        if seat.standby not in others or load[seat.standby] > load[best] + 2:
+        if seat.standby not in others or (may_spread and load[seat.standby] > load[best] + 2):
             seats[index] = Seat(seat.owner, best)
             load.update({best: 1, seat.standby: -1})
             pairs.update({(seat.owner, best): 1, (seat.owner, seat.standby): -1})
