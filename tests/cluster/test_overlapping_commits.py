@@ -6,7 +6,7 @@ import random
 import pytest
 
 from cairn.cluster.commit import committer
-from cairn.cluster.ownership import directory
+from cairn.cluster.ownership import controller, directory
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.scheduler import TURN_S
 from cairn.storage.log import Change
@@ -57,7 +57,8 @@ def add(shard, amount):
 
 
 @pytest.fixture
-async def local(tmp_path):
+async def local(tmp_path, monkeypatch):
+    monkeypatch.setattr(controller, "JOBS", [])  # So that every commit is the test's own.
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.call(ledger.add, "a", 0)
         yield local
@@ -165,9 +166,9 @@ async def test_an_operation_that_pauses_is_one_commit_unless_it_is_long(local, m
         return holding.sequence
 
     before = holding.sequence
-    monkeypatch.setattr(committer, "LINGER_S", 60.0)
-    assert await local.on_shard(0, lambda shard: work(shard, asyncio.sleep(0))) == before
-    monkeypatch.undo()
+    with monkeypatch.context() as patch:
+        patch.setattr(committer, "LINGER_S", 60.0)
+        assert await local.on_shard(0, lambda shard: work(shard, asyncio.sleep(0))) == before
     before = holding.sequence
     landing = eventually(lambda: holding.sequence > before)
     assert await local.on_shard(0, lambda shard: work(shard, landing)) > before
