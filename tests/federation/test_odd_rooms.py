@@ -1,12 +1,15 @@
 """What old room versions let in, and what our own members may not send."""
 
 import asyncio
+import json
 from urllib.parse import quote
 
 import pytest
 
+from sim.matrix.events import Event
 from sim.remote import hosting
 from sim.remote.room import Room
+from sim.wire.client import Response
 from tests.federation.scenes import Scene, bodies, text
 
 
@@ -29,6 +32,28 @@ async def test_a_mention_under_malformed_levels_is_an_ordinary_message(cairn, pe
     await scene.peer.wait_for_pdu(lambda pdu: pdu["content"].get("body") == "ours")
     synced = (await alice.sync(0))["rooms"]["join"][room.id]
     assert synced["timeline"]["events"][-1]["event_id"] == first["event_id"]
+    await asyncio.to_thread(cairn.run, "verify", "--room", room.id)
+
+
+async def test_so_is_one_under_a_level_that_is_a_word(cairn, peers, new_user):
+    """Only a room's first power levels can have it, as the rules refuse it in a change."""
+
+    class Wordy(Room):
+        def add(self, signer, sender, kind, content, state_key=None):
+            if kind == "m.room.power_levels":
+                content |= {"notifications": {"room": "mods"}}
+            return super().add(signer, sender, kind, content, state_key)
+
+    alice, host = await new_user(cairn), await peers.add_server()
+    room = hosting.found(Wordy, host.signer, owner := host.user("owner"), 9, {})
+    peers.commons.rooms[room.id] = room
+    (await alice.request("POST", f"/join/{quote(room.id)}?via={host.name}", {})).ok()
+    mention = {"m.mentions": {"room": True}}
+    loud = room.add(host.signer, owner, "m.room.message", text("theirs") | mention)
+    assert await peers.link(host).send([loud]) == {}
+    ours = await alice.send(room.id, text("ours") | mention)
+    events = (await alice.sync(0))["rooms"]["join"][room.id]["timeline"]["events"]
+    assert [event["event_id"] for event in events[-2:]] == [loud.id, ours]
     await asyncio.to_thread(cairn.run, "verify", "--room", room.id)
 
 
@@ -78,6 +103,54 @@ async def test_state_with_many_parents_is_taken_in_a_join(cairn, peers, new_user
     await asyncio.to_thread(cairn.run, "verify", "--room", room.id)
     crowded = room.build(host.signer, owner, "m.room.message", text("new"), parents=forks[:21])
     assert list(await peers.link(host).send([crowded])) == [crowded.id]
+
+
+async def test_state_with_21_parents_is_taken_in_a_join_to_a_room_of_version_1(
+    cairn, peers, new_user, monkeypatch
+):
+    """Scripted servers know no such rooms, but their events are signed as in version 6."""
+    alice, host = await new_user(cairn), await peers.add_server()
+    owner, room_id, state = host.user("owner"), f"!old:{host.name}", []
+
+    def draft(sender, kind, content, state_key, parents):
+        def cite(event_ids):
+            return [[event_id, {"sha256": "A" * 43}] for event_id in event_ids]
+
+        auth = [each for each in state if each["type"] == "m.room.create" or sender == owner]
+        auth += [each for each in state if each["type"] == "m.room.join_rules" and sender != owner]
+        return {
+            "room_id": room_id,
+            "sender": sender,
+            "type": kind,
+            "state_key": state_key,
+            "content": content,
+            "prev_events": cite(parents),
+            "auth_events": cite(each["event_id"] for each in auth[:2]),
+            "depth": len(state) + 1,
+            "origin_server_ts": len(state) + 1,
+        }
+
+    for kind, content, state_key, forks in (
+        ("m.room.create", {"creator": owner}, "", 0),
+        ("m.room.member", {"membership": "join"}, owner, 0),
+        ("m.room.join_rules", {"join_rule": "public"}, "", 0),
+        ("m.room.topic", {"topic": "t"}, "", 20),
+    ):
+        parents = [each["event_id"] for each in state[-1:]]
+        parents += [f"$fork{n}:{host.name}" for n in range(forks)]
+        fields = draft(owner, kind, content, state_key, parents)
+        fields["event_id"] = f"${len(state)}:{host.name}"
+        state.append(Event.sign(fields, 6, host.signer).pdu)
+
+    async def admit(endpoint, _, user, join):
+        template = draft(user, "m.room.member", {"membership": "join"}, user, [f"$3:{host.name}"])
+        offer = {"room_version": "1", "event": template}
+        answer = offer if endpoint == "make_join" else {"state": state, "auth_chain": state[:3]}
+        return Response(200, json.dumps(answer).encode())
+
+    monkeypatch.setattr(host, "_admit", admit)
+    (await alice.request("POST", f"/join/{quote(room_id)}?via={host.name}", {})).ok()
+    assert (await alice.state(room_id))["m.room.topic", ""] == state[-1]["event_id"]
 
 
 async def test_the_auth_chain_of_an_event_that_cites_a_rejected_one(cairn, peers, new_user):

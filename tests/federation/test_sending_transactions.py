@@ -7,6 +7,7 @@ from cairn.federation.outbound.sender import ACKNOWLEDGE_INTERVAL_S
 from cairn.protocol.canonical import encode_canonical
 from sim.remote.federation import Federation
 from sim.target import Target
+from sim.wire.client import Response
 from tests.federation.scenes import Scene, crash, outbound_log_is_trimmed, text
 from tests.rigs.waiting import eventually
 
@@ -43,6 +44,24 @@ async def test_every_server_gets_every_event_in_order(scene, peers):
     await eventually(lambda: all(len(s.heard()) >= len(said) for s in scenes))
     assert all(s.heard() == said for s in scenes)
     assert peers.commons.verified_pdus >= len(said) * len(scenes)
+
+
+async def test_one_400_from_a_proxy_loses_no_to_device_message(scene, monkeypatch):
+    receive, is_ready, refused = scene.peer._receive, asyncio.Event(), []
+
+    async def through_a_proxy(transaction_id, transaction, thorough):
+        await is_ready.wait()
+        if len(transaction.get("edus", ())) > 1 and not refused:
+            refused.append(transaction)
+            return Response(400, b"<html>Bad Request</html>")
+        return await receive(transaction_id, transaction, thorough)
+
+    monkeypatch.setattr(scene.peer, "_receive", through_a_proxy)
+    for number in range(30):
+        await to_device(scene, number)
+    is_ready.set()
+    await eventually(lambda: len(device_numbers(scene)) == 30, 60)
+    assert refused and device_numbers(scene) == list(range(30))
 
 
 async def test_a_join_is_relayed_and_a_newcomer_gets_nothing_older(scene, peers):
