@@ -44,6 +44,21 @@ Matrix has no request for a room's extremities. The template from `make_join` li
 back every event of the lost time, our own included, with nobody speaking (`tests/backup/test_after_a_restore.py`). Sends are not held until then:
 a dead peer would hold them for good, and the fork that can result is one that Matrix merges.
 
+## On real machines
+
+One run, at 2b4c755, on machines of 4 cores. Three RocksDB nodes held 24 rooms, and shared half with a second Cairn. Members of both sent 830 messages a second for a minute.
+Two backups were taken meanwhile, the second in 3.3 s, copying 7.9 MB of 13.5. The three nodes were then stopped, and five SQLite nodes restored it in 6 s, their start included.
+
+| Checked | Result |
+|---|---|
+| Messages acknowledged before the backup began | All there, once each |
+| Later ones in the shared rooms | All fetched back from the peer, with nobody speaking |
+| Later ones in the other rooms | Gone, about 470 a room, behind a gap marked `restored` |
+| Each member's sync token from the lost time | Gave a `limited` timeline |
+| New messages both ways, the state on both servers, a compaction, `cairn verify --against` | Passed |
+
+Synapse and matrix-js-sdk were not on those machines. They meet a restored server in `tests/real_clients/test_restored_server.py`, on one.
+
 ## A message that seemed lost
 
 About one run in fifty of the test with matrix-js-sdk never showed one message from after the restore. The server had it, and the client had its key. The client

@@ -25,5 +25,8 @@ Debian's 3.4.23, and 3.5.16, 3.5.37 and 3.6.18 built from their Go modules.
 | Three nodes taken through all four in turn, a node at a time, and again with a full stop at each step (`CAIRN_TEST_ETCDS`) | No write lost |
 | The 31 tests of old disks, reseeding, log upkeep, a slow leader, membership and the log, on 3.5.16 with Python 3.13, and on 3.6.18 with Python 3.14 | All passed |
 
+Once records had moved to ledgers, both upgrades were run again, with Python 3.12. So were 56 tests of old disks, log upkeep, a slow leader, membership, commands, stored
+formats, a move and a restore beside Synapse, on 3.5.16 with Python 3.13, and on 3.6.18 with a Python 3.14 that lacks `os.memfd_create`. All passed.
+
 We expected the reader of etcd's write-ahead files, and the alarm that bars writes during a reseeding, to break on 3.6. Neither did.
 3.7 is refused only because it was not tested.
