@@ -84,7 +84,7 @@ async def read(disk):
 
 async def test_a_node_that_answers_late_is_not_taken_for_growth(cluster):
     late, cluster.reports["n3"] = cluster.reports["n3"], None
-    disk = meter.Meter(cluster.front)
+    disk = meter.Meter.of(cluster.front)
     await read(disk)
     cluster.reports["n3"] = late
     gauge = await read(disk)
@@ -95,7 +95,7 @@ async def test_a_node_that_answers_late_is_not_taken_for_growth(cluster):
 
 
 async def test_an_outage_and_its_end_cost_no_history(cluster):
-    disk = meter.Meter(cluster.front)
+    disk = meter.Meter.of(cluster.front)
     await read(disk)
     swollen = report(vault=25, engines=5)
     for third in None, cluster.reports["n3"]:
@@ -107,13 +107,13 @@ async def test_an_outage_and_its_end_cost_no_history(cluster):
 async def test_a_lowered_budget_is_not_charged_the_overhead_of_the_old_one(cluster, monkeypatch):
     monkeypatch.setattr(meter, "log_reserve", log_reserve)
     cluster.front.cluster.view = View(budget_bytes=10 * GB, is_divided=True)
-    before = await read(meter.Meter(cluster.front))
+    before = await read(meter.Meter.of(cluster.front))
     cluster.access.charter.budget_bytes = 10 * GB
-    assert before.space == (await read(meter.Meter(cluster.front))).space == 9.1 * GB
+    assert before.space == (await read(meter.Meter.of(cluster.front))).space == 9.1 * GB
 
 
 async def test_swollen_logs_slow_writes_at_once_and_cost_history_only_if_they_last(cluster):
-    disk = meter.Meter(cluster.front)
+    disk = meter.Meter.of(cluster.front)
     await read(disk)
     cluster.reports.update(dict.fromkeys(cluster.reports, report(vault=12, engines=3, log=17)))
     gauge = await read(disk)
@@ -130,7 +130,7 @@ async def test_shares_are_set_aside_only_on_a_reading_that_cannot_be_too_low(
     cluster, engines, vault, blobs, fits
 ):
     """Engines count for nothing just after a start, and a replaced node's vault is empty."""
-    front, disk = cluster.front, meter.Meter(cluster.front)
+    front, disk = cluster.front, meter.Meter.of(cluster.front)
     front.cluster.view, cluster.surveys[0].blob_bytes = View(budget_bytes=100 * GB), blobs * GB
     cluster.reports.update(dict.fromkeys(cluster.reports, report(vault=vault, engines=engines)))
     disk.distrust_sizes()
@@ -143,11 +143,11 @@ async def test_shares_are_set_aside_only_on_a_reading_that_cannot_be_too_low(
 
 
 async def test_a_new_governor_counts_what_a_dead_node_held(cluster):
-    first = meter.Meter(cluster.front)
+    first = meter.Meter.of(cluster.front)
     await first.read()
     await first.save()
     cluster.reports["n1"] = None
-    assert (await meter.Meter(cluster.front).read()).data == 45 * GB
+    assert (await meter.Meter.of(cluster.front).read()).data == 45 * GB
 
 
 async def test_a_room_that_fails_does_not_stop_the_others():
@@ -167,7 +167,7 @@ async def test_a_round_that_fails_still_waits_for_the_space_to_come_back(cluster
     async def settle(_):
         settled.set()
 
-    settled, front, disk = asyncio.Event(), cluster.front, meter.Meter(cluster.front)
+    settled, front, disk = asyncio.Event(), cluster.front, meter.Meter.of(cluster.front)
     monkeypatch.setattr(governor, "cut_history", fail)
     monkeypatch.setattr(governor.Governor, "_settle", settle)
     front.cluster.view = View(budget_bytes=50 * GB, is_divided=True)

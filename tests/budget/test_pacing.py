@@ -16,7 +16,7 @@ from cairn.runtime.tasks import Tasks
 @pytest.fixture
 async def closed():
     cluster, tasks = SimpleNamespace(view=View(pace=(0, 0, 0))), Tasks()
-    yield cluster, Bucket(cluster, tasks, Lane.WRITES, View.fronts)
+    yield cluster, Bucket(cluster, tasks, Lane.WRITES)
     tasks.cancel()
 
 

@@ -1,22 +1,20 @@
 """Copying blobs under their own names. The vault codes each afresh for its own nodes."""
 
 import asyncio
-import math
 from collections.abc import Callable, Iterable
 
-from cairn.cluster.budget.pacing import Bucket
 from cairn.cluster.shard.blobs import folder_of
 from cairn.move.channel import Peer
+from cairn.move.claims import FULL, Claimant
 from cairn.move.source import PIECE_BYTES, read_piece
-from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import Vault
 
 COPIES_PER_LANE = 4
 THROTTLE_POLL_S = 0.05
-SHORT_FOR_S = 5.0
-FULL = "its disk budget is full. Raise that with cairn budget set SIZE --dir NEW"
+REST_WHEN_FULL_S = 1.0
+"""A blob's size is known only once it has been fetched, so a refusal wastes bandwidth."""
 
 
 class Pipe:
@@ -28,50 +26,32 @@ class Pipe:
         vault: Vault,
         bytes_per_s: Callable[[], float],
         is_hurried: Callable[[], bool],
-        budget: Bucket,
+        space: Claimant,
     ) -> None:
         self.is_hurried = is_hurried
         """Whether a cutover is near, which lifts the limit."""
         self.peer = peer
         self.vault = vault
+        self.space = space
         self.carried_bytes = 0
         self.needed_lane = asyncio.Semaphore(COPIES_PER_LANE)
         """For blobs that a proof waits for, so that they never queue behind a snapshot."""
         self.bulk_lane = asyncio.Semaphore(COPIES_PER_LANE)
         self._bytes_per_s = bytes_per_s
         self._paid_until = 0.0
-        self._budget = budget
-        self._short_at = -math.inf
-
-    def is_short_of_space(self) -> bool:
-        return monotonic_s() < self._short_at + SHORT_FOR_S
-
-    async def reserve(self, size: int) -> None:
-        """Wait until the new cluster's budget has room for more of the copy."""
-        if self._budget.try_take(size):
-            return
-        self._short_at = monotonic_s()
-        if self._budget.is_closed():
-            raise Unavailable(FULL)
-        if self.is_hurried():  # What is left to copy at a cutover is too little to need pacing.
-            self._budget.give_back(-size)
-            return
-        try:
-            await self._budget.take("", size)
-        except MatrixError:
-            raise Unavailable(FULL) from None
 
     async def carry(self, name: str) -> int:
         pieces: list[bytes] = []
-        await self.reserve(0)
+        if monotonic_s() < self.space.refused_at + REST_WHEN_FULL_S:
+            raise Unavailable(FULL)
         address = await self.peer.reach(name)
         while not pieces or len(pieces[-1]) == PIECE_BYTES:
             offset = len(pieces) * PIECE_BYTES
             pieces.append(await self.peer.dialer.call(address, read_piece, name, offset))
             await self._pay(len(pieces[-1]))
         data = b"".join(pieces)
-        await self.reserve(len(data) // 2)  # The pace is for rows, which cost twice as much.
-        await self.vault.put(name, data)
+        async with self.space.claiming(blob_bytes=len(data)):
+            await self.vault.put(name, data)
         if await self.vault.read(name) != data:
             raise RuntimeError(f"Blob {name} reads back differently")
         return len(data)

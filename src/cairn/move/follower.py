@@ -5,12 +5,12 @@ from collections import deque
 
 import msgspec
 
-from cairn.cluster.budget.pacing import Bucket, Lane
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.worker import Worker
 from cairn.move import inspection
 from cairn.move.blob_copy import Pipe
 from cairn.move.channel import Peer
+from cairn.move.claims import Claimant, ClaimKeeper, claim_space, finish_claim
 from cairn.move.mirror import Mirror, Progress
 from cairn.move.pairing import derive, stored_terms
 from cairn.move.state import ARRIVING, HURRIED_POLL_S, Watch
@@ -18,6 +18,7 @@ from cairn.net.rpc.peers import Server, remote
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
+from cairn.services.budget.meter import Meter
 
 TERMS_INTERVAL_S = 0.5
 RATE_SAMPLES = 20
@@ -42,6 +43,8 @@ class Follower:
         offered = (inspection.digest_pages, inspection.take_inventory, inspection.measure_shard)
         server.provide(inspection.Inspector(worker), *offered)
         server.provide(self, report_progress, prove_shard)
+        keeper = ClaimKeeper(Meter(worker.cluster, access, worker.settings), self._tasks)
+        server.provide(keeper, claim_space, finish_claim)
         worker.on_view.append(self._match_plan)
         self._tasks.repeat(self._watch.step, HURRIED_POLL_S)
         if access.charter.is_standby:
@@ -66,9 +69,9 @@ class Follower:
         self._bytes_per_s = terms.bytes_per_s
         if self._pipe is None:
             peer = Peer(terms.addresses, derive(self._access.home, b"channel"))
-            budget = Bucket(self._worker.cluster, self._tasks, Lane.WRITES, lambda v: v.workers)
+            space = Claimant(self._worker.cluster, self._tasks)
             self._pipe = Pipe(
-                peer, self._worker.vault, self._allowed_rate, lambda: self._watch.is_hurried, budget
+                peer, self._worker.vault, self._allowed_rate, lambda: self._watch.is_hurried, space
             )
         self._pipe.peer.addresses = terms.addresses
         self._samples.append((monotonic_s(), self._pipe.carried_bytes))

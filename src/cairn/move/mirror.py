@@ -12,6 +12,7 @@ from cairn.cluster.shard.blobs import CATALOGUE
 from cairn.cluster.shard.overlay import Writes
 from cairn.move import source, space
 from cairn.move.blob_copy import Pipe, Shelf
+from cairn.move.claims import FULL
 from cairn.move.inspection import read_catalogue
 from cairn.move.log_copy import LogCopy
 from cairn.move.state import ARRIVING
@@ -41,7 +42,7 @@ class Progress(msgspec.Struct, frozen=True):
     is_verified: bool = False
     mismatches: int = 0
     obstacle: str = ""
-    """Why the last try at following the old cluster's log failed, if it did."""
+    """A lack of space, or why the last try at following the old cluster's log failed."""
 
 
 class Mirror:
@@ -84,7 +85,8 @@ class Mirror:
             held += manifest.snapshot_bytes + manifest.segment_bytes()
         lag_s = None if self._whole_at is None else monotonic_s() - self._whole_at
         is_verified = self._verifier.start is None
-        return Progress(held, lag_s, is_verified, self._mismatches, self._obstacle)
+        obstacle = FULL if self._pipe.space.is_full() else self._obstacle
+        return Progress(held, lag_s, is_verified, self._mismatches, obstacle)
 
     def prove(self, sequence: int) -> asyncio.Task[tuple[int, int]]:
         """Make the shard durable here through this record, and return its running digest.
@@ -150,9 +152,16 @@ class Mirror:
                     self._mismatches += 1
                     self._replica.erase()
             if self._replica.sequence != self._copy.head.sequence:
-                await self._replica.catch_up()
+                async with self._pipe.space.claiming(row_bytes=self._bytes_to_restore()):
+                    await self._replica.catch_up()
             await self._list_blobs()
             self._applied_at = asked_at
+
+    def _bytes_to_restore(self) -> int:
+        """What the engine must read from the vault. Records in the log were claimed on arrival."""
+        manifest, applied = self._copy.manifest, self._replica.sequence or 0
+        size = sum(segment.size for segment in manifest.segments if segment.last > applied)
+        return size + manifest.snapshot_bytes * (applied < manifest.snapshot_sequence)
 
     async def _copy_records(self) -> bool:
         """Whether this log now has all that the old one had when this began."""
@@ -161,10 +170,10 @@ class Mirror:
             after = self._copy.head.sequence
             excerpt = await self._pipe.peer.call(source.read_log, self._index, after)
             self._offered, goal = excerpt.manifest, goal or excerpt.head.sequence
-            await self._pipe.reserve(sum(map(len, excerpt.records)))
             if self._is_behind_log() or self._log.is_crowded():
                 return False
-            await self._copy.append(after, excerpt)
+            async with self._pipe.space.claiming(row_bytes=sum(map(len, excerpt.records))):
+                await self._copy.append(after, excerpt)
         return True
 
     async def _list_blobs(self) -> None:
@@ -202,7 +211,7 @@ class Mirror:
 
     async def _tend_archive(self) -> None:
         """Sweeping shares this task, so that it never takes a blob that is about to be adopted."""
-        if self._pipe.is_short_of_space() and monotonic_s() > self._purge_due:
+        if self._pipe.space.is_short_of_space() and monotonic_s() > self._purge_due:
             self._purge_due = monotonic_s() + PURGE_INTERVAL_S
             await self._purge()
         if self._copy.is_older_than(manifest := self._offered):

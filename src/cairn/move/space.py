@@ -36,7 +36,7 @@ async def shortage(front: Front, size: Size, old_capacity: int) -> str | None:
     """In words, if the new cluster would cut history that the old one has room for."""
     if await capacity(front.service(Site).access) >= old_capacity:
         return None
-    meter = Meter(front)
+    meter = Meter.of(front)
     stored = size.archived_bytes + size.blob_bytes
     meter.surveys = [Survey(0, stored, size.archived_bytes // 2, 0, size.reserved)]
     gauge = await meter.read()

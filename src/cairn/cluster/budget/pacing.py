@@ -8,7 +8,6 @@ beyond any machine, and nothing waits. With none it is zero, and the lane is clo
 import asyncio
 import enum
 import heapq
-from collections.abc import Callable, Sized
 from itertools import count
 
 from cairn.cluster.client import Cluster
@@ -38,19 +37,15 @@ class Lane(enum.IntEnum):
 
 class Pacing:
     def __init__(self, front: Front) -> None:
-        self.lanes = [Bucket(front.cluster, front.tasks, lane, View.fronts) for lane in Lane]
+        self.lanes = [Bucket(front.cluster, front.tasks, lane) for lane in Lane]
 
 
 class Bucket:
     """A token bucket in bytes. Those who wait for it are served fairly by owner."""
 
-    def __init__(
-        self, cluster: Cluster, tasks: Tasks, lane: Lane, sharers: Callable[[View], Sized]
-    ) -> None:
-        """`sharers` gives the processes among which the lane's rate is divided."""
+    def __init__(self, cluster: Cluster, tasks: Tasks, lane: Lane) -> None:
         self._cluster = cluster
         self._tasks = tasks
-        self._sharers = sharers
         self._lane = lane
         self._view: View | None = None
         self._rate: float | None = None
@@ -61,9 +56,6 @@ class Bucket:
         self._turns: dict[str, int] = {}
         """Weighted fair queueing: where each waiting owner's last request ends, in bytes."""
         self._turn = 0
-
-    def is_closed(self) -> bool:
-        return self._bytes_per_s() == 0
 
     def try_take(self, size: int) -> bool:
         if self._waiting or self._wait_s():
@@ -121,7 +113,7 @@ class Bucket:
 
     def _bytes_per_s(self) -> float | None:
         if self._view is not (view := self._cluster.view):
-            self._view, sharers = view, len(self._sharers(view)) or 1
+            self._view, sharers = view, len(view.fronts()) or 1
             self._rate = None if view.pace is None else view.pace[self._lane] / sharers
         return self._rate
 

@@ -29,7 +29,7 @@ class Throttle:
     """Measures the disks, and tells the cluster how fast it may write. A standby has one too."""
 
     def __init__(self, front: Front) -> None:
-        self.meter = Meter(front)
+        self.meter = Meter.of(front)
         self.is_shrinking = False
         """The server was found over its budget, and there is still history to free."""
         self.budget_bytes = 0

@@ -11,10 +11,13 @@ import msgspec
 
 from cairn.accounts.media.files import MEDIA_CACHE
 from cairn.cluster.budget.classes import CLASSES, ROW_COST, SCRATCH, shared_classes
+from cairn.cluster.client import Cluster
+from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, log_reserve
 from cairn.cluster.deployment.reports import gather_reports
 from cairn.cluster.front import Front
 from cairn.cluster.ownership import directory
+from cairn.cluster.settings import Settings
 from cairn.cluster.site import Site
 from cairn.rooms.compaction.surveying import Ages, message_ages, stored_layers
 from cairn.runtime import clock
@@ -60,9 +63,10 @@ class SlidingMinimum:
 
 
 class Meter:
-    def __init__(self, front: Front) -> None:
-        self._front = front
-        self._access = front.service(Site).access
+    def __init__(self, cluster: Cluster, access: Access, settings: Settings) -> None:
+        self._cluster = cluster
+        self._access = access
+        self._settings = settings
         self._disks: Disks = {}
         """A node that is down still holds what it last reported."""
         self._up: set[str] = set()
@@ -70,6 +74,10 @@ class Meter:
         self._engines, self._logs = SlidingMinimum(), SlidingMinimum()
         self._disturbed_at = -math.inf
         """When a node was last silent."""
+
+    @classmethod
+    def of(cls, front: Front) -> "Meter":
+        return cls(front.cluster, front.service(Site).access, front.settings)
 
     async def read(self) -> Gauge:
         """Asks only the nodes. What the shards hold is as of the last `survey`."""
@@ -86,7 +94,7 @@ class Meter:
         return self.gauge()
 
     async def survey(self) -> None:
-        self.surveys = await self._front.cluster.call_all(survey)
+        self.surveys = await self._cluster.call_all(survey)
 
     async def save(self) -> None:
         await self._access.log.commit([Change(put=[(DISKS_KEY, directory.encode(self._disks))])])
@@ -99,7 +107,7 @@ class Meter:
 
     def gauge(self) -> Gauge:
         gauge = self.divided_gauge()
-        return gauge if self._front.cluster.view.is_divided else gauge.undivided()
+        return gauge if self._cluster.view.is_divided else gauge.undivided()
 
     def divided_gauge(self) -> Gauge:
         parts, (space, swelling), parity = self.parts(), self._space(), self._parity_cost()
@@ -167,7 +175,7 @@ class Meter:
         layers: Counter[str] = Counter(
             {"messages": 0, "anchors": 0, "uploads": 0, "media cache": 0}
         )
-        for share in await self._front.cluster.call_all(stored_layers):
+        for share in await self._cluster.call_all(stored_layers):
             for name, stored in share.items():
                 layers[name] += int(stored.sealed * self._parity_cost()) + stored.hot * HOT_COST
         gauge = self.gauge()
@@ -177,15 +185,13 @@ class Meter:
         return {**layers, "logs": self.parts().total() - gauge.data}
 
     async def ages(self) -> list[Ages]:
-        return [
-            room for share in await self._front.cluster.call_all(message_ages) for room in share
-        ]
+        return [room for share in await self._cluster.call_all(message_ages) for room in share]
 
     def _space(self) -> tuple[int, int]:
         """The space for data, and how much of it swollen logs have taken for now."""
         charter = self._access.charter
         # The node's copy of the budget lags, and an old budget's overhead can dwarf a new one.
-        budget_bytes = self._front.cluster.view.budget_bytes or charter.budget_bytes
+        budget_bytes = self._cluster.view.budget_bytes or charter.budget_bytes
         charter = msgspec.structs.replace(charter, budget_bytes=budget_bytes)
         lasting = self._nodes() * log_reserve(charter, self._logs.least() // self._nodes())
         present = sum(log_reserve(charter, size) for size in self._log_sizes())
@@ -199,7 +205,7 @@ class Meter:
     def _shares(self, space: int) -> int:
         """Scratch space is in the margin, and the cache gives way."""
         return sum(
-            int(each.share(self._front.settings) * space)
+            int(each.share(self._settings) * space)
             for each in shared_classes()
             if each.share and each not in (SCRATCH, MEDIA_CACHE)
         )
@@ -217,7 +223,7 @@ class Meter:
         self._logs.add(sum(self._log_sizes()))
         if self.silent_nodes():
             self._disturbed_at = clock.monotonic_s()
-        if self._front.cluster.view.is_settled():
+        if self._cluster.view.is_settled():
             self._engines.forget(WINDOW * self.settling_s())
             self._logs.forget(WINDOW * self.settling_s())
 

@@ -46,7 +46,7 @@ class BudgetReport(Struct):
 
 
 async def budget_report(front: Front) -> BudgetReport:
-    meter, view = Meter(front), front.cluster.view
+    meter, view = Meter.of(front), front.cluster.view
     await meter.read()
     await meter.survey()
     gauge, layers, classes = meter.gauge(), await meter.layers(), await class_reports(front)
