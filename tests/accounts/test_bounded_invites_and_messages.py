@@ -157,11 +157,32 @@ async def test_a_stranger_is_refused_even_what_could_never_fit(local):
         await local.call(deliver_each, 0, deliveries, False)
 
 
-async def test_a_full_class_takes_space_from_the_heaviest_sender(local):
-    for number in range(4):
-        await send(local, f"{number}.test", str(number), 24_000 + number)
-    await send(local, "near.test", "room key", 5000)
-    assert await inbox(local) == ["0", "1", "2", "room key"]
+async def test_a_full_class_refuses_heavy_senders_first_and_drops_nothing_new(local, advance):
+    """The class has 100,000 bytes, and no device holds a quarter of it."""
+    devices, taken = [f"D{number}" for number in range(8)], []
+    for device_id in devices:
+        await local.call(sign_in, ADA, NewDevice(device_id, device_id.encode(), None, ""), None)
+
+    async def post(server, number, size):
+        messages = {devices[number % 8]: str(number).encode().ljust(size)}
+        payer = Payer(TO_DEVICE.name, server)
+        await local.call(to_device.deliver_messages, ADA, b"%d" % number, messages, payer)
+        taken.append(number)
+
+    async def waiting():
+        found = [await local.call(account_changes, ADA, each, 0) for each in devices]
+        return sorted(int(event) for each in found for event in each.to_device)
+
+    with pytest.raises(MatrixError, match="no more space"):
+        for number in range(100):
+            await post(f"{number % 6}.test", number, 2000)
+    await post("near.test", 100, 3000)
+    with pytest.raises(MatrixError, match="no more space"):
+        await post("far.test", 101, 9000)
+    assert await waiting() == taken
+    advance(2)
+    await post("far.test", 101, 9000)
+    assert (await waiting())[-2:] == [100, 101]
 
 
 async def test_an_unused_device_does_not_get_all_who_write_to_it_refused(local):

@@ -1,12 +1,14 @@
 """Each device's inbox of to-device messages, kept until a sync shows that they arrived.
 
-Every message is paid for by its sender: a local user, or another server. When space runs out, in
-one inbox or in the budget, it is taken from whoever holds the most, so nobody can flush the room
-keys that others have sent.
+Every message is paid for by its sender: a local user, or another server. When the budget's share
+runs short, heavy senders are refused first. A message that was accepted goes early only if it has
+waited a day, or its device hoards too much. Whoever holds the most then loses, so nobody can flush
+the room keys that others have sent.
 """
 
 from collections import Counter
 from functools import partial
+from heapq import nlargest
 from itertools import islice
 
 import msgspec
@@ -14,7 +16,7 @@ import msgspec
 from cairn.accounts.sessions import DEVICES, list_devices
 from cairn.accounts.stream import announce
 from cairn.cluster.budget import reservations
-from cairn.cluster.budget.classes import DAY_MS, STRANGERS, TO_DEVICE, BudgetClass
+from cairn.cluster.budget.classes import DAY_MS, EVERYONE, STRANGERS, TO_DEVICE, BudgetClass
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
@@ -29,7 +31,11 @@ MAX_PAGE_BYTES = 1 << 20
 MESSAGE_LIFETIME_MS = 90 * DAY_MS
 TRANSACTION_LIFETIME_MS = DAY_MS
 PROTECTED_MS = DAY_MS
-"""A sender who is out of space is refused, rather than lose messages that are newer than this."""
+"""A sender is refused, rather than have its own or others' messages dropped before this age."""
+LIGHT_SHARE, HEADROOM_SHARE = 1 / 16, 1 / 8
+"""Of a shard's own part. Senders who hold more than the first leave the second to the rest."""
+MOST_LOSERS = 16
+"""The senders among whose messages old ones are looked for."""
 ROW_BYTES = 48
 """About what a row takes besides its names and its event."""
 
@@ -141,23 +147,37 @@ def _find_room(shard: Shard, user_id: str, messages: dict[str, bytes], payer: Pa
     # A stranger is told to retry even then, as it has more space once it shares a room.
     if budget_class is TO_DEVICE and size > most:
         raise too_large("The message is larger than one sender's share of this server's disk")
-    if reservations.make_room(shard, budget_class, owner, size):
+    if _make_room(shard, budget_class, owner, size):
         return
-    if budget_class is TO_DEVICE and reservations.is_full(shard, budget_class, owner, size):
+    if budget_class is TO_DEVICE:
         holders = reservations.holders(shard, budget_class)
-        heaviest = max(holders, key=holders.__getitem__, default=owner)
-        before_ms = now_ms() + 1
-        if holders.get(heaviest, 0) <= holders.get(owner, 0) + 2 * size:
-            heaviest, before_ms = owner, now_ms() - PROTECTED_MS
-        if _drop_sent_by(budget_class, shard, heaviest, before_ms, size) >= size:
-            return
+        is_within_share = holders.get(owner, 0) + size <= most
+        heaviest = (
+            nlargest(MOST_LOSERS, holders, key=holders.__getitem__) if is_within_share else []
+        )
+        lacking = size
+        for loser in [*heaviest, owner]:
+            lacking -= _drop_sent_by(budget_class, shard, loser, now_ms() - PROTECTED_MS, lacking)
+            if lacking <= 0:
+                return
         # Or else one unused device would have the transactions of all who write to it refused.
-        for device_id in messages if holders.get(owner, 0) + size <= most else ():
+        for device_id in messages if is_within_share else ():
             if (stored := INBOX_SIZES.get(shard, user_id, device_id) or 0) > most:
                 _thin_inbox(shard, user_id, device_id, stored - size)
-        if reservations.has_room(shard, budget_class, owner, size):
+        if _make_room(shard, budget_class, owner, size):
             return
     raise reservations.no_room(budget_class, owner)
+
+
+def _make_room(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:
+    own_part = reservations.own_part(shard, budget_class)
+    is_heavy = reservations.held(shard, budget_class, owner) > LIGHT_SHARE * own_part
+    if is_heavy and budget_class is TO_DEVICE:
+        most = reservations.most_for_one(shard, budget_class)
+        with_headroom = min(size + int(HEADROOM_SHARE * own_part), most)
+        if not reservations.make_room(shard, budget_class, EVERYONE, with_headroom):
+            return False
+    return reservations.make_room(shard, budget_class, owner, size)
 
 
 def _drop_sent_by(
