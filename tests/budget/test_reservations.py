@@ -1,18 +1,30 @@
 """Bytes are reserved against a class and an owner, and a full class refuses only its own."""
 
+import asyncio
+from contextlib import suppress
+from types import SimpleNamespace
+
 import pytest
 
 from cairn.cluster.budget.classes import INBOX, ROW_COST, STRANGERS, UPLOADS
 from cairn.cluster.budget.reservations import (
     Ledger,
+    LoanPending,
+    charge,
     held,
     make_room,
+    no_room,
     release,
     reserve,
     scratch_space,
 )
+from cairn.cluster.shard.outbox import OutboxSender
 from cairn.protocol.errors import MatrixError
+from cairn.rooms.remote.outsiders import spend
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import Tasks
 from tests.rigs.local import LocalCluster
+from tests.rigs.waiting import eventually
 
 BUDGET, SHARDS, ROW = 400_000_000, 4, 10_000
 STRANGERS_BYTES = BUDGET // 100 // ROW_COST
@@ -82,3 +94,40 @@ async def test_large_snapshots_take_turns(tmp_path):
         await first.local(Ledger).settle()
         async with scratch_space(second, BUDGET) as has_room:
             assert has_room
+
+
+async def test_a_silent_lender_is_not_taken_for_a_lack_of_space(tmp_path, monkeypatch):
+    """Callers drop, refuse for good or evict when told that there is no room."""
+
+    async def fail(*_):
+        raise Unavailable("The lender has no owner")
+
+    def work(shard):
+        charge(shard, STRANGERS, "a.test", 1)
+        assert not make_room(shard, STRANGERS, "b.test", STRANGERS_BYTES)
+        return spend(shard, "b.test", STRANGERS_BYTES // 8)
+
+    async with LocalCluster(tmp_path, shards=SHARDS, budget=BUDGET) as local:
+        shard = await local.shard(1)
+        with monkeypatch.context() as patch:
+            patch.setattr(shard.local(OutboxSender), "cluster", SimpleNamespace(call=fail))
+            with pytest.raises(LoanPending):
+                await local.on_shard(1, work)
+        assert shard.is_open
+
+        async def is_lent():
+            with suppress(LoanPending):
+                return await local.on_shard(
+                    1, lambda _: spend(shard, "b.test", STRANGERS_BYTES // 8)
+                )
+
+        await eventually(is_lent)
+
+
+async def test_a_retryable_refusal_in_the_background_logs_no_traceback(caplog):
+    async def fail(error):
+        raise error
+
+    tasks = Tasks()
+    await asyncio.wait([tasks.spawn(fail(no_room(INBOX, "a.test"))), tasks.spawn(fail(KeyError()))])
+    assert [record.exc_info[0] for record in caplog.records if record.exc_info] == [KeyError]

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
+from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Explained, Unavailable
 
 logger = logging.getLogger(__name__)
@@ -46,7 +47,7 @@ class Tasks:
 
 
 def _report(error: BaseException) -> None:
-    if isinstance(error, Unavailable):
+    if isinstance(error, Unavailable) or (isinstance(error, MatrixError) and error.status == 429):
         logger.debug("Background work is waiting: %s", error)
     elif isinstance(error, Explained):
         logger.error("%s", error)

@@ -19,7 +19,6 @@ from cairn.accounts.media.files import (
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.budget.reservations import (
     has_room,
-    is_full,
     make_room,
     most_for_one,
 )
@@ -29,7 +28,6 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError, forbidden, not_found, retry_later, too_large
 from cairn.runtime.clock import now_ms
-from cairn.runtime.errors import Unavailable
 
 DRAFT_LIFETIME_MS = 600_000
 RESERVATION_LIFETIME_MS = 86_400_000
@@ -151,8 +149,6 @@ def _make_room(shard: Shard, uploader: str, size: int) -> None:
         raise too_large(f"This server's disk budget has no space for a file over {most} bytes")
     if make_room(shard, budget_class, owner, size):
         return
-    if not is_full(shard, budget_class, owner, size):
-        raise Unavailable("The space for media cannot be borrowed yet")
     if not uploader:
         evict_media(shard, shard.index, size, now_ms() - GRACE_MS)
         if has_room(shard, budget_class, owner, size):

@@ -27,7 +27,4 @@ class Payer(Struct, array_like=True, frozen=True, gc=False):
         """
         budget_class, owner = self.budget_class, self.owner
         if not reservations.make_room(shard, budget_class, owner, size):
-            refusal = reservations.no_room(budget_class, owner)
-            if reservations.is_full(shard, budget_class, owner, size):
-                raise forbidden(refusal.message)
-            raise refusal
+            raise forbidden(reservations.no_room(budget_class, owner).message)

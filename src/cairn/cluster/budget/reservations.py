@@ -38,6 +38,17 @@ Deleter = Callable[[Shard, str, int], None]
 DELETERS: dict[BudgetClass, list[Deleter]] = {}
 
 
+class LoanPending(Unavailable, MatrixError):
+    """The lender has not answered, as in a failover. That is no reason to drop or delete anything.
+
+    A call that fails so is repeated. As a refusal, it leaves the shard's earlier writes standing.
+    """
+
+    def __init__(self, budget_class: BudgetClass) -> None:
+        later = retry_later(f"Space for {budget_class.name} cannot be borrowed yet", RETRY_MS)
+        MatrixError.__init__(self, later.status, later.errcode, later.message, later.extra)
+
+
 def has_room(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:
     """If not, the shard asks for a loan, and there may be room a few milliseconds later."""
     ledger = shard.local(Ledger)
@@ -71,23 +82,26 @@ def own_part(shard: Shard, budget_class: BudgetClass) -> int:
 
 
 def is_full(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:
-    """After `make_room` has failed: whether space is short, rather than the lender out of reach."""
+    """After `has_room` has failed: whether space is short, rather than the lender out of reach."""
     if held(shard, budget_class, owner) + size > most_for_one(shard, budget_class):
         return True
     return shard.local(Ledger).accounts[budget_class].was_denied
 
 
 def make_room(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:
-    """Like `has_room`, but waits for the loan. It may suspend, so call it before any write."""
+    """Like `has_room`, but waits for the loan. It may suspend, so call it before any write.
+
+    False means that space is short. If the lender does not answer, it raises `LoanPending`.
+    """
     ledger, deadline_s = shard.local(Ledger), clock.monotonic_s() + 3 * LOAN_PATIENCE_S
-    # Only a refusal ends it sooner, since each loan may go to another operation that was waiting.
-    while clock.monotonic_s() < deadline_s:
-        if has_room(shard, budget_class, owner, size):
-            return True
-        if ledger.asking is None:
-            return False
+    # It asks again, since each loan may go to another operation that was waiting.
+    while not has_room(shard, budget_class, owner, size):
+        if ledger.asking is None or clock.monotonic_s() > deadline_s:
+            if is_full(shard, budget_class, owner, size):
+                return False
+            raise LoanPending(budget_class)
         shard.wait(asyncio.wait([ledger.asking]))
-    return has_room(shard, budget_class, owner, size)
+    return True
 
 
 def charge(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> None:

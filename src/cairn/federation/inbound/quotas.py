@@ -4,9 +4,11 @@ A server with a member in the room draws on `INBOX`, and any other on `STRANGERS
 stored for good, see `rooms.remote.outsiders`.
 """
 
+from contextlib import suppress
+
 from cairn.cluster.budget.classes import EVERYONE, INBOX, STRANGERS, BudgetClass
 from cairn.cluster.budget.lending import capacity
-from cairn.cluster.budget.reservations import has_room, held, is_full, make_room
+from cairn.cluster.budget.reservations import LoanPending, has_room, held, is_full, make_room
 from cairn.cluster.shard.shard import Shard
 from cairn.rooms.registry import OpenRooms
 from cairn.rooms.remote.intents import join_under_way
@@ -27,7 +29,9 @@ def has_space(shard: Shard, budget_class: BudgetClass, origin: str, size: int) -
     """It may suspend for a room's own server, which should not be refused just before a loan."""
     if budget_class is STRANGERS:
         return has_room(shard, STRANGERS, origin, size)
-    return all(make_room(shard, INBOX, *claim) for claim in _claims(shard, origin, size))
+    with suppress(LoanPending):  # As for a stranger, `is_quota_full` tells the two apart.
+        return all(make_room(shard, INBOX, *claim) for claim in _claims(shard, origin, size))
+    return False
 
 
 def is_quota_full(shard: Shard, budget_class: BudgetClass, origin: str, size: int) -> bool:

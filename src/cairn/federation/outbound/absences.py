@@ -14,7 +14,6 @@ from cairn.cluster.budget.reservations import (
     charge,
     deletes,
     has_room,
-    is_full,
     make_room,
     own_part,
     release,
@@ -26,7 +25,6 @@ from cairn.cluster.subscriptions.topics import Topic, key_on_shard
 from cairn.rooms.remote.debts import OWED_FOR_MS
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
 from cairn.runtime.clock import now_ms
-from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 
@@ -77,7 +75,7 @@ def write_off(
     shard: Shard, server: str, rooms: dict[str, Pdu | None], edus: list[DurableEdu]
 ) -> None:
     """Keep these for a server that is not keeping up."""
-    fits = not edus or _has_space(shard, server, sum(map(_size, edus)))
+    fits = not edus or make_room(shard, OUTBOUND, server, sum(map(_size, edus)))
     known = ABSENCES.get(shard, server)
     absence = known or Absence(now_ms())
     for room_id, removal in rooms.items():
@@ -153,15 +151,6 @@ def drop_parked(shard: Shard, server: str, before_ms: int) -> None:
             return
         _drop(shard, server, [int.from_bytes(key) for key, _ in oldest])
         shard.pause()
-
-
-def _has_space(shard: Shard, server: str, size: int) -> bool:
-    """It may suspend for a loan."""
-    if make_room(shard, OUTBOUND, server, size):
-        return True
-    if not is_full(shard, OUTBOUND, server, size):
-        raise Unavailable("The space for EDUs cannot be borrowed yet")
-    return False
 
 
 def _shed(shard: Shard, server: str) -> None:
