@@ -134,7 +134,6 @@ async def test_a_standby_stops_at_its_budget_and_takes_over_only_once_it_is_rais
     with sampling(new.disk_bytes, 0.1) as samples:
         sent = [await ada.send(room, junk()) for _ in range(800)]
         await eventually(is_waiting, 120)
-    print("PEAK", max(samples))
     assert max(samples) <= 30 * MB
     assert "would drop messages" in await refusal(old, "cutover", "--force")
     await in_thread(new.run, "budget", "set", "1GB")
