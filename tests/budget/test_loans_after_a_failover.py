@@ -17,7 +17,7 @@ def upload(shard):
 
 
 def park_edus(shard):
-    assert absences._has_space(shard, "b.test", reservations.own_part(shard, OUTBOUND) + 1)
+    assert absences.make_room(shard, OUTBOUND, "b.test", reservations.own_part(shard, OUTBOUND) + 1)
 
 
 @pytest.mark.parametrize("store", [upload, park_edus])
