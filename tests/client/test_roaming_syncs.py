@@ -10,6 +10,7 @@ from cairn.services.sync import homes
 from cairn.services.sync.sessions import SyncRequest
 from cairn.services.sync.tokens import ISSUER, parse_token
 from tests.client.readers import bodies, timeline
+from tests.client.test_filling_limited_syncs import SHORT, fill
 from tests.client.test_sync_on_a_cluster import through
 
 
@@ -51,6 +52,23 @@ async def test_a_roaming_device_keeps_one_session_until_its_front_fails(start_ca
     reply = await poll
     assert bodies(timeline(reply, room)) == ["after"]
     assert issuer(reply) == marks[2]
+    for front in fronts:
+        front.close()
+
+
+async def test_a_gap_is_filled_by_the_front_that_gave_the_sync(start_cairn, enrol):
+    server = start_cairn(nodes=3)
+    bob = await enrol(server, "bob")
+    home, other, _ = fronts = [through(server, node, bob) for node in server.status()["nodes"]]
+    room, served_by = await home.create_room(), None
+    await home.now(SHORT)
+    async with asyncio.timeout(120):
+        while served_by != "front":  # Until the other front has heard of this one.
+            since = home.since
+            await home.set_state(room, "m.room.topic", {"topic": since})
+            await home.say(room, "0", "1", "2")
+            events, served_by = await fill(other, room, await home.now(SHORT), since)
+            assert bodies(events) == ["0"]
     for front in fronts:
         front.close()
 

@@ -7,7 +7,7 @@ import pytest
 from cairn.rooms.client import leaves
 from cairn.rooms.client.filters import EVERYTHING, EventFilter
 from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.pages import Walk, read_messages
+from cairn.rooms.client.pages import Walk, read_messages, read_pages_ahead
 from cairn.rooms.compaction.cutting import choose_cut, make_cut
 from cairn.rooms.relations import reading  # noqa: F401
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say, whole_timeline
@@ -126,7 +126,8 @@ def test_a_gap_up_to_a_token_is_shared_from_its_first_reader(on_shard, is_read_a
             return pages(room, Viewer(user), EVERYTHING, 300, stop=f"p{since}")[0]
 
         if is_read_ahead:
-            leaves.grow_leaves(shard, room.room_id, Viewer(LOCALS[0]), since, room.position)
+            walk = Walk(None, f"p{since}", True, 300, EVERYTHING)
+            assert len(read_pages_ahead(shard, room.room_id, Viewer(LOCALS[0]), walk)) == 4
         else:
             fill(LOCALS[0])
         read, entry = [], room.events.entry

@@ -36,7 +36,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.runtime.priority import give_way_to_shards
 from cairn.runtime.tasks import Tasks
 from cairn.runtime.ticks import Ticks
-from cairn.services.sync.homes import Host, abandon, host_address, sync_here
+from cairn.services.sync.homes import Host, abandon, host_address, page_here, sync_here
 
 FIRST_VIEW_RETRY_S = 0.05
 DRAIN_PATIENCE_S, STOP_PATIENCE_S = 5.0, 0.5
@@ -90,7 +90,9 @@ async def serve(assignment: Assignment) -> None:
 async def _host_syncs(front: Front, access: Access, usher: Usher, index: int) -> None:
     if address := host_address(access.entry(), index):
         server, tls = Server(), access.credentials.context(is_server=True)
-        server.provide(Host(front, lambda: usher.stage is Stage.SERVING), sync_here, abandon)
+        server.provide(
+            Host(front, lambda: usher.stage is Stage.SERVING), sync_here, page_here, abandon
+        )
         await server.listen(bind_address(access.charter, address), tls)
 
 

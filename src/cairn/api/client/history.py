@@ -11,8 +11,8 @@ from cairn.rooms.client.pages import Walk
 from cairn.rooms.client.state_pages import Selection, read_state_event
 from cairn.services.history import state, timeline
 from cairn.services.history.viewers import check_remembered, viewer_of
-from cairn.services.sync.read_ahead import read_ahead
-from cairn.services.sync.recent import recent_page
+from cairn.services.sync.homes import Homes
+from cairn.services.sync.paging import PageRequest
 
 ROOM = "/_matrix/client/v3/rooms/{room_id}"
 DEFAULT_LIMIT = 10
@@ -23,12 +23,8 @@ async def messages(request: Request, room_id: str) -> Reply:
     who, wanted = await authenticate(request), _filter(request)
     limit = min(request.count("limit", wanted.capped_limit(DEFAULT_LIMIT)), MAX_LIMIT)
     walk = Walk(request.param("from"), request.param("to"), request.is_backwards(), limit, wanted)
-    if page := await recent_page(request.front, who.user_id, who.device_id, room_id, walk):
-        return page
-    viewer = await viewer_of(request.front, who.user_id, who.device_id, room_id)
-    if walk.backwards and walk.stop:
-        read_ahead(request.front, viewer, room_id)
-    return await timeline.messages(request.front, room_id, viewer, walk)
+    asked = PageRequest(who.user_id, who.device_id, room_id, walk)
+    return await request.front.service(Homes).page(asked)
 
 
 @route("GET", ROOM + "/event/{event_id}")

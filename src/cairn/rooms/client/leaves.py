@@ -14,14 +14,10 @@ from weakref import WeakKeyDictionary
 
 from msgspec import Struct
 
-from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.shard import Shard
 from cairn.protocol.names import MEMBER
-from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.rendering import render_entry
 from cairn.rooms.client.sight import Sight, is_withheld
 from cairn.rooms.model import EMPTY_STATE, START, Cursor, Entry, StateVersion
-from cairn.rooms.registry import open_room
 from cairn.rooms.relations.index import bundle_of, on_bundle_change
 from cairn.rooms.room import Room
 from cairn.rooms.store.cache import new_owner
@@ -32,8 +28,6 @@ from cairn.runtime.memory import MIB, MemoryClass
 LEAF_SLOTS = 64
 MAX_LEAF_ROWS = 2 * LEAF_SLOTS
 """History that is fetched into a gap all shares one slot."""
-MAX_LEAVES_AHEAD = 256
-"""About a third of what is kept, so that they are still there when their reader comes."""
 MAX_LEAF_CHANGES = 4096
 MAX_PRINT_BYTES = 8 << 10
 _LEAF_BYTES, _PRINT_BYTES = 500, 400
@@ -107,18 +101,6 @@ def shared_page(
     if leaf.is_stale or before != (room.order.insertions, room.head.cut):
         return None
     return list(filter(None, items)), onward
-
-
-@operation
-def grow_leaves(shard: Shard, room_id: str, viewer: Viewer, since: int, through: int) -> None:
-    """Make those of a gap between two positions, newest first, before their pages are asked for."""
-    if (room := open_room(shard, room_id)) is None or not Sight(room, viewer).is_joined:
-        return
-    low, high = (room.events.last_at_position(at) // LEAF_SLOTS for at in (since, through))
-    for index in range(high, max(low, high - MAX_LEAVES_AHEAD), -1):
-        if _is_whole(room, index):
-            _leaf_for(room, index, viewer.user_id, is_filling=True)
-        shard.pause()
 
 
 def _is_whole(room: Room, index: int) -> bool:

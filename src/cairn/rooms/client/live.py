@@ -25,7 +25,7 @@ from cairn.rooms.client.rendering import (
 from cairn.rooms.client.sight import is_withheld, visibility_at
 from cairn.rooms.client.summary import SUMMARY_TYPES, summary_of
 from cairn.rooms.client.unread import remember_mentions
-from cairn.rooms.client.updates import ROOM, Alert, Correction, Line, Stale, Start
+from cairn.rooms.client.updates import ANYWHERE, ROOM, Alert, Correction, Line, Stale, Start
 from cairn.rooms.model import ACCEPTED, Entry, StateChange, StateVersion
 from cairn.rooms.relations.index import on_bundle_change
 from cairn.rooms.room import Room
@@ -55,8 +55,8 @@ def _publish_resolution(room: Room, changes: list[StateChange]) -> None:
             _correct(room, change.key, change.new)
 
 
-def publish_start(room: Room, urgent: bool = False) -> None:
-    ROOM.add(room.shard, room.room_id, Start(room.position, copy(card_of(room))), urgent)
+def publish_start(room: Room) -> None:
+    ROOM.add(room.shard, room.room_id, Start(room.position, copy(card_of(room))))
 
 
 def publish_redaction(room: Room, target: Entry, redaction: Entry) -> None:
@@ -65,7 +65,8 @@ def publish_redaction(room: Room, target: Entry, redaction: Entry) -> None:
         ROOM.add(room.shard, room.room_id, Stale(target.position, is_redacted=True), urgent=True)
     else:
         # Its content may be in any line, as a sender's member event or as what was replaced.
-        publish_start(room, urgent=True)
+        publish_start(room)
+        ROOM.add(room.shard, room.room_id, Stale(ANYWHERE, is_redacted=True), urgent=True)
 
 
 @on_bundle_change

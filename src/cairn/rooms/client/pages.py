@@ -5,6 +5,7 @@ from itertools import islice
 from operator import itemgetter
 
 import msgspec
+from msgspec.structs import replace
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
@@ -30,10 +31,12 @@ from cairn.rooms.model import (
     Unknown,
 )
 from cairn.rooms.registry import open_room
+from cairn.rooms.store.schema import NUMBER_BYTES
 
 MAX_SCANNED = 10_000
 MAX_PAGE_BYTES = 8 << 20
 MAX_CONTEXT_STATE = 10_000
+MAX_PAGES_AHEAD, ENOUGH_BYTES_AHEAD = 8, 1 << 20
 
 Absent = Compacted | Unknown
 
@@ -52,6 +55,16 @@ class Chunk(msgspec.Struct, array_like=True):
     """Where the walk stopped, even if there is no `end` to give."""
     first_ts: int = 0
     last_ts: int = 0
+
+
+class PageAhead(msgspec.Struct, array_like=True):
+    chunk: Chunk
+    low: int
+    high: int
+    """Its events have positions from the one to the other."""
+
+    def memory_bytes(self) -> int:
+        return sum(len(event) + 50 for event in (*self.chunk.events, *self.chunk.members)) + 500
 
 
 class Context(msgspec.Struct, array_like=True):
@@ -74,19 +87,53 @@ class Walk(msgspec.Struct, array_like=True):
 @operation
 def read_messages(shard: Shard, room_id: str, viewer: Viewer, walk: Walk) -> Chunk:
     sight, _ = look_into(shard, room_id, viewer)
-    room = sight.room
-    end = _end_for(sight)
+    return _read(sight, walk, is_delivered=True)[0]
+
+
+@operation
+def read_pages_ahead(shard: Shard, room_id: str, viewer: Viewer, walk: Walk) -> list[PageAhead]:
+    """The next few pages of a walk back, which the viewer may never ask for.
+
+    It stops before one that history could yet be put into, or moved out of.
+    """
+    pages: list[PageAhead] = []
+    size = 0
+    while len(pages) < MAX_PAGES_AHEAD and size < ENOUGH_BYTES_AHEAD:
+        sight, _ = look_into(shard, room_id, viewer)
+        chunk, entries = _read(sight, walk, is_delivered=False)
+        if chunk.gap is not None or any(sight.room.order.may_move(e.depth) for e in entries):
+            break
+        positions = _positions(sight, entries) or [0]
+        pages.append(PageAhead(chunk, min(positions), max(positions)))
+        if chunk.end is None:
+            break
+        size, walk = size + pages[-1].memory_bytes(), replace(walk, start=chunk.end)
+    return pages
+
+
+def _positions(sight: Sight, entries: list[Print]) -> list[int]:
+    """An event that came late has that of its place, and that of its arrival."""
+    late = (
+        each.number for each in entries if each.cursor[:-1] != each.number.to_bytes(NUMBER_BYTES)
+    )
+    records = filter(None, map(sight.room.events.record, late))
+    return [each.position for each in entries] + [record.position for record in records]
+
+
+def _read(sight: Sight, walk: Walk, is_delivered: bool) -> tuple[Chunk, list[Print]]:
+    room, end = sight.room, _end_for(sight)
     if walk.start is None:
         start = end if walk.backwards else START
     else:
         start = min(cursor_from(room, walk.start, is_older_end=not walk.backwards), end)
     stop = None if walk.stop is None else cursor_from(room, walk.stop, is_older_end=walk.backwards)
-    if not walk.backwards:
-        stop = end if stop is None else min(stop, end)
-    chunk, entries = (_walk_back if walk.backwards else _walk)(sight, start, stop, walk)
+    if walk.backwards:
+        chunk, entries = _walk_back(sight, start, stop, walk, is_delivered)
+    else:
+        chunk, entries = _walk(sight, start, end if stop is None else min(stop, end), walk)
     if walk.wanted.lazy_load_members:
         chunk.members = _members_of(sight, entries)
-    return chunk
+    return chunk, entries
 
 
 @operation
@@ -143,7 +190,7 @@ def _end_for(sight: Sight) -> Cursor:
 
 
 def _walk_back(
-    sight: Sight, start: Cursor, stop: Cursor | None, walk: Walk
+    sight: Sight, start: Cursor, stop: Cursor | None, walk: Walk, is_delivered: bool
 ) -> tuple[Chunk, list[Print]]:
     head, trail = sight.room.head, Trail.of(sight.room, walk.start, start)
     while True:
@@ -151,7 +198,9 @@ def _walk_back(
         chunk, entries = _walk(sight, start, stop, walk, trail)
         if moves == head.moves:
             break
-    if entries and stop is not None and trail.stretches:  # It fills a limited sync.
+    if (
+        is_delivered and entries and stop is not None and trail.stretches
+    ):  # It fills a limited sync.
         stretch = Handed(entries[-1].cursor, start, moves)
         note_handed(
             sight.room, sight.viewer, walk.wanted, stretch, (each.depth for each in entries)

@@ -17,6 +17,8 @@ from cairn.rooms.store.head import Card
 
 PRIVATE_RECEIPT = "m.read.private"
 MAIN_THREAD = "main"
+ANYWHERE = 0
+"""The position of a `Stale` that may concern any event."""
 _CHUNK_BYTES, _LINE_BYTES, _UPDATE_BYTES = 600, 800, 300
 
 

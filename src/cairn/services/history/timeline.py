@@ -42,7 +42,10 @@ async def messages(front: Front, room_id: str, viewer: Viewer, walk: Walk) -> Js
         # The token's holder was in no room of this shard, so it says nothing of this room.
         start = None
     asked = replace(walk, start=start, stop=room_token(front, room_id, walk.stop))
-    chunk = await _read_filling_gaps(front, room_id, viewer, asked)
+    return page_of(front, room_id, walk, await _read_filling_gaps(front, room_id, viewer, asked))
+
+
+def page_of(front: Front, room_id: str, walk: Walk, chunk: Chunk) -> JsonObject:
     reply: JsonObject = {
         "start": walk.start or chunk.start,
         "chunk": _events(front, room_id, chunk, walk.wanted, walk.backwards),

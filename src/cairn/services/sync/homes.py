@@ -3,6 +3,8 @@
 Behind a proxy each request may reach another front. Every front would then come to follow every
 room, and build every session. So a token names the front that issued it, and others pass the next
 request there. This only saves work: any front can answer, and does if the named one does not.
+
+The pages that fill a sync's gaps go the same way, since only that front has them at hand.
 """
 
 import asyncio
@@ -21,9 +23,11 @@ from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.runtime.randomness import chance
+from cairn.services.sync.paging import PageRequest, read_page
+from cairn.services.sync.read_ahead import ReadAhead
 from cairn.services.sync.reply import next_batch_in
 from cairn.services.sync.sessions import SyncRequest, Syncs, mark_of
-from cairn.services.sync.tokens import ISSUER, parse_token
+from cairn.services.sync.tokens import ISSUER, PREFIX, parse_token
 
 LAST_PORT, MAX_HOSTS = 99, 26
 """A node's fronts listen downwards from its last internal port, above the shard workers'."""
@@ -49,11 +53,20 @@ class Host:
         self.is_serving = is_serving
         self.polls: dict[bytes, asyncio.Task[object] | None] = {}
 
+    def check_serving(self) -> None:
+        if not self.is_serving() or self.front.service(Site).is_stopping.is_set():
+            raise Unavailable("This front is not serving")
+
+
+@remote
+async def page_here(host: Host, request: PageRequest) -> bytes:
+    host.check_serving()
+    return await read_page(host.front, request)
+
 
 @remote
 async def sync_here(host: Host, ticket: bytes, request: SyncRequest) -> bytes:
-    if not host.is_serving() or host.front.service(Site).is_stopping.is_set():
-        raise Unavailable("This front is not serving")
+    host.check_serving()
     host.polls[ticket] = asyncio.current_task()
     try:
         return await host.front.service(Syncs).sync(request)
@@ -95,8 +108,7 @@ class Homes:
     async def sync(self, request: SyncRequest) -> bytes:
         if request.since is None or self._syncs.continues(request):
             return await self._syncs.sync(request)
-        token = parse_token(request.since, self._front.cluster.shard_count)
-        address = self._addresses.get(token.streams.get(ISSUER, 0))
+        address = self._issuer_of(request.since)
         device, began = (request.user_id, request.device_id), monotonic_s()
         last_token, replied_at, streak = self._guests.get(device, (0, 0.0, 0))
         if last_token != hash(request.since) or began > replied_at + IN_A_ROW_S:
@@ -110,6 +122,21 @@ class Homes:
                 left_s = request.timeout_s - (monotonic_s() - began)
                 request = replace(request, timeout_s=max(left_s, 0.001))
         return await self._syncs.sync(request)
+
+    async def page(self, request: PageRequest) -> bytes:
+        """A page of `/messages`."""
+        front, walk = self._front, request.walk
+        if walk.backwards and walk.stop and walk.stop.startswith(PREFIX):
+            is_here = front.service(ReadAhead).gaps_of(request.user_id, request.device_id, walk)
+            if not is_here and (address := self._issuer_of(walk.stop)):
+                with suppress(Unavailable):
+                    return await front.cluster.dialer.call(address, page_here, request)
+        return await read_page(front, request)
+
+    def _issuer_of(self, token: str) -> str | None:
+        """Its address, if it is another front and alive."""
+        streams = parse_token(token, self._front.cluster.shard_count).streams
+        return self._addresses.get(streams.get(ISSUER, 0))
 
     async def _follow_view(self) -> None:
         """A front that has lost the cluster may still answer pings, but it has no news to give."""

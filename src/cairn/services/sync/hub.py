@@ -37,8 +37,6 @@ class Reader:
         """Of the user's shard."""
         self.is_followed = False
         self.tails: dict[str, Tail] = {}
-        self.gaps: dict[str, tuple[int, int]] = {}
-        """By room, the positions around the last gap that only its shard can fill."""
         self.watchers: set[Watcher] = set()
 
     def is_ready(self) -> bool:
@@ -92,6 +90,17 @@ class Hub:
         is_known = reader and reader.is_followed and self._memberships.is_current(user_id)
         return reader if is_known else None
 
+    async def is_current(self, reader: Reader, tail: Tail, position: int = 0) -> bool:
+        """Whether this front has every urgent update for the user and the room.
+
+        It first asks for them if a lease has lapsed, or the tail has not reached `position`.
+        """
+        feeds, shards = self.front.feeds, [tail.shard, reader.home]
+        if position > tail.position or not all(map(feeds.is_leased, shards)):
+            await feeds.flush(shards)
+        is_whole = tail.is_followed and tail.hole is None
+        return is_whole and reader.is_ready() and all(map(feeds.is_leased, shards))
+
     async def prepare(self, reader: Reader) -> None:
         """Return at a moment when the user's memberships and preferences are known."""
         keys = [reader.user_id]
@@ -127,7 +136,6 @@ class Hub:
         return tails
 
     def _release(self, reader: Reader, room_id: str) -> None:
-        reader.gaps.pop(room_id, None)
         if tail := reader.tails.pop(room_id, None):
             tail.waiting -= reader.watchers
             tail.waiting_for_events -= reader.watchers

@@ -31,18 +31,15 @@ async def recent_page(
     front: Front, user_id: str, device_id: str, room_id: str, walk: Walk
 ) -> JsonObject | None:
     """Only for a walk back from a sync's `prev_batch`, to an earlier sync or for a full page."""
-    if not (walk.backwards and walk.limit and walk.wanted == EVERYTHING):
-        return None
-    reader = front.service(Hub).readers.get(user_id)
-    start = _POSITIONS.fullmatch(walk.start or "")
+    hub, start = front.service(Hub), _start_of(walk)
+    reader = hub.readers.get(user_id)
     if not (start and reader and (tail := reader.tails.get(room_id))):
         return None
-    newest, feeds = int(start[1]), front.feeds
-    if newest > tail.position or not (feeds.is_leased(tail.shard) and feeds.is_leased(reader.home)):
-        await feeds.flush([tail.shard, reader.home])
-    is_current = feeds.is_leased(tail.shard) and feeds.is_leased(reader.home)
+    newest = int(start[1])
+    if not (holds_gap(front, reader, tail, walk) and await hub.is_current(reader, tail, newest)):
+        return None
     after = _older_end(front, reader, tail, walk.stop)
-    if not is_current or after is None or not has_seen_all(reader, tail, after):
+    if after is None or not has_seen_all(reader, tail, after):
         return None
     viewer = Viewer(user_id, device_id, reader.ignored)
     page, reached = _page(tail, viewer, newest, after, walk.limit)
@@ -54,6 +51,17 @@ async def recent_page(
     if reached is not None:
         reply["end"] = position_token(reached, int(start[2] or newest))
     return reply
+
+
+def holds_gap(front: Front, reader: Reader, tail: Tail, walk: Walk) -> bool:
+    """Whether this front can serve a walk, as things stand."""
+    after = _older_end(front, reader, tail, walk.stop) if _start_of(walk) else None
+    return after is not None and has_seen_all(reader, tail, after)
+
+
+def _start_of(walk: Walk) -> re.Match[str] | None:
+    is_plain = walk.backwards and walk.limit and walk.wanted == EVERYTHING
+    return _POSITIONS.fullmatch(walk.start or "") if is_plain else None
 
 
 def _older_end(front: Front, reader: Reader, tail: Tail, stop: str | None) -> int | None:

@@ -376,8 +376,6 @@ class RoomReader:
                     await self._watcher.hub.front.feeds.flush([tail.shard])
                 if has_seen_all(reader, tail, since) and tail.position >= news.shown[1]:
                     news.prev_batch = position_token(news.shown[0] - 1, news.shown[1])
-                else:
-                    reader.gaps[news.room_id] = since, news.shown[0]
 
     def _fill(
         self, question: Question, fetched: _Fetched, rooms: dict[str, Membership], known: int

@@ -15,6 +15,7 @@ from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.sync.account import AccountStream
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.presence import LINGER_S, Attendance
+from cairn.services.sync.read_ahead import ReadAhead
 from cairn.services.sync.reply import Reply, Style
 from cairn.services.sync.rooms import RoomReader, Scope
 from cairn.services.sync.shelf import Session, Shelf
@@ -69,6 +70,11 @@ class Syncs:
         session = self._shelf.peek((request.user_id, request.device_id))
         return session is not None and session.next_batch == request.since
 
+    def keep(self, user_id: str, device_id: str) -> None:
+        """The device is busy with its last reply, so its session is not idle."""
+        if (session := self._shelf.take((user_id, device_id))) is not None:
+            self._shelf.put(session)
+
     async def _filter(self, request: SyncRequest) -> Filter:
         if not request.filter or request.filter.startswith("{"):
             return parse_filter(request.filter or "{}")
@@ -105,6 +111,9 @@ class _Session(Session):
         self._rooms = RoomReader(self._watcher, _scope(wanted, request.state_name != "state"))
         self._account = AccountStream(self._watcher)
         self._attendance = Attendance(hub.front, request.user_id, wanted.presence)
+        self._read_ahead = hub.front.service(ReadAhead)
+        self._limited: dict[str, str] = {}
+        """The `prev_batch` of each room that has a gap in the latest reply."""
         self.next_batch: str | None = None
         """None unless the session stands exactly where its last reply left the device."""
 
@@ -134,6 +143,8 @@ class _Session(Session):
         if self._attendance.pending:
             reply.add_events("presence", self._attendance.take())
         self._rooms.full_state = False
+        if self._limited and request.since:
+            self._read_ahead.offer(self._watcher, request.since, self._limited)
         self.next_batch = self._rooms.token.text()
         return reply.finish(self.next_batch, self._account.key_counts)
 
@@ -147,6 +158,7 @@ class _Session(Session):
 
     def close(self) -> None:
         self._rooms.stop()
+        self._read_ahead.withdraw(self._watcher)
         self._watcher.close()
 
     async def _start(self, request: SyncRequest, *, is_known: bool, is_strict: bool) -> None:
@@ -180,6 +192,11 @@ class _Session(Session):
             await self._check_era()
         harvest = await self._rooms.harvest(is_strict=is_strict)
         reply.add_joined(harvest.joined, self._rooms.unread)
+        self._limited = {
+            news.room_id: news.prev_batch
+            for excerpt in harvest.joined
+            if (news := excerpt.news).is_limited and news.room_id in reply.joined
+        }
         if reply.presence:
             self._attendance.add(reply.presence, reader.ignored)
         for news in harvest.left:

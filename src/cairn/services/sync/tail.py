@@ -10,7 +10,7 @@ import msgspec
 from cairn.cluster.shard.eras import Lineage
 from cairn.rooms.client.news import News, View, Viewer
 from cairn.rooms.client.past import Span
-from cairn.rooms.client.updates import Chunk, Line, Start
+from cairn.rooms.client.updates import ANYWHERE, Chunk, Line, Start
 from cairn.rooms.store.head import Card
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.sync.archive import Archive
@@ -22,12 +22,32 @@ if TYPE_CHECKING:
 UNKNOWN = 1 << 63
 MAX_EXCERPT_LINES = 20_000
 """A longer stretch would hold up the loop. The shard reads only what the reply needs of it."""
+MAX_CHANGES = 1000
 EXCERPTS = MemoryClass("shared excerpts", 32 * MIB)
 NOBODY = Viewer("")
 
 _EXCERPT_BYTES, _VIEW_BYTES_PER_BYTE = 1500, 8
 _NO_CHUNK = Chunk()
 _encode = msgspec.msgpack.Encoder().encode
+
+
+class Changes:
+    """Which of a room's events have been redacted, edited or replied to since some moment."""
+
+    __slots__ = ("is_total", "positions")
+
+    def __init__(self) -> None:
+        self.positions: set[int] = set()
+        self.is_total = False
+        """Any of them may have been."""
+
+    def add(self, position: int) -> None:
+        self.is_total |= position == ANYWHERE or len(self.positions) >= MAX_CHANGES
+        if not self.is_total:
+            self.positions.add(position)
+
+    def touch(self, low: int, high: int) -> bool:
+        return self.is_total or any(low <= position <= high for position in self.positions)
 
 
 class Tail:
@@ -39,6 +59,7 @@ class Tail:
         "_typists",
         "archive",
         "card",
+        "changes",
         "chunks",
         "covers_from",
         "held_from",
@@ -71,6 +92,8 @@ class Tail:
         """Local users whose member event has changed, with the last position at which it did."""
         self.card = Card()
         """Replaced, never changed, so that a list can tell whether it is up to date."""
+        self.changes: list[Changes] = []
+        """Kept up for those who hold pages that they read from the shard."""
         self.readers = 0
         self.waiting: set[Watcher] = set()
         """Those who have read everything. Each is told once, however much then happens."""
@@ -124,6 +147,7 @@ class Tail:
         self.chunks, self._ends, self.archive, self.movers = [], [], Archive(), {}
         self.held_from = self.covers_from = self.position = position
         self.hole, self._redacted = None, 0
+        self._note_change(ANYWHERE)
         self.announce(has_events=True)
 
     def break_off(self) -> None:
@@ -138,6 +162,7 @@ class Tail:
             return
         self.hole = None
         if chunk is None:
+            self._note_change(ANYWHERE)
             self._drop_past(hole.through)
         else:
             if chunk.typing and not chunk.typing.user_ids and not self._typists:
@@ -269,14 +294,20 @@ class Tail:
             self.movers[user_id] = max(position, self.movers.get(user_id, 0))
         for stale in chunk.stale:
             self.archive.stale.add(stale.position)
+            self._note_change(stale.position)
             if stale.is_redacted:
                 self._redacted = max(self._redacted, stale.position)
         self.covers_from = max(self.held_from, self._redacted)
+
+    def _note_change(self, position: int) -> None:
+        for changes in self.changes:
+            changes.add(position)
 
     def _drop_past(self, through: int) -> None:
         """Only the shard can tell of anything up to this position."""
         if self.hole is not None:
             through, self.hole = max(through, self.hole.through), None
+            self._note_change(ANYWHERE)
         self.trim(through)
         self.archive = Archive(self.archive.stale)
         self.held_from = max(self.held_from, through)

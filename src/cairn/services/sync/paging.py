@@ -1,0 +1,57 @@
+"""A page of `/messages`, from the nearest place that has it: the room's tail, the pages that were
+read ahead, or the room's shard."""
+
+from dataclasses import dataclass
+
+import msgspec
+from msgspec.structs import replace
+
+from cairn.cluster.front import Front
+from cairn.protocol.canonical import JsonObject
+from cairn.rooms.client.news import Viewer
+from cairn.rooms.client.pages import Walk
+from cairn.services.history import timeline
+from cairn.services.history.viewers import viewer_of
+from cairn.services.sync.hub import Hub
+from cairn.services.sync.read_ahead import ReadAhead
+from cairn.services.sync.recent import recent_page
+from cairn.services.sync.sessions import Syncs
+
+_encode = msgspec.json.Encoder().encode
+
+
+@dataclass(slots=True)
+class PageRequest:
+    user_id: str
+    device_id: str
+    room_id: str
+    walk: Walk
+
+
+async def read_page(front: Front, request: PageRequest) -> bytes:
+    return _encode(await _page(front, request))
+
+
+async def _page(front: Front, request: PageRequest) -> JsonObject:
+    user_id, device_id = request.user_id, request.device_id
+    room_id, walk = request.room_id, request.walk
+    if gaps := front.service(ReadAhead).gaps_of(user_id, device_id, walk):
+        front.service(Syncs).keep(user_id, device_id)
+        gaps.begin(room_id, walk)
+    if page := await recent_page(front, user_id, device_id, room_id, walk):
+        return page
+    if gaps and (chunk := await gaps.take(room_id, walk)):
+        return timeline.page_of(front, room_id, walk, chunk)
+    page = await timeline.messages(front, room_id, await _viewer(front, request), walk)
+    if gaps:
+        gaps.go_on(room_id, replace(walk, start=page.get("end")))
+    return page
+
+
+async def _viewer(front: Front, request: PageRequest) -> Viewer:
+    """With no call, for a member who syncs here."""
+    hub = front.service(Hub)
+    reader = hub.followed_reader(request.user_id)
+    if reader and reader.is_ready() and hub.is_in(reader, request.room_id):
+        return Viewer(request.user_id, request.device_id, reader.ignored)
+    return await viewer_of(front, request.user_id, request.device_id, request.room_id)
