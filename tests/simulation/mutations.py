@@ -4,7 +4,9 @@ import math
 from types import SimpleNamespace
 
 from cairn.cluster import worker
+from cairn.cluster.ownership import controller
 from cairn.cluster.shard import shard
+from tests.simulation import world
 
 
 def reply_without_the_lease():
@@ -25,3 +27,13 @@ def front_lease_outlives_the_workers():
 
 def retries_run_again():
     worker.run_once = lambda shard, _, called, args: worker.pack(called.function(shard, *args))
+
+
+def firewalls_refuse():
+    """No fault of the server's."""
+    world.World.firewalls_refuse = True
+
+
+def a_refusal_is_taken_for_a_death():
+    firewalls_refuse()
+    controller.ShardController._hold_commits = lambda *_: None

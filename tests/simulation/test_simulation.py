@@ -20,6 +20,11 @@ def test_no_reply_is_wrong_or_stale_through_crashes_freezes_and_partitions(seed)
     assert min(outcome["checks"][kind] for kind in ("write", "read", "feed", "retry")) > 100
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_no_reply_is_stale_when_a_firewall_makes_the_living_look_dead(seed):
+    assert trial(seed, "firewalls_refuse")["wrong"] == {}
+
+
 def test_a_seed_replays_exactly():
     assert trial(8) == trial(8)
 
@@ -30,6 +35,7 @@ def test_a_seed_replays_exactly():
         ("reply_without_the_lease", "read"),
         ("front_lease_outlives_the_workers", "feed"),
         ("retries_run_again", "write"),
+        ("a_refusal_is_taken_for_a_death", "feed"),
     ],
 )
 def test_a_planted_fault_is_noticed(mutation, kind):

@@ -166,6 +166,7 @@ class Trial(logging.Handler):
         self.world.cut_off = {name, *rng.sample(FRONTS[1:], rng.random() < 0.8)}
         # With most ledgers on its side, only their fences stop a deposed owner.
         self.world.cut_off |= {f"l{n}" for n in rng.sample(range(5), rng.choice([0, 1, 2, 4]))}
+        self.world.reset_crossing_connections()
         await asyncio.sleep(rng.uniform(2, 9))
         self.world.cut_off = set()
 

@@ -84,6 +84,8 @@ class Process(asyncio.SelectorEventLoop):
     async def create_unix_connection(self, factory, path):
         await asyncio.sleep(rng.expovariate(1000))
         while not self.world.can_reach(self.name, path):
+            if self.world.firewalls_refuse:
+                raise ConnectionRefusedError
             await asyncio.sleep(0.2)
         if path not in self.world.listeners:
             raise ConnectionRefusedError
@@ -144,6 +146,9 @@ class _Pipe(asyncio.Transport):
 
 
 class World:
+    firewalls_refuse = False
+    """Then those who are cut off look, from outside, as if they had been killed."""
+
     def __init__(self):
         self.processes, self.listeners = {}, {}
         self.cut_off = set()
@@ -152,6 +157,15 @@ class World:
 
     def can_reach(self, one, other):
         return (one in self.cut_off) == (other in self.cut_off)
+
+    def reset_crossing_connections(self):
+        """If firewalls refuse. Those who are cut off notice nothing."""
+        names = self.cut_off
+        outside = [process for name, process in self.processes.items() if name not in names]
+        for pipe in [pipe for process in outside for pipe in process.pipes]:
+            if self.firewalls_refuse and pipe.other.process.name in names and not pipe.is_closed:
+                pipe.abort()
+                pipe.process.call_soon(lambda pipe=pipe: pipe.protocol.connection_lost(None))
 
     def kill(self, name):
         # Kept, as collecting its tasks would run their last steps.
