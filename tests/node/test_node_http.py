@@ -14,7 +14,7 @@ from cairn.api.http import Response
 from cairn.api.router import Router
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.runtime.errors import Unavailable
-from tests.rigs.http import bare_server
+from tests.rigs.http import bare_server, forwarding
 from tests.rigs.waiting import eventually
 
 V3 = "/_matrix/client/v3"
@@ -78,24 +78,27 @@ def test_two_handlers_for_one_path_are_a_mistake():
 TRUST = ssl.create_default_context()
 
 
-@pytest.fixture(params=["http", "https"])
+@pytest.fixture(params=["http", "https", "forwarded"])
 async def serve(request, authority):
     identity = authority.issue()
-    tls = (identity.certificate, identity.key) if request.param == "https" else None
+    tls = (identity.certificate, identity.key) if request.param != "http" else None
     TRUST.load_verify_locations(authority.certificate)
     servers = []
 
     def start(method, path, endpoint):
         listener = socket.create_server(("127.0.0.1", 0))
-        url = f"{request.param}://127.0.0.1:{listener.getsockname()[1]}{path}"
+        port = listener.getsockname()[1]
         servers.append(bare_server([(method, path, endpoint)]))
         servers[-1].serve(listener, tls)
-        return url
+        if request.param == "forwarded":
+            port = forward_to(servers[-1])
+        return f"{'https' if tls else 'http'}://127.0.0.1:{port}{path}"
 
     start.servers = servers
-    yield start
-    for server in servers:
-        await server.drain(1)
+    async with forwarding() as forward_to:
+        yield start
+        for server in servers:
+            await server.drain(1)
 
 
 async def test_a_shared_listener_never_blocks_while_another_front_starts():

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import socket
 from functools import partial
 from pathlib import Path
@@ -21,6 +22,7 @@ from cairn.federation.outbound.sender import Sender
 from cairn.monitoring.activity import POST_INTERVAL_S, post_activity
 from cairn.move.pairing import await_pairing
 from cairn.move.usher import Stage, Usher
+from cairn.net.http.overflow import Overflow
 from cairn.net.rpc.peers import Server
 from cairn.node.assignment import (
     REFRESH_INTERVAL_S,
@@ -36,7 +38,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.runtime.priority import give_way_to_shards
 from cairn.runtime.tasks import Tasks
 from cairn.runtime.ticks import Ticks
-from cairn.services.sync.homes import Host, abandon, host_address, page_here, sync_here
+from cairn.services.sync.homes import Homes, Host, abandon, host_address, page_here, sync_here
 
 FIRST_VIEW_RETRY_S = 0.05
 DRAIN_PATIENCE_S, STOP_PATIENCE_S = 5.0, 0.5
@@ -69,8 +71,12 @@ async def serve(assignment: Assignment) -> None:
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
     tasks.repeat(partial(_post_activity, front, access, usher), POST_INTERVAL_S)
     usher.attend(front)
-    await _host_syncs(front, access, usher, assignment.index)
     certificate, key = map(Path, assignment.tls_files)
+    digest = hashlib.sha256(certificate.read_bytes()).digest()
+    overflow = Overflow(server, digest, access.dialer, lambda: front.service(Homes).others())
+    await _serve_other_fronts(front, access, usher, assignment.index, overflow)
+    if not charter.is_local:  # There all fronts share the same cores.
+        cluster.on_view.append(overflow.review)
     for descriptor in assignment.plain_listeners:
         server.serve(socket.socket(fileno=descriptor), None)
     for descriptor in assignment.tls_listeners:
@@ -83,16 +89,20 @@ async def serve(assignment: Assignment) -> None:
 
     await stopping.is_requested.wait()
     front.service(Site).is_stopping.set()
-    await server.drain(DRAIN_PATIENCE_S if stopping.is_gentle else STOP_PATIENCE_S)
+    patience_s = DRAIN_PATIENCE_S if stopping.is_gentle else STOP_PATIENCE_S
+    await asyncio.gather(server.drain(patience_s), overflow.drain(patience_s))
     front.stop()
 
 
-async def _host_syncs(front: Front, access: Access, usher: Usher, index: int) -> None:
+async def _serve_other_fronts(
+    front: Front, access: Access, usher: Usher, index: int, overflow: Overflow
+) -> None:
     if address := host_address(access.entry(), index):
         server, tls = Server(), access.credentials.context(is_server=True)
         server.provide(
             Host(front, lambda: usher.stage is Stage.SERVING), sync_here, page_here, abandon
         )
+        overflow.serve(server)
         await server.listen(bind_address(access.charter, address), tls)
 
 

@@ -103,6 +103,13 @@ class Connection(asyncio.Protocol):
         """After whatever has been written."""
         self.transport.close()
 
+    def wind_up(self) -> None:
+        """Close once the request under way is answered, or now if nothing would be lost."""
+        if self.requests and not self.requests[0].is_dispensable:
+            self.requests[0].is_last = True
+        else:
+            self.close()
+
     async def progress(self, deadline_s: float) -> None:
         """Wait for input, or for room to write. Past the deadline the connection is cut."""
         if not self.is_open:

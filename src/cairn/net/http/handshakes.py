@@ -34,14 +34,19 @@ class Handshakes:
         for _ in range(THREADS):
             threading.Thread(target=self._serve, name="handshakes", daemon=True).start()
 
+    @property
+    def waiting(self) -> int:
+        return len(self._waiting)
+
     def join(self, answer: Answer) -> None:
         with self._changed:
             self._waiting[answer] = monotonic_s()
             self._changed.notify()
 
-    def leave(self, answer: Answer) -> None:
+    def leave(self, answer: Answer) -> bool:
+        """False if a thread has taken it."""
         with self._changed:
-            self._waiting.pop(answer, None)
+            return self._waiting.pop(answer, None) is not None
 
     def _serve(self) -> None:
         while True:

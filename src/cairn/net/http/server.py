@@ -22,6 +22,7 @@ from cairn.net.http.responses import Answer, Heads, stream, whole
 from cairn.net.http.tls import SecureConnection, server_context
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.eager import EagerTask
+from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 
 logger = logging.getLogger(__name__)
@@ -52,6 +53,7 @@ class HttpServer(Generic[R]):
         self._heads = Heads()
         self._listeners: list[asyncio.Server] = []
         self._is_draining = False
+        self._tls: ssl.SSLContext | None = None
         self._tasks = Tasks()
         self._tasks.repeat(self._sweep, SWEEP_INTERVAL_S)
 
@@ -60,11 +62,18 @@ class HttpServer(Generic[R]):
     ) -> None:
         """Take over a listening socket. `tls` names a certificate chain and its key."""
         context = None if tls is None else server_context(*tls, group)
+        self._tls = context or self._tls
         # Else `dup` makes it block, for every front that shares it, and one may hang in `accept`.
         listener.setblocking(False)
         with listener:
             for _ in range(ACCEPTS_IN_A_TURN):
                 self._tasks.spawn(self._listen(listener.dup(), context))
+
+    def secure_connection(self) -> SecureConnection:
+        """For a client that another front has forwarded. It is not forwarded again."""
+        if self._tls is None or self._is_draining:
+            raise Unavailable("This front is not serving")
+        return SecureConnection(self, self._tls, may_withdraw=False)
 
     async def drain(self, patience_s: float) -> None:
         """Take no more connections, and wait for the requests that are open."""

@@ -34,8 +34,9 @@ def server_context(certificate: Path, key: Path, group: str = "system") -> ssl.S
 class SecureConnection(Connection):
     is_secure = True
 
-    def __init__(self, host: Host, context: ssl.SSLContext) -> None:
+    def __init__(self, host: Host, context: ssl.SSLContext, may_withdraw: bool = True) -> None:
         super().__init__(host)
+        self._may_withdraw = may_withdraw
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
         self._is_greeted = self._is_agreed = False
@@ -69,6 +70,14 @@ class SecureConnection(Connection):
         if not self._hello:
             self._send_pending()
         super().close()
+
+    def withdraw(self) -> bytes:
+        """Leave the line for a handshake, if no work has been done yet. Gives all that has come."""
+        received = self._hello + self._after_hello
+        is_untouched = self._hello and self._hello_bytes == len(received) and self._may_withdraw
+        if is_untouched and not self.transport.is_closing() and handshakes().leave(self._greet):
+            return received
+        return b""
 
     def connection_lost(self, exc: Exception | None) -> None:
         if self._hello:

@@ -105,8 +105,8 @@ class Connection(asyncio.Protocol):
             self._loop.call_later(PING_INTERVAL_S, self._watch_peer)
         return reply
 
-    def notify(self, name: str, body: Raw) -> None:
-        self._send(_CALL, 0, name, body, can_wait=True)
+    def notify(self, name: str, body: Raw, can_wait: bool = True) -> None:
+        self._send(_CALL, 0, name, body, can_wait)
 
     def hurry(self) -> None:
         """Send what is waiting now."""

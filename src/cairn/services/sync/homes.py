@@ -138,6 +138,10 @@ class Homes:
         streams = parse_token(token, self._front.cluster.shard_count).streams
         return self._addresses.get(streams.get(ISSUER, 0))
 
+    def others(self) -> list[str]:
+        """The addresses of the other live fronts. A connection to one ends when it is no more."""
+        return list(self._addresses.values())
+
     async def _follow_view(self) -> None:
         """A front that has lost the cluster may still answer pings, but it has no news to give."""
         earlier = set(self._addresses.values())
