@@ -99,6 +99,29 @@ async def test_a_forgotten_parent_leaves_a_marked_gap(scene):
     assert [gap["reason"] for gap in pages[0]["coop.kettleworth.gaps"]] == ["missing"]
 
 
+async def test_a_reader_who_has_passed_a_gap_is_told_when_its_event_comes(cairn, scene):
+    await scene.alice.sync(0)
+    late, child = scene.say("late"), scene.say("child")
+    forget(scene, late, child, knows_state=True)
+    await scene.link.send([child])
+    assert "late" not in await said_before(
+        scene, (await next_timeline(scene, child.id))["prev_batch"]
+    )
+
+    async def news():
+        return (await scene.alice.sync(5000)).get("rooms", {}).get("join", {}).get(scene.room.id)
+
+    waiting = asyncio.create_task(eventually(news))
+    await scene.link.send([late])
+    timeline = (await waiting)["timeline"]
+    assert (timeline["events"], timeline["limited"]) == ([], True)
+    assert await said_before(scene, timeline["prev_batch"]) == ["child", "late"]
+    await scene.link.send([last := scene.say("last")])
+    assert not (await next_timeline(scene, last.id)).get("limited")
+    await compact(cairn, scene.room.id, 1)
+    await asyncio.to_thread(cairn.run, "verify", "--room", scene.room.id)
+
+
 @pytest.mark.parametrize("is_pushed", [False, True])
 async def test_paging_on_from_a_sync_repeats_nothing_that_it_showed(scene, is_pushed):
     """`first` looks unrelated to `last`, and moves ahead of it when `withheld` comes.

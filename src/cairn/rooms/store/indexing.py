@@ -82,7 +82,8 @@ class Indexers(Generic[R]):
         self.gap_filled: Change[R, [Entry]] = Change()
         """An accepted event went into a gap, or before the oldest event we had."""
         self.gap_hidden: Change[R, []] = Change()
-        """An event that no reader sees joined the end without a parent. `room.position` is new."""
+        """Syncs must be `limited` though the end has no new event: a refused one opened a gap, or
+        one was sent to us for a gap. `room.position` is new."""
         self.redacted: Change[R, [Entry, Entry]] = Change()
         """A stored event was redacted: the target as it was until now, and the redaction."""
         self.cut: Change[R, [Checkpoint]] = Change()

@@ -171,6 +171,11 @@ class Timeline:
             self.note_tips(slot)
         return cursor
 
+    def vacate(self, slot: int) -> None:
+        """As if an event had joined the end and moved back, which makes syncs `limited`."""
+        self._head.last_slot = slot
+        TIMELINE.put(self._shard, self._prefix + slot.to_bytes(NUMBER_BYTES) + LIVE, _VACATED)
+
     def note_tips(self, slot: int) -> None:
         numbers = pack_numbers(tip.number for tip in self._head.tips)
         PAST_TIPS.put(self._shard, self._events.key(slot), numbers)

@@ -70,7 +70,10 @@ class Outcome(Struct, gc=False):
 def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
     """Store an event, give it its place, and index it."""
     head, events, is_shown = room.head, room.events, arrival.verdict is ACCEPTED
-    is_news = arrival.cursor is None and (is_shown or bool(arrival.absent_parents))
+    if arrival.cursor is None:
+        is_news = is_shown or bool(arrival.absent_parents)
+    else:  # Unlike backfill, this reaches no reader who has already paged past its gap.
+        is_news = outcome.tips is not None and not room.order.is_behind_cut(arrival.cursor)
     if is_news or outcome.sets_state or outcome.changes or outcome.target is not None:
         head.position = room.shard.next_position()
     changes = None
@@ -96,6 +99,8 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
         record.flags |= SOFT_FAILED if record.flags & KEPT else arrival.verdict
     record.before, record.after = arrival.before, outcome.after
     cursor = _place(room, arrival, record, slot.number, outcome)
+    if is_news and arrival.cursor is not None:
+        room.order.vacate(slot.number)
     events.save(record)
     if slot is not record:
         events.save(slot)
@@ -103,7 +108,7 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
         INDEXERS.state_changed.run(room, changes)
     if is_shown:
         _index(room, arrival, record, cursor)
-    elif is_news:
+    if is_news and not (is_shown and arrival.cursor is None):
         INDEXERS.gap_hidden.run(room)
     room.save_head()
     return record
