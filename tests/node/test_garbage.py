@@ -12,7 +12,7 @@ class Knot:
         self.end = self
 
 
-@pytest.mark.parametrize("spare_blocks", [0, garbage.SHARD_SPARE_BLOCKS << 10])
+@pytest.mark.parametrize("spare_blocks", [0, garbage.SPARE_BLOCKS << 10])
 async def test_a_cycle_that_was_set_aside_is_freed_when_memory_or_time_runs_out(
     monkeypatch, spare_blocks
 ):

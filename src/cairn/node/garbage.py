@@ -12,9 +12,8 @@ from itertools import count
 INTERVAL_S = 0.2
 FULL_EVERY = 9000
 SAMPLE_EVERY, FEW_OBJECTS = 10, 50
-WEIGH_EVERY, SPARE_BLOCKS = 50, 2_000_000
-SHARD_SPARE_BLOCKS = 8_000_000
-"""More than full caches take, as a full collection stops every room for a third of a second."""
+WEIGH_EVERY, SPARE_BLOCKS = 50, 8_000_000
+"""More than full caches take, as a full collection stops a worker for half a second."""
 
 
 async def collect_garbage(spare_blocks: int = SPARE_BLOCKS) -> None:

@@ -23,7 +23,7 @@ from cairn.node.assignment import (
     run_worker,
 )
 from cairn.node.directories import NodeDirectory
-from cairn.node.garbage import SHARD_SPARE_BLOCKS, collect_garbage
+from cairn.node.garbage import collect_garbage
 from cairn.node.ports import bind_address
 from cairn.node.settings import ProcessSettings
 from cairn.runtime.tasks import Tasks
@@ -70,7 +70,7 @@ async def serve(assignment: Assignment) -> None:
     if charter.has_etcd:
         tasks.repeat(lambda: _heed_link(worker, access), ROUND_S)
     tasks.spawn(_stop_if_condemned(path, stopping))
-    tasks.spawn(collect_garbage(SHARD_SPARE_BLOCKS))
+    tasks.spawn(collect_garbage())
     announce_serving()
 
     await stopping.is_requested.wait()
