@@ -29,22 +29,41 @@ class Gatherer:
 
     def __init__(self) -> None:
         self._due: list[Flush] = []
+        self._links: list[Flush] = []
+        self._is_scheduled = False
 
     def schedule(self, flush: Flush) -> None:
-        """Call `flush` once, at the next beat."""
-        if not self._due:
-            loop, hold_s = asyncio.get_running_loop(), load.hold_s(LONGEST_BEAT_S)
-            if hold_s < SHORTEST_BEAT_S:
-                loop.call_soon(self._beat)
-            else:
-                beat_s = SHORTEST_BEAT_S * 2 ** floor(log2(hold_s / SHORTEST_BEAT_S))
-                loop.call_later(beat_s - wall_s() % beat_s, self._beat)
+        """Call `flush` once, at the next beat. What it gives to a link leaves in that beat."""
         self._due.append(flush)
+        self._await_beat()
+
+    def schedule_link(self, flush: Flush) -> None:
+        """Links are flushed last, so that each sends one frame."""
+        self._links.append(flush)
+        self._await_beat()
+
+    def _await_beat(self) -> None:
+        if self._is_scheduled:
+            return
+        self._is_scheduled = True
+        loop, hold_s = asyncio.get_running_loop(), load.hold_s(LONGEST_BEAT_S)
+        if hold_s < SHORTEST_BEAT_S:
+            loop.call_soon(self._beat)
+        else:
+            beat_s = SHORTEST_BEAT_S * 2 ** floor(log2(hold_s / SHORTEST_BEAT_S))
+            loop.call_later(beat_s - wall_s() % beat_s, self._beat)
 
     def _beat(self) -> None:
-        due, self._due = self._due, []
-        for flush in due:
-            flush()
+        try:
+            due, self._due = self._due, []
+            for flush in due:
+                flush()
+        finally:
+            links, self._links, self._is_scheduled = self._links, [], False
+            for flush in links:
+                flush()
+            if self._due:
+                self._await_beat()
 
 
 class Cadence:

@@ -70,16 +70,16 @@ class Beat:
             gatherer(asyncio.get_running_loop()).schedule(self._send)
         self._due.append(audience)
 
-    def queue_all(self) -> set[Connection]:
+    def queue_all(self) -> None:
         """Put every committed update on its connection, ahead of whatever is sent there next."""
-        return set().union(*[audience.queue_committed() for audience in self._due])
+        for audience in self._due:
+            audience.queue_committed()
 
     def _send(self) -> None:
-        fronts, due, self._due = self.queue_all(), self._due, []
+        due, self._due = self._due, []
         for audience in due:
             audience.is_due = False
-        for front in fronts:
-            front.hurry()
+            audience.queue_committed()
 
 
 _beats: WeakKeyDictionary[asyncio.AbstractEventLoop, Beat] = WeakKeyDictionary()
@@ -142,10 +142,8 @@ class Audience:
         body = pack((self._shard.index, self._shard.epoch))
         return asyncio.gather(*[_make_known(front, LOST, body) for front in self.followed])
 
-    def queue_committed(
-        self, urgent: dict[Connection, asyncio.Future[None]] | None = None
-    ) -> list[Connection]:
-        """Each update is encoded once. Returns the fronts that now have a message waiting."""
+    def queue_committed(self, urgent: dict[Connection, asyncio.Future[None]] | None = None) -> None:
+        """Each update is encoded once."""
         shard, shares = self._shard, defaultdict[Connection, list[bytes]](list)
         runs, self._committed, self._latest = self._committed, [], {}
         for run in runs:
@@ -163,7 +161,6 @@ class Audience:
                 _make_known(front, PUSH, body, urgent[front])
             else:
                 front.notify(PUSH, body)
-        return list(shares)
 
     def _open_round(self) -> _Round:
         fresh = self._round = _Round(self._shard.batch)

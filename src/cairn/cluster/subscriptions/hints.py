@@ -77,7 +77,6 @@ class HintSender:
             connection = cluster.dialer.connections.get(cluster.address_of(owner))
             if connection is not None and connection.is_open:
                 connection.notify(HINTS, pack(parcels))
-                connection.hurry()
                 continue
             for index, name, packed in parcels:
                 if held := WAITING.try_reserve(index, len(packed) + _CALL_BYTES):

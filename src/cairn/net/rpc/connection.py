@@ -209,7 +209,7 @@ class Connection(asyncio.Protocol):
         if can_wait:
             if not (self._is_gathering or self._is_hurrying):
                 self._is_gathering = True
-                self._gatherer.schedule(self._end_gathering)
+                self._gatherer.schedule_link(self._end_gathering)
         elif not self._is_hurrying:
             self._is_hurrying = True
             self._loop.call_soon(self._flush)

@@ -26,7 +26,7 @@ from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.net.rpc.connection import Connection, pack
 from cairn.protocol.events import Event
 from cairn.rooms.registry import open_room
-from cairn.rooms.remote.lanes import LANES, Recipients, lane_of
+from cairn.rooms.remote.lanes import LANES, Recipients, lane_of, lanes_in
 from cairn.rooms.remote.outbound_rows import (
     Cursor,
     DurableEdu,
@@ -39,6 +39,7 @@ from cairn.rooms.remote.outbound_rows import (
 )
 from cairn.rooms.remote.servers import joined_servers
 from cairn.rooms.remote.subscribers import Item, Subscriber
+from cairn.runtime.batcher import gatherer
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
@@ -70,7 +71,7 @@ class _Commit:
     batch: Batch
     last: int
     unstored: list[Item] = field(default_factory=list)
-    is_urgent: bool = False
+    urgent_lanes: int = 0
 
 
 class OutboundLog:
@@ -86,6 +87,8 @@ class OutboundLog:
         self._stored_bytes = self._memory_bytes = 0
         self._subscribers: dict[str, Subscriber] = {}
         self._commit: _Commit | None = None
+        self._unstored: list[Item] = []
+        self._is_push_due = False
         self._memory = LOGS.try_reserve(self, 0)
         shard.tasks.spawn(asyncio.Event().wait()).add_done_callback(self._release_memory)
         self._load()
@@ -116,9 +119,9 @@ class OutboundLog:
         return bool(recipients.mask)
 
     def add_edu(self, edu: DurableEdu) -> None:
-        self._write(_edu_item(edu), edu)
+        self._write(item := _edu_item(edu), edu)
         # A room key must reach its sender before the message that it decrypts, from another shard.
-        self._next_commit().is_urgent = True
+        self._next_commit().urgent_lanes |= item.recipients.mask
 
     def add_room_edu(self, edu: RoomEdu, is_stored: bool) -> None:
         item = Item(edu.room_id, self.recipients(edu.room_id), pack(edu))
@@ -211,26 +214,40 @@ class OutboundLog:
         shard, commit = self._shard, self._commit
         if commit is None or commit.batch is not shard.batch:
             commit = self._commit = _Commit(shard.batch, self.head)
-            shard.after_commit(partial(self._push, commit))
+            shard.after_commit(partial(self._on_commit, commit))
         return commit
 
-    def _push(self, commit: _Commit) -> None:
+    def _on_commit(self, commit: _Commit) -> None:
+        """Rows would wait on their links for the beat anyway, so all its commits share a push."""
         self._committed = commit.last
-        for subscriber in self._subscribers.values():
-            is_sent = subscriber.push(self._items, self._first, commit.last, commit.unstored)
-            if is_sent and commit.is_urgent:
-                subscriber.connection.hurry()
+        self._unstored += commit.unstored
+        if commit.urgent_lanes:
+            self._push()
+            for subscriber in self._subscribers.values():
+                if subscriber.mask & commit.urgent_lanes:
+                    subscriber.connection.hurry()
+        elif not self._is_push_due:
+            self._is_push_due = True
+            gatherer(asyncio.get_running_loop()).schedule(self._push)
+
+    def _push(self) -> None:
+        unstored, self._unstored, self._is_push_due = self._unstored, [], False
+        for subscriber in self._subscribers.values() if self._shard.is_open else ():
+            subscriber.push(self._items, self._first, self._committed, unstored)
 
     def _move_cursors(self) -> None:
         """While views differ two senders may have one lane. The later one speaks for it."""
         self._subscribers = {f: s for f, s in self._subscribers.items() if s.connection.is_open}
-        taken: frozenset[int] = frozenset()
-        cursors = self._cursors.copy()
+        taken, cursors = 0, self._cursors.copy()
         for subscriber in reversed(self._subscribers.values()):
-            reported = subscriber.cursor()
+            reported, mask = subscriber.cursor(), subscriber.mask & ~taken
+            taken |= mask
+            if subscriber.applied == (mask, reported):
+                continue
+            subscriber.applied = mask, reported
             level = Cursor(reported.number)
-            moved = dict.fromkeys(subscriber.lanes - taken, level)
-            taken |= subscriber.lanes
+            lanes = subscriber.lanes if mask == subscriber.mask else lanes_in(mask)
+            moved = dict.fromkeys(lanes, level)
             for server, reached in reported.behind.items():
                 if moved.get(lane := lane_of(server)) is level:
                     moved[lane] = Cursor(reported.number)

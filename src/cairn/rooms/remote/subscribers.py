@@ -41,6 +41,8 @@ class Subscriber:
         self.mask = mask
         self.scanned = after
         """The last row that has been pushed or passed over."""
+        self.applied: tuple[int, Cursor] | None = None
+        """The lanes that it last spoke for, and the cursor that they were given."""
         self._shard = shard
         self.lanes = lanes_in(mask)
         self._cursors = list(cursors)
@@ -52,7 +54,7 @@ class Subscriber:
         self._known: dict[str, Recipients | None] = {}
         """For each room, the servers that the sender was last told."""
 
-    def push(self, items: list[Item], first: int, last: int, unstored: Iterable[Item] = ()) -> bool:
+    def push(self, items: list[Item], first: int, last: int, unstored: Iterable[Item] = ()) -> None:
         """Send what the window allows of the rows up to `last`. `first` numbers `items[0]`."""
         mask, limit = self.mask, self._received_bytes + WINDOW_BYTES
         forgets_rooms = len(self._known) > MAX_KNOWN_ROOMS
@@ -74,7 +76,6 @@ class Subscriber:
             self.connection.notify(OUTBOUND_PUSH, pack(push))
         elif forgets_rooms:
             self._known = known
-        return bool(rows)
 
     def acknowledge(self, progress: Progress) -> None:
         self._received_bytes = max(self._received_bytes, progress.received_bytes)
