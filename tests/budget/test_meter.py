@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from cairn.cluster.budget.pacing import Lane
 from cairn.cluster.deployment.allowances import log_reserve
 from cairn.cluster.ownership.directory import DIVIDED_KEY, View
 from cairn.cluster.settings import Settings
@@ -140,6 +141,25 @@ async def test_shares_are_set_aside_only_on_a_reading_that_cannot_be_too_low(
         await deciding._divide_if_harmless()
         assert cluster.access.log.rows == expected
         cluster.time.now_s += 3600
+
+
+async def test_an_outage_that_uses_up_its_space_costs_history_only_once_it_lasts(
+    cluster, monkeypatch
+):
+    async def settle(_):
+        pass
+
+    monkeypatch.setattr(governor.Governor, "_settle", settle)
+    disk = meter.Meter.of(cluster.front)
+    deciding = governor_of(cluster, disk)
+    await read(disk)
+    swollen = report(vault=37, engines=3)
+    cluster.reports.update(n1=swollen, n2=swollen, n3=None)
+    for elapsed_s, cuts in (60, False), (7200, True):
+        cluster.time.now_s = elapsed_s
+        gauge = await read(disk)
+        assert gauge.pace((1, 1, 1), False)[Lane.WRITES] == 0
+        assert bool(await deciding._lasting_overrun(gauge)) == cuts
 
 
 async def test_a_new_governor_counts_what_a_dead_node_held(cluster):

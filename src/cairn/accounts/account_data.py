@@ -15,7 +15,7 @@ GLOBAL = ""
 TAGS = "m.tag"
 MAX_CONTENT_BYTES = 512 << 10
 ROW_OVERHEAD_BYTES = 32
-QUOTA = Quota("account data", 16 << 20)
+QUOTA = Quota("account data", 16 << 20, share=0.01)
 
 Entry = tuple[str, str, bytes]
 """Room ID, type and JSON content."""

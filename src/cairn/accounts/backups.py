@@ -18,7 +18,7 @@ MAX_VERSIONS = 20
 PAGE_BYTES = 256 << 10
 """Small enough for the allocator to reuse the buffers of a page."""
 ROW_OVERHEAD_BYTES = 128
-QUOTA = Quota("key backups", 512 << 20)
+QUOTA = Quota("key backups", 512 << 20, share=0.04)
 
 
 class Backup(msgspec.Struct, array_like=True):
@@ -96,6 +96,9 @@ def delete_backup(shard: Shard, user_id: str, version: int) -> None:
 
 @operation
 def add_room_keys(shard: Shard, user_id: str, version: int, keys: list[RoomKey]) -> Backup:
+    # Deleting a backup refunds its quota at once, so refilling must wait until it is gone.
+    for key, _ in DISCARDED.under(shard, user_id):
+        _empty(shard, user_id, parts_of(key, int)[0])
     backup = read_backup(shard, user_id, LATEST)
     if backup.version != version:
         current = {"current_version": str(backup.version)}
@@ -151,9 +154,13 @@ def delete_all_backups(shard: Shard, user_id: str) -> None:
 @job(60.0)
 def empty_discarded_backups(shard: Shard) -> None:
     for key, _ in DISCARDED.under(shard):
-        user_id, version = parts_of(key, str, int)
-        purge(shard, ROOM_KEYS, user_id, version)
-        DISCARDED.delete(shard, user_id, version)
+        _empty(shard, *parts_of(key, str, int))
+
+
+def _empty(shard: Shard, user_id: str, version: int) -> None:
+    purge(shard, ROOM_KEYS, user_id, version)
+    DISCARDED.delete(shard, user_id, version)
+    shard.pause()
 
 
 def _backups_of(shard: Shard, user_id: str) -> list[Backup]:

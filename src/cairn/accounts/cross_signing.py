@@ -28,7 +28,7 @@ from cairn.protocol.signing import (
 )
 
 MASTER, SELF_SIGNING, USER_SIGNING = USAGES = ("master", "self_signing", "user_signing")
-TRUST_QUOTA = Quota("signatures on other users", 4 << 20)
+TRUST_QUOTA = Quota("signatures on other users", 4 << 20, share=0.005)
 
 SIGNING_KEYS = Records(106, "cross-signing keys", bytes, Retention(Keep.FLOOR, "Three a user."))
 TRUSTED = Records(107, "signed users", bytes, Retention(Keep.FLOOR, "Up to 4 MiB a signer."))

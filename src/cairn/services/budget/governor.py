@@ -23,6 +23,8 @@ NOTICEABLE_SHARE = 0.005
 """Of the space. A smaller change on the disks is no reason to ask every shard what it holds."""
 LONGEST_REST = 20
 """Between surveys, in settling times."""
+LASTING_OUTAGE_S = 3600.0
+"""A shorter outage is passing. If it uses up its space, sends wait, and no history is cut."""
 
 
 class Throttle:
@@ -101,7 +103,7 @@ class Governor:
 
     async def _lasting_overrun(self, gauge: Gauge) -> int:
         """Measured twice, as snapshots and garbage come and go."""
-        if not (self._meter.silent_nodes() and gauge.overrun()):
+        if self._meter.outage_s() < LASTING_OUTAGE_S or not gauge.overrun():
             return 0
         await self._settle()
         if wanted := min(gauge.overrun(), (await self._survey()).overrun()):

@@ -74,6 +74,8 @@ class Meter:
         self._engines, self._logs = SlidingMinimum(), SlidingMinimum()
         self._disturbed_at = -math.inf
         """When a node was last silent."""
+        self._whole_at = clock.monotonic_s()
+        """When none was, as far as this meter knows."""
 
     @classmethod
     def of(cls, front: Front) -> "Meter":
@@ -101,7 +103,7 @@ class Meter:
 
     def distrust_sizes(self) -> None:
         """For a governor that has not been watching: shards may just have moved."""
-        self._disturbed_at = clock.monotonic_s()
+        self._disturbed_at = self._whole_at = clock.monotonic_s()
         self._engines.add(0)
         self._logs.add(0)
 
@@ -152,6 +154,10 @@ class Meter:
 
     def silent_nodes(self) -> list[str]:
         return sorted(self._disks.keys() - self._up)
+
+    def outage_s(self) -> float:
+        """For how long some node has been silent."""
+        return clock.monotonic_s() - self._whole_at if self.silent_nodes() else 0.0
 
     def settling_s(self) -> float:
         return min(max(self.data() / SETTLING_BYTES_PER_S, MIN_SETTLING_S), MAX_SETTLING_S)
@@ -223,6 +229,8 @@ class Meter:
         self._logs.add(sum(self._log_sizes()))
         if self.silent_nodes():
             self._disturbed_at = clock.monotonic_s()
+        else:
+            self._whole_at = clock.monotonic_s()
         if self._cluster.view.is_settled():
             self._engines.forget(WINDOW * self.settling_s())
             self._logs.forget(WINDOW * self.settling_s())
