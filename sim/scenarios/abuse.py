@@ -2,20 +2,16 @@
 
 import asyncio
 import contextlib
-import os
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from urllib.parse import quote
-
-import psutil
 
 from sim.clients import Client
 from sim.matrix.signing import Json
 from sim.options import spread
 from sim.remote.federation import Federation
-from sim.scenarios import rig
+from sim.scenarios import memory_cap, rig
 from sim.scenarios.abusers import abusing, junk
 from sim.scenarios.rig import Outcome, Setting
 from sim.servers.cairn import Cairn
@@ -223,14 +219,16 @@ class Trial:
 
     @contextlib.contextmanager
     def _watching(self, name: str, server: Cairn) -> Iterator[None]:
-        """Samples the disks, and holds each node to its memory as a kernel would: by killing it."""
+        """Samples the disks, and kills a node that has passed its memory cap."""
         size, nodes = self._size, {node.pid: node for node in server.nodes()}
 
         def largest_node() -> int:
-            used = _memory_by_group()
+            used = memory_cap.peaks_by_group(set(filter(None, nodes)), size.memory_mb * 1_000_000)
             for pid, node in nodes.items():
                 if pid and used[pid] > size.memory_mb * 1_000_000:
-                    self._outcome.wrong.append(f"{node.name} {KILLED}: {_largest_in(pid)}")
+                    self._outcome.wrong.append(
+                        f"{node.name} {KILLED}: {memory_cap.largest_in(pid)}"
+                    )
                     server.kill(node)
             return max(used[pid or 0] for pid in nodes)
 
@@ -257,21 +255,3 @@ class Trial:
             "node_memory_bytes": max(memories),
         }
         self._figures["peaks"][name] = peaks | {"samples": len(disks)}
-
-
-def _memory_by_group() -> Counter[int]:
-    used = Counter[int]()
-    for pid in psutil.pids():
-        with contextlib.suppress(psutil.Error, ProcessLookupError):
-            used[os.getpgid(pid)] += psutil.Process(pid).memory_info().rss
-    return used
-
-
-def _largest_in(group: int) -> dict[str, int]:
-    sizes = Counter[str]()
-    for process in psutil.process_iter():
-        with contextlib.suppress(psutil.Error, ProcessLookupError):
-            if os.getpgid(process.pid) == group:
-                modules = [word for word in process.cmdline() if word.startswith("cairn.")]
-                sizes[modules[0] if modules else process.name()] += process.memory_info().rss
-    return dict(sizes.most_common())
