@@ -97,8 +97,8 @@ def delete_backup(shard: Shard, user_id: str, version: int) -> None:
 @operation
 def add_room_keys(shard: Shard, user_id: str, version: int, keys: list[RoomKey]) -> Backup:
     # Deleting a backup refunds its quota at once, so refilling must wait until it is gone.
-    for key, _ in DISCARDED.under(shard, user_id):
-        _empty(shard, user_id, parts_of(key, int)[0])
+    for discarded, _ in DISCARDED.under(shard, user_id):
+        _empty(shard, user_id, parts_of(discarded, int)[0])
     backup = read_backup(shard, user_id, LATEST)
     if backup.version != version:
         current = {"current_version": str(backup.version)}
