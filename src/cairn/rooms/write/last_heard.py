@@ -4,15 +4,19 @@ A server sends its events in order. So one that is neither deeper nor newer than
 compacted message has either been here before, or was overtaken by messages that are gone.
 """
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
-from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.model import REJECTED
-from cairn.rooms.store.record import DISPLACED, KIND, PLACED, Record, decode_record
+from cairn.rooms.model import ACCEPTED, SOFT_FAILED
+from cairn.rooms.store.record import MESSAGE, PLACED, REDACTED, author_in
 from cairn.rooms.store.schema import RECORDS
 from cairn.rooms.stored_room import StoredRoom
+
+_LIVE_MESSAGES = {MESSAGE | PLACED | r | v for r in (0, REDACTED) for v in (ACCEPTED, SOFT_FAILED)}
+"""The flags of those that joined the end of the timeline."""
 
 
 class Reach(NamedTuple):
@@ -39,19 +43,14 @@ def is_covered(room: StoredRoom, event: Event) -> bool:
 
 def note_cut(room: StoredRoom, cut: int) -> None:
     """Before the cut is made. It reads every record, but only one body of each server. Pauses."""
-    authors: dict[int, int] = {}
     newest: dict[str, int] = {}
-    for key, data in RECORDS.under(room.shard, room.prefix, room.events.key(room.head.cut + 1)):
-        if (number := int.from_bytes(key[-8:])) > cut:
-            break
-        if _is_live_message(record := decode_record(number, data)):
-            if record.author:
-                authors[record.author] = number
-            elif entry := room.entry(number):
-                newest[server_of(entry.event.sender)] = number
-        room.shard.pause()
-    for author, number in authors.items():
-        server = server_of(room.graph.node(author).key[1])
+    for author, number in _newest_by_author(room, cut):
+        if author:
+            server = server_of(room.graph.node(author).key[1])
+        elif entry := room.entry(number):
+            server = server_of(entry.event.sender)
+        else:
+            continue
         newest[server] = max(number, newest.get(server, 0))
         room.shard.pause()
     newest.pop(room.shard.server_name, None)
@@ -61,8 +60,20 @@ def note_cut(room: StoredRoom, cut: int) -> None:
         room.shard.pause()
 
 
-def _is_live_message(record: Record) -> bool:
-    return record.flags & (KIND | PLACED | DISPLACED) == PLACED and record.verdict is not REJECTED
+def _newest_by_author(room: StoredRoom, cut: int) -> Iterator[tuple[int, int]]:
+    """Numbers of member events and messages. Each from before format 4 comes, with no author."""
+    start, end = room.events.key(room.head.cut + 1), room.events.key(cut + 1)
+    newest: dict[int, bytes] = {}
+    while start < end:
+        rows, start = RECORDS.leading(room.shard, start, end, PAGE_ROWS)
+        for key, data in rows.items():
+            if data and data[0] in _LIVE_MESSAGES:
+                if not (author := author_in(data)):
+                    yield 0, int.from_bytes(key[-8:])
+                elif key > newest.get(author, b""):
+                    newest[author] = key
+        room.shard.pause()
+    yield from ((author, int.from_bytes(key[-8:])) for author, key in newest.items())
 
 
 def _extend(room: StoredRoom, event: Event) -> None:
