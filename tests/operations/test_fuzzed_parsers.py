@@ -22,8 +22,9 @@ from cairn.protocol.errors import MatrixError
 from cairn.protocol.signing import SigningKey, verify_signature
 from cairn.runtime.errors import Unavailable
 from cairn.services.sync.tokens import PREFIX, Token, parse_token, to_text
+from tests.protocol.json_strategies import SEEDED
 
-fuzz = settings(max_examples=400, derandomize=True, deadline=None, database=None)
+fuzz = settings(SEEDED, max_examples=400)
 
 VALUES = st.recursive(
     st.none() | st.booleans() | st.integers(-(2**63), 2**64 - 1) | st.text() | st.binary(),

@@ -6,7 +6,7 @@ from functools import partial
 from itertools import pairwise
 
 import pytest
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from cairn.rooms.client.cursors import position_token
@@ -19,6 +19,7 @@ from cairn.rooms.compaction import expiry
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.model import END, START, Missing, Unknown
 from cairn.rooms.store.timeline import between
+from tests.protocol.json_strategies import SEEDED
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import (
     Branch,
@@ -149,6 +150,7 @@ def test_positions_lead_to_cursors_and_states(on_shard):
     on_shard(work)
 
 
+@settings(SEEDED)
 @given(st.lists(st.sampled_from([0, 0, -1, -1, 1, 2, 5]), max_size=60))
 def test_there_is_always_a_cursor_between_two(places):
     keys = [b"", b"\xff"]
