@@ -7,7 +7,6 @@ from cairn.rooms.repair.operations import damaged_rooms, verify_anchors
 from cairn.rooms.store.head import load_head
 from cairn.rooms.store.schema import ANCHORS, TIMELINE
 from tests.operations.keepsake import KEEPSAKES, OPTIONS, Member
-from tests.operations.test_stored_formats import unpack
 from tests.rigs.cairn import running_cairn
 from tests.rigs.waiting import eventually
 from tests.rooms.conftest import on_shard  # noqa: F401
@@ -22,7 +21,7 @@ MESSAGES = {
 }
 
 
-async def test_rooms_that_a_half_done_write_damaged_are_repaired(tmp_path, authority):
+async def test_rooms_that_a_half_done_write_damaged_are_repaired(unpack, tmp_path, authority):
     facts = unpack(KEEPSAKES / "damaged/0.3.1.tar.xz", tmp_path)
     with running_cairn(tmp_path, authority, **OPTIONS) as cairn:
         await eventually(lambda: cairn.run("verify", check=False).returncode == 0, 30)

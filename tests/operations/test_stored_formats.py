@@ -3,7 +3,6 @@
 import json
 import shutil
 import sqlite3
-import tarfile
 from contextlib import closing
 
 import pytest
@@ -18,16 +17,8 @@ from tests.rigs.cairn import running_cairn
 ARCHIVES = sorted(KEEPSAKES.glob("*.tar.xz"))
 
 
-def unpack(archive, directory):
-    with tarfile.open(archive) as files:
-        # Debian 12's Python has no filters.
-        files.extraction_filter = getattr(tarfile, "tar_filter", None)
-        files.extractall(directory)
-    return json.loads((directory / "facts.json").read_text())
-
-
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
-def test_a_directory_from_an_earlier_release_opens_whole(archive, tmp_path, authority):
+def test_a_directory_from_an_earlier_release_opens_whole(archive, unpack, tmp_path, authority):
     for has_engines in (True, False):
         directory = tmp_path / str(has_engines)
         facts = unpack(archive, directory)
@@ -76,7 +67,7 @@ def stored(data):
 
 
 @pytest.mark.parametrize("advance", [newer_directory, newer_log_file, newer_shards])
-def test_a_newer_format_stops_the_server_with_a_clear_word(advance, tmp_path, authority):
+def test_a_newer_format_stops_the_server_with_a_clear_word(advance, unpack, tmp_path, authority):
     unpack(ARCHIVES[-1], tmp_path)
     cairn = Cairn(tmp_path, authority)
     advance(cairn.data)
