@@ -87,17 +87,16 @@ class Reader:
         witness.tally.count("syncs")
         if answered:
             witness.tally.gap_fill.record(now - answered)
-        lag, wrong_orders = 0.0, {}
+        lags, wrong_orders = {}, {}
         for room_id, events in timelines:
-            longest, children = witness.member_got(
+            lags[room_id], children = witness.member_got(
                 self.member, room_id, events, now, self.away_until
             )
-            lag = max(lag, longest)
             if children:
                 wrong_orders[room_id] = children
         for message in to_device.get("events", ()):
             witness.device_got(message["content"])
-        for room_id in self._trail.end_round(lag, wrong_orders):
+        for room_id in self._trail.end_round(lags, wrong_orders):
             await self._ask_for_context(room_id, wrong_orders[room_id][0]["event_id"])
 
     async def _ask_for_context(self, room_id: str, event_id: str) -> None:

@@ -95,12 +95,12 @@ class Trail:
         if self._directory:
             self._note_request("failed", error=repr(error)[:300], events=0)
 
-    def end_round(self, lag_seconds: float, wrong_orders: dict[str, list[Json]]) -> list[str]:
+    def end_round(self, lags: dict[str, float], wrong_orders: dict[str, list[Json]]) -> list[str]:
         """Returns the rooms whose wrong order was written down."""
         if not self._directory:
             return []
-        if lag_seconds > _BEHIND_SECONDS:
-            self.write("behind", lag_s=round(lag_seconds, 1), requests=self._requests)
+        if late := {room: round(lag, 1) for room, lag in lags.items() if lag > _BEHIND_SECONDS}:
+            self.write("behind", lag_s=max(late.values()), rooms=late, requests=self._requests)
         self._requests = []
         for room_id, replies in self._replies.items():
             self._rounds.setdefault(room_id, deque(maxlen=_ROUNDS_KEPT)).append(replies)
