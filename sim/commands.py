@@ -10,6 +10,7 @@ from typing import Any
 import click
 
 from sim.comparison.command import compare
+from sim.machines.abuse import abuse_on_machines
 from sim.machines.command import machines
 from sim.matrix.signing import Json
 from sim.options import Options, workload_options
@@ -117,6 +118,7 @@ def certificate(directory: Path, hosts: tuple[str, ...]) -> None:
 
 cli.add_command(compare)
 cli.add_command(machines)
+cli.add_command(abuse_on_machines)
 cli.add_command(scenario)
 cli.add_command(sends)
 

@@ -27,7 +27,10 @@ class Federation:
         bind: str = "127.0.0.1",
         verify_every: int = 1,
         keep_events: int | None = None,
+        host: str = "127.0.0.1",
     ) -> None:
+        self.host = host
+        """By which the targets reach this machine."""
         self.commons = Commons(verify_every)
         self._targets = targets
         self._tls = identity.server_context()
@@ -41,13 +44,13 @@ class Federation:
             self.commons.keyring.add_target(target)
 
     async def add_server(self, name: str | None = None, port: int | None = None) -> RemoteServer:
-        """Start a server called `host:port`, by default on a free loopback port.
+        """Start a server called `host:port`, by default on a free port of this host.
 
         With `port` it listens there instead, and the target needs that in `federation.hosts`.
         """
         if name is None:
             self._ports.append(free_port())
-            name = f"127.0.0.1:{self._ports[-1]}"
+            name = f"{self.host}:{self._ports[-1]}"
         server = RemoteServer(Signer(name, self._seed), self.commons)
         self.commons.keyring.add_signer(server.signer)
         port = port or int(name.rpartition(":")[2])

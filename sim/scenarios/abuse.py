@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
+from typing import Protocol
 from urllib.parse import quote
 
 from sim.clients import Client
@@ -14,6 +15,7 @@ from sim.remote.federation import Federation
 from sim.scenarios import memory_cap, rig
 from sim.scenarios.abusers import abusing, junk
 from sim.scenarios.rig import Outcome, Setting
+from sim.servers.authority import Identity
 from sim.servers.cairn import Cairn
 from sim.servers.ports import free_port
 from sim.servers.processes import allocated_bytes
@@ -30,6 +32,9 @@ LOG_RESERVE_MB = 300
 """For each node, as the manual gives it."""
 ARCHIVE_ROOMS = 24
 SAMPLE_SECONDS, DRAIN_SECONDS, REST_SECONDS = 0.5, 60.0, 4.0
+TRIALS = {"control": False, "abused": True}
+"""Whether each is hostile."""
+DATA_PARTS = ("vault", "engines")
 KILLED = "was killed for its memory"
 DEFAULTS = {"processes.fronts": "1", "processes.shard_workers": "1", "history.min_age": "20s"}
 
@@ -56,23 +61,66 @@ SIZES = {
 }
 
 
+class Ground(Protocol):
+    """The clusters of one trial. Each method is called once at most, in this order, and blocks."""
+
+    target: Target
+    host: str
+    """By which the nodes reach the scripted servers."""
+    identity: Identity
+
+    def start_standby(self) -> None: ...
+    def kill_minority(self) -> None: ...
+    def start_move(self) -> None: ...
+    def cut_over(self) -> None: ...
+    def report_at_rest(self) -> Json: ...
+
+
 async def run(setting: Setting, size: Size) -> Outcome:
     """Every abuse at once near the budget, with a minority killed and a move, beside a control."""
     outcome, setting = Outcome(), replace(setting, settings=DEFAULTS | setting.settings)
-    for name, is_hostile in ("control", False), ("abused", True):
-        with setting.new_cairn(name, size.nodes, f"{size.budget_mb}MB", size.shards) as server:
-            trial = asyncio.create_task(Trial(server, size, outcome, is_hostile).run())
+    for name, is_hostile in TRIALS.items():
+        with (
+            setting.new_cairn(name, size.nodes, f"{size.budget_mb}MB", size.shards) as server,
+            contextlib.ExitStack() as running,
+        ):
+            ground = OneMachine(server, size, outcome, running)
+            trial = asyncio.create_task(Trial(ground, size, outcome, is_hostile).run())
             while not (trial.done() or any(KILLED in problem for problem in outcome.wrong)):
                 await asyncio.wait([trial], timeout=1)
             if trial.cancel():
                 await asyncio.wait([trial])
                 return outcome
-            outcome.figures[name] = trial.result()
+            outcome.figures[name] = trial.result() | {"peaks": ground.peaks}
         rig.progress(f"{name}: {outcome.figures[name]}")
-    control, abused = (outcome.figures[name]["messages_kept"] for name in ("control", "abused"))
+    judge_history(outcome, size)
+    return outcome
+
+
+def judge_history(outcome: Outcome, size: Size) -> None:
+    control, abused = (outcome.figures[name]["messages_kept"] for name in TRIALS)
     outcome.require(control < size.before + 4 * size.during, "the control was never compacted")
     outcome.require(abused >= LEAST_HISTORY * control, f"{abused} messages kept, of {control}")
-    return outcome
+
+
+def judge_disks(outcome: Outcome, size: Size, name: str, disks: list[int], data: list[int]) -> Json:
+    """Samples of all of a cluster's disks, and of their vaults and engines. Gives the peaks."""
+    over = sum(sample > size.budget_mb * 1_000_000 for sample in disks)
+    outcome.require(not over, f"{name}: {over} of {len(disks)} samples are over budget")
+    # Logs seldom use all that they are given, which would hide an excess of data.
+    space = (size.budget_mb - LOG_RESERVE_MB * size.nodes) * 1_000_000
+    outcome.require(max(data) <= space, f"{name}: {max(data)} bytes of data in {space}")
+    return {"disk_bytes": max(disks), "data_bytes": max(data), "samples": len(disks)}
+
+
+def at_rest(read_report: Callable[[], Json]) -> Json:
+    """The budget's report once no cut is owed. The governor waits to see whether growth lasts."""
+    deadline = time.monotonic() + DRAIN_SECONDS
+    while True:
+        time.sleep(REST_SECONDS)
+        report = read_report()
+        if report["disk_bytes"] <= report["usable_bytes"] or time.monotonic() > deadline:
+            return report
 
 
 class Archive:
@@ -114,35 +162,27 @@ class Archive:
 
 
 class Trial:
-    def __init__(self, server: Cairn, size: Size, outcome: Outcome, is_hostile: bool) -> None:
-        self._server, self._size, self._outcome = server, size, outcome
+    def __init__(self, ground: Ground, size: Size, outcome: Outcome, is_hostile: bool) -> None:
+        self._ground, self._size, self._outcome = ground, size, outcome
         self._is_hostile = is_hostile
-        self._target = spread(server)
+        self._target = ground.target
         self._archive = Archive(self._target)
         self._running = contextlib.ExitStack()
-        self._figures: Json = {"stages": {}, "peaks": {}}
+        self._figures: Json = {"stages": {}}
 
     async def run(self) -> Json:
-        server, archive = self._server, self._archive
+        ground, archive = self._ground, self._archive
         with self._running:
-            self._running.enter_context(self._watching("old", server))
-            federation = Federation(server.authority.issue(), self._target, verify_every=16)
+            federation = Federation(
+                ground.identity, self._target, bind=ground.host, verify_every=16, host=ground.host
+            )
             await archive.set_up(self._running.enter_context(federation))
             self._bench = await asyncio.to_thread(self._start_everyday)
             await archive.add(self._size.before)
             await (self._under_abuse() if self._is_hostile else self._left_alone())
-            self._figures["layers"] = (await self._report_at_rest())["layers"]
+            self._figures["layers"] = (await asyncio.to_thread(ground.report_at_rest))["layers"]
             self._figures["messages_kept"] = await archive.kept()
         return self._figures
-
-    async def _report_at_rest(self) -> Json:
-        """Once no cut is owed. The governor waits to see whether recent growth lasts."""
-        deadline = time.monotonic() + DRAIN_SECONDS
-        while True:
-            await asyncio.sleep(REST_SECONDS)
-            report: Json = await asyncio.to_thread(self._server.report, "budget", "show")
-            if report["disk_bytes"] <= report["usable_bytes"] or time.monotonic() > deadline:
-                return report
 
     async def _left_alone(self) -> None:
         """The load of all four stages, in half their time."""
@@ -153,19 +193,17 @@ class Trial:
         await self._stage("calm", is_limited=False)
 
     async def _under_abuse(self) -> None:
-        old, size, archive = self._server, self._size, self._archive
-        new = await asyncio.to_thread(self._start_standby)
-        minority = (await asyncio.to_thread(old.nodes))[: (size.nodes - 1) // 2]
+        ground, archive = self._ground, self._archive
+        await asyncio.to_thread(ground.start_standby)
         victim = await Client(self._target).register("victim")
         room_id = await victim.create_room(preset="private_chat", room_version="11")
         archive.peer.refused.add("send")
-        abuse = abusing(self._target, old.authority.issue(), victim.user_id, room_id)
+        abuse = abusing(self._target, ground.identity, ground.host, victim.user_id, room_id)
         with abuse as self._figures["attempts"]:
             await self._stage("abuse")
-            await self._stage("failover", lambda: old.kill(*minority), is_limited=False)
-            await self._stage("copy", lambda: old.run("move", "start", "--to", str(new.data)))
-            await self._stage("cutover", lambda: old.run("move", "cutover"), is_limited=False)
-        self._server = new
+            await self._stage("failover", ground.kill_minority, is_limited=False)
+            await self._stage("copy", ground.start_move)
+            await self._stage("cutover", ground.cut_over, is_limited=False)
         reply = await victim.request("GET", "/sync")
         self._outcome.require(reply.status == 200, f"the victim's sync gives {reply.status}")
 
@@ -195,16 +233,30 @@ class Trial:
         rig.progress(f"{name}: {self._figures['stages'][name]}")
 
     def _start_everyday(self) -> Bench:
-        census, authority = Census.at(0.005), self._server.authority
-        names = tuple(f"127.0.0.1:{free_port()}" for _ in range(census.servers))
-        site = Site(self._target, names, authority.issue(), "127.0.0.1")
+        census, ground = Census.at(0.005), self._ground
+        names = tuple(f"{ground.host}:{free_port()}" for _ in range(census.servers))
+        site = Site(self._target, names, ground.identity, ground.host)
         fleet = Fleet(Spec("everyday", 1, census), site, range(census.cells), processes=2)
         self._running.enter_context(fleet).set_up()
         return Bench(fleet, None, DRAIN_SECONDS)
 
-    def _start_standby(self) -> Cairn:
-        old, size = self._server, self._size
-        new = Cairn(
+
+class OneMachine:
+    host = "127.0.0.1"
+
+    def __init__(
+        self, server: Cairn, size: Size, outcome: Outcome, running: contextlib.ExitStack
+    ) -> None:
+        self.target, self.identity = spread(server), server.authority.issue()
+        self.peaks: Json = {}
+        """Filled in when `running` ends."""
+        self._old = self._new = server
+        self._size, self._outcome, self._running = size, outcome, running
+        running.enter_context(self._watching("old", server))
+
+    def start_standby(self) -> None:
+        old, size = self._old, self._size
+        self._new = new = Cairn(
             old.directory / "successor",
             old.authority,
             nodes=size.nodes,
@@ -215,7 +267,19 @@ class Trial:
         )
         self._running.enter_context(new)
         self._running.enter_context(self._watching("new", new))
-        return new
+        self._minority = old.nodes()[: (size.nodes - 1) // 2]
+
+    def kill_minority(self) -> None:
+        self._old.kill(*self._minority)
+
+    def start_move(self) -> None:
+        self._old.run("move", "start", "--to", str(self._new.data))
+
+    def cut_over(self) -> None:
+        self._old.run("move", "cutover")
+
+    def report_at_rest(self) -> Json:
+        return at_rest(lambda: dict(self._new.report("budget", "show")))
 
     @contextlib.contextmanager
     def _watching(self, name: str, server: Cairn) -> Iterator[None]:
@@ -233,9 +297,7 @@ class Trial:
             return max(used[pid or 0] for pid in nodes)
 
         def data_bytes() -> int:
-            parts = (
-                node.directory / part for node in nodes.values() for part in ("vault", "engines")
-            )
+            parts = (node.directory / part for node in nodes.values() for part in DATA_PARTS)
             return sum(map(allocated_bytes, parts))
 
         with (
@@ -244,14 +306,5 @@ class Trial:
             rig.sampling(largest_node, SAMPLE_SECONDS) as memories,
         ):
             yield
-        over = sum(sample > size.budget_mb * 1_000_000 for sample in disks)
-        self._outcome.require(not over, f"{name}: {over} of {len(disks)} samples are over budget")
-        # Logs seldom use all that they are given, which would hide an excess of data.
-        space = (size.budget_mb - LOG_RESERVE_MB * size.nodes) * 1_000_000
-        self._outcome.require(max(data) <= space, f"{name}: {max(data)} bytes of data in {space}")
-        peaks = {
-            "disk_bytes": max(disks),
-            "data_bytes": max(data),
-            "node_memory_bytes": max(memories),
-        }
-        self._figures["peaks"][name] = peaks | {"samples": len(disks)}
+        peaks = judge_disks(self._outcome, size, name, disks, data)
+        self.peaks[name] = peaks | {"node_memory_bytes": max(memories)}

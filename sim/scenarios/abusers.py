@@ -47,14 +47,16 @@ def junk(size: int = JUNK_BYTES) -> Json:
 
 
 @contextlib.contextmanager
-def abusing(target: Target, identity: Identity, victim: str, room_id: str) -> Iterator[Tally]:
+def abusing(
+    target: Target, identity: Identity, host: str, victim: str, room_id: str
+) -> Iterator[Tally]:
     """`victim` is a member, and `room_id` a room of theirs. The tally is filled in at the end.
 
     The abusers begin at the target's last address, so give a node that stays up there.
     """
     context = multiprocessing.get_context("spawn")
     ours, theirs = context.Pipe()
-    arguments = (theirs, target, identity, victim, room_id)
+    arguments = (theirs, target, identity, host, victim, room_id)
     child = context.Process(target=_main, args=arguments, daemon=True)
     child.start()
     theirs.close()
@@ -69,10 +71,12 @@ def abusing(target: Target, identity: Identity, victim: str, room_id: str) -> It
         child.join()
 
 
-def _main(pipe: Connection, target: Target, identity: Identity, victim: str, room_id: str) -> None:
+def _main(
+    pipe: Connection, target: Target, identity: Identity, host: str, victim: str, room_id: str
+) -> None:
     async def run() -> None:
         aimed = Target(target.server_name, target.urls[::-1], target.ca_certificate)
-        with Federation(identity, aimed) as federation:
+        with Federation(identity, aimed, bind=host, host=host) as federation:
             members, servers = Members(aimed), Servers(federation, aimed, victim, room_id)
             abuses = await members.set_up(federation, identity) | await servers.set_up()
             tally = {name: Counter[str]() for name in abuses}
@@ -116,8 +120,8 @@ class Members:
         self._hanging = [await federation.add_server() for _ in range(HANGING_SERVERS)]
         for server in self._hanging:
             server.delay_seconds = 3600
-        self._file_port = free_port()
-        files = HttpServer(self._serve, "127.0.0.1", self._file_port, identity.server_context())
+        self._file_server = f"{federation.host}:{(port := free_port())}"
+        files = HttpServer(self._serve, federation.host, port, identity.server_context())
         await files.start()
         return {
             "uploads": (self._upload, 0.5),
@@ -142,7 +146,7 @@ class Members:
         return Response(404, b'{"errcode":"M_UNRECOGNIZED","error":"Too old for that"}')
 
     async def _download(self, number: int) -> int:
-        path = f"/_matrix/client/v1/media/download/127.0.0.1:{self._file_port}/f{number}"
+        path = f"/_matrix/client/v1/media/download/{self._file_server}/f{number}"
         return await self._ask("GET", path)
 
     async def _query_keys(self, number: int) -> int:
