@@ -84,7 +84,7 @@ def main(minutes):
                     scan(copy.prefix + bytes([table]), 256)
                     engine.write((key, None) for key in sorted(copy.hot[table]))
                     copy.hot[table], copy.hot_bytes[table] = [], 0
-            while engine._figure("num-running-compactions") or engine._figure("num-running-flushes"):
+            while any(engine._figure(f"num-running-{job}") for job in ("compactions", "flushes")):
                 time.sleep(0.005)
             if not second % 300:
                 threads_s = sum(os.times()[:2]) - time.thread_time()

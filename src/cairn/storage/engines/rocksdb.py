@@ -35,10 +35,12 @@ ERASE_INTERVAL_S = 6 * 3600.0
 COMPACTION_REST_FACTOR = 10
 BUSY_ROWS = 4096
 """Written between two calls of `reclaim`. At that pace RocksDB's own compactions drop deleted rows
-soon enough, and a full one is worth its cost only if the files take much of the allowance."""
+soon enough, and a full one is worth its cost only if the files have grown by much of the allowance
+since the last, or have outgrown it."""
 AMPLE_SHARE_OF_ALLOWANCE = 1 / 4
 MAX_SKIPPED_ROWS = 64
 MAX_OPEN_FILES = 512
+_FILE_BYTES = "total-sst-files-size"
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,7 +69,8 @@ class RocksEngine:
         self._home = home
         self._compacting = threading.Lock()
         self._is_open = True
-        self._ample_bytes = disk_allowance_bytes * AMPLE_SHARE_OF_ALLOWANCE
+        self._allowance_bytes = disk_allowance_bytes
+        self._compacted_bytes = 0
         self._deletions = self._recent_rows = 0
         self._has_cleared = False
         self._flushed_at = self._compacted_at = self._rest_until = monotonic_s()
@@ -142,6 +145,7 @@ class RocksEngine:
         if now >= self._rest_until and self._is_wasteful(now, is_busy):
             self._deletions, self._has_cleared = 0, False
             await asyncio.to_thread(self._flush, then_compact=True)
+            self._compacted_bytes = self._figure(_FILE_BYTES) if self._is_open else 0
             self._flushed_at = self._compacted_at = ended = monotonic_s()
             self._rest_until = ended + COMPACTION_REST_FACTOR * (ended - now)
         elif now > self._flushed_at + FLUSH_INTERVAL_S:
@@ -183,7 +187,8 @@ class RocksEngine:
     def _is_wasteful(self, now: float, is_busy: bool) -> bool:
         if self._has_cleared or now > self._compacted_at + ERASE_INTERVAL_S:
             return True
-        if is_busy and self._figure("total-sst-files-size") < self._ample_bytes:
+        ample_bytes = self._compacted_bytes + self._allowance_bytes * AMPLE_SHARE_OF_ALLOWANCE
+        if is_busy and self._figure(_FILE_BYTES) < min(ample_bytes, self._allowance_bytes):
             return False
         return self._deletions > self._figure("estimate-num-keys") // 4
 
@@ -269,7 +274,10 @@ def _options(disk_allowance_bytes: int) -> rocksdict.Options:
     # The newest files wait for each other in an eighth of the allowance. Each slows every scan.
     waiting_files = min(max(disk_allowance_bytes // 8 // memtable_bytes, 2), 4)
     options.set_level_zero_file_num_compaction_trigger(waiting_files)
-    options.add_compact_on_deletion_collector_factory(4096, 2048, 0.3)
+    if memtable_bytes < MAX_MEMTABLE_BYTES:
+        # Only where disk is short. Sealing puts so many deletions in nearly every file, and each
+        # is then merged into every level: see journal/off-the-owners-loop.md.
+        options.add_compact_on_deletion_collector_factory(4096, 2048, 0.3)
     options.set_max_background_jobs(3)
     options.set_max_open_files(MAX_OPEN_FILES)
     options.set_manifest_preallocation_size(0)
