@@ -87,6 +87,7 @@ shows how the parts fit.
 | [states-from-shared-pages](states-from-shared-pages.md) | Serving a whole state and its auth chain to many askers at different events |
 | [inbox-quotas](inbox-quotas.md) | What outsiders and shut-out senders can make the server keep |
 | [gaps-side-by-side](gaps-side-by-side.md) | Fetching every missing parent at once, so that a busy room recovers |
+| [needless-gaps](needless-gaps.md) | Parents that were passed over because we were slow or cut off, and soft failure in backfill |
 | [moved-events](moved-events.md) | An event that moves after it was shown, and a parent that nobody has |
 | [remote-receipts](remote-receipts.md) | Three ways to lose an acknowledged receipt, and saving them in the events' own commit |
 | [what-a-200-promises](what-a-200-promises.md) | Keeping every acknowledged invite, receipt and to-device message, without letting a stranger fill the disk |

@@ -16,5 +16,5 @@ Every row now counts against its origin in a class of the disk budget: `inbox` i
 | Refused events cannot be deleted | They count for 30 days | That bounds the rate of growth. Past it, the state after each is remembered in memory, so that its children are judged with no fetch |
 
 An honest event that cited a banned user's unstored message used to open a gap. A reader who paged into it got the message, as backfilled
-events are not soft-failed. Now such a parent opens no gap, unless something behind it is missing too, which may be honest history. In that case, or
-if the refusal was forgotten before the honest event came and the gap is then crossed, backfill can still show it. Synapse does the same across any gap.
+events are not soft-failed. Now such a parent opens no gap, unless something behind it is missing too, which may be honest history. Backfill now
+[soft-fails such a message too](needless-gaps.md#backfill-and-soft-failure).

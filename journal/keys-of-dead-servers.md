@@ -68,6 +68,8 @@ The first plan was to resolve the current state against itself plus the event. T
 dead moderator, the key turns up, and resolution judges the ban by today's power levels. So the contest is held between
 the states as they were at the gap, and the winner enters every later extremity in which its key is untouched.
 
+The states in between are not rewritten. A peer that asks for one gets it with the restored events laid over it, which stores nothing.
+
 0.3.1 kept no trace of events from re-keyed servers, or of those lost across a gap. Each shared room is therefore compared once
 with a peer, at our join and at its newest event. This was run on directories that 0.3.1 had made, with a dead and with a re-keyed
 moderator, and with the banned user already back in the room.

@@ -52,6 +52,15 @@ message comes from its sender's server, so an old one from any other is now judg
 | Depth, timestamp, parents, state | A late sibling of the expired message has the same |
 | A checkpoint's extremities | They name a message or two for each cut. The rest are behind them by a chain of hashes, of which we have dropped the links, and which the peer may withhold |
 | A filter of expired IDs | It is the anchors again, only smaller: it grows for ever, and its false matches hide honest messages |
-| The newest expired timestamp of each server | It hides a late fork, or all that follows a clock's being set back |
+| The newest expired timestamp of each server | It hides all that follows a clock's being set back |
+| The greatest expired depth of each server | It hides a late fork |
 
-So that server still gets its message shown. It could as well send the same words in a new one.
+The last two together do decide (`rooms/write/last_heard.py`). A server sends in order, so a message that is neither newer nor deeper than its last compacted one
+has been here, or was overtaken by messages that have gone. It counts as compacted. We first left this case open, having tried each half alone.
+
+The two figures are taken at each cut, which reads every record and one body for each server: 1.7 us a message, beside 47 to take it in (40,000 messages
+of 500 members on 20 servers, cold cache). Paging through the records as through any table took 27 us. Keeping the figures on the write path was not built: it costs a row
+for each event, or loses them in a failover. A server all of whose messages were cut by 0.3.1 has no figures.
+
+**Redacting an expired message.** Its sender is no longer known, nor for one that 0.3.1 compacted, and other servers would obey any member of ours.
+So we ask up to five of them for their copy, which has our signature. Where nobody has one, only a moderator can redact it.
