@@ -68,7 +68,9 @@ The first plan was to resolve the current state against itself plus the event. T
 dead moderator, the key turns up, and resolution judges the ban by today's power levels. So the contest is held between
 the states as they were at the gap, and the winner enters every later extremity in which its key is untouched.
 
-The states in between are not rewritten. A peer that asks for one gets it with the restored events laid over it, which stores nothing.
+The states in between are not rewritten. We first amended one only for an event that cited what it lacked, and that **lost the ban again**: any message that forked
+from such a state put the ban in conflict, and it was judged by today's power levels after all. In a busy room that is the next fork. Now each such state is amended
+when an event is built on it (`rooms/write/amended_states.py`), and a peer that asks for one gets the restored events laid over it. Other events pay one comparison.
 
 0.3.1 kept no trace of events from re-keyed servers, or of those lost across a gap. Each shared room is therefore compared once
 with a peer, at our join and at its newest event. This was run on directories that 0.3.1 had made, with a dead and with a re-keyed

@@ -99,6 +99,37 @@ async def test_what_a_crossed_gap_left_out_takes_its_place_later(cairn, peers, a
     await verify(cairn, old.room.id)
 
 
+@pytest.mark.parametrize("left_out_of", ["a join", "a gap"])
+async def test_a_fork_from_before_the_key_came_does_not_undo_what_it_restored(
+    cairn, peers, alice, left_out_of
+):
+    """The moderator has lost power by then, so the ban would fail if it were contested."""
+    if left_out_of == "a join":
+        old = await OldRoom.hosted(peers)
+        old.ban(old.host.user("troll"))
+        old.add(old.bob, "m.room.power_levels", {"users": {old.bob: 100}}, "")
+        (await old.join(alice)).ok()
+    else:
+        old = await OldRoom.of_ours(peers, alice)
+        old.ban(old.host.user("troll"))
+        await old.bob_is_heard(alice)
+        demotion = {"users": {alice.user_id: 100}}
+        demoted = await alice.set_state(old.room.id, "m.room.power_levels", demotion)
+        await eventually(lambda: demoted in old.room.events)
+    between = [await old.bob_is_heard(alice, body) for body in ("one", "two")]
+    await peers.revive(old.gone)
+    await old.has_the_state(alice)
+    state = await alice.state(old.room.id)
+    for parent in between:
+        await old.bob_is_heard(alice, "on the tip")
+        fork = old.room.build(old.host.signer, old.bob, "m.room.message", text(1), parents=[parent])
+        await old.push(fork)
+        await alice.wait_for_event(old.room.id, fork.id)
+        assert await alice.state(old.room.id) == state
+        await assert_serves_the_state_before(old, fork.id)
+    await verify(cairn, old.room.id)
+
+
 async def test_an_unverified_ban_silences_and_removes_its_target(cairn, peers, alice, new_user):
     old, carol = await OldRoom.of_ours(peers, alice), await new_user(cairn)
     await carol.join(old.room.id)

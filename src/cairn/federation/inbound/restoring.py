@@ -2,7 +2,7 @@
 
 Whether an event would have become current is decided by resolving the states as they were then.
 It enters each later extremity in which its key is untouched. Where the key has changed since, the
-two values are resolved. For the states in between, see `cairn.rooms.write.restored`.
+two values are resolved. For the states in between, see `cairn.rooms.write.amended_states`.
 """
 
 from collections.abc import Mapping
@@ -15,7 +15,7 @@ from cairn.protocol.names import MEMBER, StateKey
 from cairn.rooms.model import EMPTY_STATE, StateVersion
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import Parked, Tip
-from cairn.rooms.write.restored import RESTORED, Restored
+from cairn.rooms.write.amended_states import RESTORED, Restored
 from cairn.rooms.write.settling import settle
 
 Entries = Mapping[StateKey, int]
@@ -59,9 +59,12 @@ def _winners(room: Room, entries: Entries, point: Point) -> Entries:
 
 
 def _note(room: Room, entries: Entries, point: Point) -> None:
-    arrival = arrival_in(room)
+    arrival, head = arrival_in(room), room.head
+    head.restored_through, head.restorations = head.last, head.restorations + 1
+    room.save_head()
     for key, number in entries.items():
-        row = Restored(arrival.user_id, arrival.depth, point.last_number, _ours(room, key, point))
+        stand_in = _ours(room, key, point)
+        row = Restored(arrival.user_id, arrival.depth, point.last_number, stand_in, head.last)
         RESTORED.put(room.shard, room.room_id, number, value=row)
         room.shard.pause()
     if point.ours is None:

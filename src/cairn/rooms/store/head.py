@@ -124,6 +124,10 @@ class Head(Struct, array_like=True):
     """The greatest depth of any event that was ever given an anchor. See `store.novelty`."""
     is_deepest_known: bool = False
     """False for a room from before these two fields."""
+    restored_through: int = 0
+    """Events up to this one may have been stored with states that need amending."""
+    restorations: int = 0
+    """How often events have been restored. See `write.amended_states`."""
 
     def tip_states(self) -> set[StateVersion]:
         """The states whose resolution is the current one."""

@@ -21,6 +21,7 @@ from cairn.rooms.store.record import AUTH, KIND, PLACED, Record
 from cairn.rooms.store.schema import ANCHORS, PREFIX_BYTES
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import precedents
+from cairn.rooms.write.amended_states import amended_after
 
 _NO_AUTH: Mapping[StateKey, int] = MappingProxyType({})
 
@@ -92,6 +93,8 @@ def _state_after(room: StoredRoom, record: Record) -> StateVersion:
     for tip in reversed(room.head.tips):
         if tip.number == record.number:
             return tip.state
+    if record.number <= room.head.restored_through:
+        return amended_after(room, record)
     return record.after
 
 

@@ -201,8 +201,11 @@ def _resolve_parents(room: StoredRoom, arrival: Arrival, states: set[StateVersio
         # The name is whole, so an error in judging the event need not close the shard.
         room.shard.pause()
     else:
-        parents = (parent.number for parent in arrival.parents)
-        recalled = None if arrival.absent_parents else room.resolvers.recall(parents)
+        parents = [parent.number for parent in arrival.parents]
+        is_as_before = (
+            not arrival.absent_parents and min(parents, default=0) > room.head.restored_through
+        )
+        recalled = room.resolvers.recall(parents) if is_as_before else None
         arrival.before = state_before(room, states) if recalled is None else recalled
     return arrival.lag
 
