@@ -22,6 +22,7 @@ from cairn.federation.web import (
     USER_AGENT,
     WebClient,
 )
+from cairn.net.http.tls_client import start_tls
 from cairn.net.rpc.peers import split_address
 from cairn.runtime.clock import monotonic_s
 
@@ -67,9 +68,7 @@ class Connection(asyncio.Protocol):
                     happy_eyeballs_delay=NEXT_ADDRESS_S,
                     socket_factory=web.guard.open_socket,
                 )
-                await self._loop.create_connection(
-                    lambda: self, sock=connected, ssl=web.tls, server_hostname=self.route.tls_name
-                )
+                await start_tls(connected, web.tls, self.route.tls_name, self)
         except BaseException as error:
             self.close()
             if isinstance(error, OSError | ValueError | OverflowError):

@@ -31,6 +31,17 @@ def server_context(certificate: Path, key: Path, group: str = "system") -> ssl.S
     return context
 
 
+def encrypt(tls: ssl.SSLObject, outgoing: ssl.MemoryBIO, data: bytes) -> bytes:
+    if len(data) <= WRITE_SLICE_BYTES:
+        tls.write(data)
+        return outgoing.read()
+    whole, records = memoryview(data), []
+    for start in range(0, len(data), WRITE_SLICE_BYTES):
+        tls.write(whole[start : start + WRITE_SLICE_BYTES])
+        records.append(outgoing.read())
+    return b"".join(records)
+
+
 class SecureConnection(Connection):
     is_secure = True
 
@@ -50,15 +61,7 @@ class SecureConnection(Connection):
         if not self.is_open or self.transport.is_closing():
             return
         try:
-            if len(data) <= WRITE_SLICE_BYTES:
-                self._tls.write(data)
-                super().write(self._outgoing.read())
-                return
-            whole, records = memoryview(data), []
-            for start in range(0, len(data), WRITE_SLICE_BYTES):
-                self._tls.write(whole[start : start + WRITE_SLICE_BYTES])
-                records.append(self._outgoing.read())
-            super().write(b"".join(records))
+            super().write(encrypt(self._tls, self._outgoing, data))
         except ssl.SSLError:
             self.transport.abort()
 
