@@ -36,6 +36,7 @@ from cairn.net.rpc.connection import Connection, pack
 from cairn.net.rpc.peers import RELAY, Dialer, Server
 from cairn.runtime.clock import elapsed_s, monotonic_s, wall_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.scheduler import scheduler
 from cairn.runtime.tasks import Tasks
 from cairn.storage.engine import Engine
 from cairn.storage.log import Log
@@ -47,6 +48,7 @@ CUT_OFF_S = 10.0
 """After this long without the log, callers are sent away rather than held."""
 LATE_BEAT_S = 2.0
 """How much longer than the timeout a silence must last, as the last heartbeat may land late."""
+SETTLING_S, LONGEST_SETTLING_S = 1.5, 15.0
 RECLAIM_INTERVAL_S = 5.0
 DRAIN_POLL_S = 0.05
 TIMER_SLACK_S = 0.002
@@ -123,7 +125,7 @@ class Worker:
         self._queues = {kind: CallQueue(kind) for kind in (INGEST, READS)}
         self._meter = LoadMeter()
         self._is_draining = self._is_link_slow = False
-        self._silent_until = -inf
+        self._silent_until = self._behind_at = -inf
 
     def start(self, server: Server) -> None:
         """Answer on `server`, which must listen on both of the identity's addresses."""
@@ -253,8 +255,18 @@ class Worker:
             fronts=self._viewpoint.recent_fronts(),
             is_beside_leader=self.log.is_led_here(),
             load=self._meter.report,
-            is_settling=any(controller.is_settling for controller in self.controllers),
+            is_settling=self._is_settling(),
         )
+
+    def _is_settling(self) -> bool:
+        """From the opening of a shard until operations have not had to queue for a while."""
+        now = elapsed_s()
+        opened_at = max(controller.commits_from for controller in self.controllers)
+        self._behind_at = max(self._behind_at, opened_at)
+        is_settling = now < min(self._behind_at + SETTLING_S, opened_at + LONGEST_SETTLING_S)
+        if is_settling and scheduler(asyncio.get_running_loop()).has_backlog:
+            self._behind_at = max(self._behind_at, now)
+        return is_settling
 
     def _shard_at(self, index: int) -> Shard | None:
         holding = self.controllers[index].holding

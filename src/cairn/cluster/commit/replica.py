@@ -61,7 +61,7 @@ class Replica:
         self.is_awaited = False
         """Whether the shard cannot be served until this copy is up to date."""
         self.is_spare = False
-        """Whether it is kept only in case its owner fails."""
+        """Whether the shard has an owner that is staying, so that this copy can wait."""
         self._is_restoring = False
         self._per_read = RECORDS_PER_READ
         self._catching_up = asyncio.Lock()

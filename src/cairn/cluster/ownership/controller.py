@@ -36,8 +36,6 @@ STANDBY_REST_S = 0.7
 """Between a standby's reads, and the longest that it waits for the owner to answer one."""
 WARM_LAG_S = 2.0
 """A standby that has been trying to catch up for longer is not given a shard that has an owner."""
-SETTLING_S = 2.0
-"""About what a shard's backlog, its cold caches and its returning followers cost a busy worker."""
 SLOW_OPENING_S = 1.0
 COMPLAINT_INTERVAL_S = 60.0
 
@@ -70,18 +68,14 @@ class ShardController:
         self._dismissal: asyncio.Future[list[None]] | None = None
         self._needed_at = monotonic_s()
         self._complain_at = 0.0
-        self._commits_from = -inf
-        """When every lease that an earlier owner may hold is over."""
+        self.commits_from = -inf
+        """When it was last opened here, or when every earlier owner's lease was over if later."""
         self._behind_since = -inf
         """Infinite while the copy is as new as the last look at the log."""
 
     @property
     def is_warm(self) -> bool:
         return monotonic_s() < self._behind_since + WARM_LAG_S
-
-    @property
-    def is_settling(self) -> bool:
-        return self.holding is not None and elapsed_s() < self._commits_from + SETTLING_S
 
     def note_absence(self) -> None:
         """The worker was out of the cluster, which went on without it."""
@@ -91,7 +85,8 @@ class ShardController:
     def has_work(self) -> bool:
         seat = self._seat()
         self.replica.is_awaited = seat.owner == self._name
-        self.replica.is_spare = seat.standby == self._name and not seat.is_moving
+        owner = self._cluster.view.workers.get(seat.owner)
+        self.replica.is_spare = seat.standby == self._name and not (owner and owner.is_draining)
         if self._dismissal is not None:
             return True
         if self._should_serve():
@@ -216,7 +211,7 @@ class ShardController:
         self._claim = claim
         # Of all who were expelled, as the shard may have passed through other hands since.
         lease_ends = map(self._heartbeat.detector.lease_end, directory.expelled_in(expelled))
-        self._commits_from = max(lease_ends, default=-inf)
+        self.commits_from = max(lease_ends, default=-inf)
         return claim
 
     async def _recover(self, claim: Tenure) -> None:
@@ -262,13 +257,13 @@ class ShardController:
         """Operations run meanwhile, but every reply and effect waits for the first commit."""
 
         async def release() -> None:
-            while (left_s := self._commits_from - elapsed_s()) > 0:
+            while (left_s := self.commits_from - elapsed_s()) > 0:
                 await asyncio.sleep(left_s)
             holding.may_commit = True
             self._host.wants_commit(holding.shard)
 
-        self._commits_from = max(self._commits_from, now := elapsed_s())
-        if self._commits_from > now:
+        self.commits_from = max(self.commits_from, now := elapsed_s())
+        if self.commits_from > now:
             holding.may_commit = False
             holding.shard.after_commit(lambda: None)  # So that a read has a commit to wait for.
             holding.shard.tasks.spawn(release())
