@@ -25,6 +25,7 @@ _ROUNDS_KEPT = 3
 """Of each room, before and after a wrong order."""
 _MARKS_KEPT = 20
 _WRONG_ORDERS_KEPT = 5
+"""Of those that follow a cut, and as many of the others."""
 
 Attempt = tuple[str, float, int | str]
 """The node, the seconds, and the status or the error."""
@@ -65,7 +66,7 @@ class Trail:
         self._rounds: dict[str, deque[list[_Reply]]] = {}
         self._marks: dict[str, deque[Json]] = {}
         self._watched: Counter[str] = Counter()
-        self._wrong_orders = 0
+        self._wrong_orders: Counter[bool] = Counter()
 
     def begin_round(self) -> None:
         """A failed round's requests count towards the next, and its replies are dropped."""
@@ -107,14 +108,17 @@ class Trail:
             if self._watched[room_id]:
                 self._watched[room_id] -= 1
                 self.write("afterwards", room=room_id, replies=[r.in_full() for r in replies])
-        rooms = [*wrong_orders][: _WRONG_ORDERS_KEPT - self._wrong_orders]
-        for room_id in rooms:
-            self._wrong_orders += 1
+        rooms = []
+        for room_id, children in wrong_orders.items():
+            self._wrong_orders[follows_cut := children[0]["was_told_of_a_cut"]] += 1
+            if self._wrong_orders[follows_cut] > _WRONG_ORDERS_KEPT:
+                continue
+            rooms.append(room_id)
             self._watched[room_id] = _ROUNDS_KEPT
             self.write(
                 "child before parent",
                 room=room_id,
-                children=wrong_orders[room_id],
+                children=children,
                 marks=[*self._marks.get(room_id, ())],
                 rounds=[[r.in_full() for r in replies] for replies in self._rounds[room_id]],
             )
