@@ -7,8 +7,10 @@ import pytest
 from cairn.protocol.errors import MatrixError
 from cairn.rooms import upkeep
 from cairn.rooms.client import catch_up, live, receipts
+from cairn.rooms.client.filters import EVERYTHING
 from cairn.rooms.client.gists import GISTS
 from cairn.rooms.client.news import View, Viewer
+from cairn.rooms.client.pages import Walk, read_messages
 from cairn.rooms.client.standing import standing_of
 from cairn.rooms.client.updates import Line, Receipt
 from cairn.rooms.compaction import cutting
@@ -86,6 +88,33 @@ def test_a_live_event_reads_no_old_member_event(on_shard, lines, bodies_read):
         "prev_content": {"displayname": "First", "membership": "join"},
     }
     assert GUEST not in bodies_read
+
+
+def test_a_page_reads_no_old_member_event_and_shows_the_same(on_shard, lines, bodies_read):
+    found = []
+
+    def rename(shard):
+        branch = Branch(room := new_room(shard))
+        for name in "1234":
+            receive(room, branch.member(GUEST, displayname=name))
+
+    def read(shard, limit):
+        walk = Walk(None, None, True, limit, EVERYTHING)
+        return read_messages(shard, the_room(shard).room_id, Viewer(ADA), walk).events
+
+    def with_gists(shard):
+        bodies_read.clear()
+        read(shard, 2)
+        assert GUEST not in bodies_read
+        found.extend(read(shard, 4))
+        GISTS.delete(shard, the_room(shard).prefix + GUEST.encode())
+
+    def without_gists(shard):
+        assert read(shard, 4) == found
+
+    on_shard(rename, with_gists, without_gists)
+    replaced = [json.loads(event)["unsigned"].get("prev_content", {}) for event in found]
+    assert [content.get("displayname") for content in replaced] == ["3", "2", "1", None]
 
 
 def test_a_gist_that_is_out_of_date_is_replaced(on_shard, lines, bodies_read, monkeypatch):

@@ -1,8 +1,8 @@
 """What clients are shown of each member's event, kept out of the packs.
 
 A live event goes out with its sender's member event, and a member event with the content that it
-replaces. Those may be of any age, and reading one from the vault unpacks a whole block while the
-shard waits. So a room that has readers keeps a small row for each member who has been heard from.
+replaces, whether live or in a page. Those may be of any age, and reading one from the vault unpacks
+a whole block. So a room that has readers keeps a small row for each member who has been heard from.
 The rows only repeat the bodies: one that is absent or out of date costs a read, and nothing more.
 """
 
@@ -31,7 +31,13 @@ class _Row(msgspec.Struct, array_like=True, gc=False):
     gist: Gist
     replaced: Gist | None = None
     version: int = 1
-    """Rows of version 1 do not say what was replaced."""
+    """Rows of version 1 do not say what was replaced. In version 2 that is the event which this
+    one cites, and in `_AS_SHOWN` the one that the timeline shows it to replace."""
+    earlier: tuple[int, Gist | None] | None = None
+    """The number of the member's event before, and what the timeline shows that to replace."""
+
+
+_AS_SHOWN = 3
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -46,6 +52,43 @@ def gist_at(room: Room, key: StateKey, number: int) -> Gist:
     return row.gist if row else gist_of(room.event(number))
 
 
+def replaced_by(room: Room, entry: Entry) -> Gist | None:
+    """What a timeline event's key held just before it."""
+    event = entry.event
+    if event.state_key is None:
+        return None
+    row = _stored(room, event.state_key) if event.type == MEMBER else None
+    if row and row.version == _AS_SHOWN and row.number == entry.number:
+        return row.replaced
+    if row and row.earlier and row.earlier[0] == entry.number:
+        return row.earlier[1]
+    return _find_replaced(room, entry, row)
+
+
+def note_arrival(room: Room, entry: Entry) -> Gist | None:
+    """Like `replaced_by`, for an event that has just come. It keeps the answer for later pages."""
+    event = entry.event
+    if event.type != MEMBER or event.state_key is None:
+        return replaced_by(room, entry)
+    old = _stored(room, event.state_key)
+    replaced = _find_replaced(room, entry, old)
+    if room.history.newest(event.key).number == entry.number:
+        earlier = (old.number, old.replaced) if old and old.version == _AS_SHOWN else None
+        _keep(
+            room, event.state_key, _Row(entry.number, gist_of(event), replaced, _AS_SHOWN, earlier)
+        )
+    return replaced
+
+
+def _find_replaced(room: Room, entry: Entry, row: _Row | None) -> Gist | None:
+    if entry.state_before is None:
+        return None
+    number = room.state_number(entry.event.key, entry.state_before)
+    if row and row.number == number:
+        return row.gist
+    return gist_of(room.event(number)) if number else None
+
+
 def member_gists(
     room: Room, user_id: str, number: int, may_write: bool
 ) -> tuple[Gist, Gist | None]:
@@ -55,7 +98,7 @@ def member_gists(
     gist = row.gist if row else gist_of(room.event(number))
     replaced = replaced_gist(room, (MEMBER, user_id), number)
     if may_write:
-        keep_gists(room, user_id, number, gist, replaced)
+        _keep(room, user_id, _Row(number, gist, replaced, version=2))
     return gist, replaced
 
 
@@ -78,18 +121,22 @@ def _replaced_number(room: Room, key: StateKey, number: int) -> int:
 
 
 def keep_gist(room: Room, user_id: str, number: int, gist: Gist) -> None:
-    keep_gists(room, user_id, number, gist, replaced_gist(room, (MEMBER, user_id), number))
+    replaced = replaced_gist(room, (MEMBER, user_id), number)
+    _keep(room, user_id, _Row(number, gist, replaced, version=2))
 
 
-def keep_gists(room: Room, user_id: str, number: int, gist: Gist, replaced: Gist | None) -> None:
-    if len(gist.content) + len(replaced.content if replaced else b"") <= MAX_GIST_BYTES:
-        row = _Row(number, gist, replaced, version=2)
+def _keep(room: Room, user_id: str, row: _Row) -> None:
+    if len(row.gist.content) + len(row.replaced.content if row.replaced else b"") <= MAX_GIST_BYTES:
         GISTS.put(room.shard, room.prefix + user_id.encode(), _encode(row))
 
 
 def _row(room: Room, user_id: str, number: int) -> _Row | None:
+    return row if (row := _stored(room, user_id)) and row.number == number else None
+
+
+def _stored(room: Room, user_id: str) -> _Row | None:
     stored = GISTS.get(room.shard, room.prefix + user_id.encode())
-    return row if stored and (row := _decode(stored)).number == number else None
+    return _decode(stored) if stored else None
 
 
 def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:

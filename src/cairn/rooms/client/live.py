@@ -8,11 +8,10 @@ import logging
 from copy import copy
 
 from cairn.protocol import names
-from cairn.protocol.client_format import gist_of
 from cairn.protocol.names import StateKey
 from cairn.rooms.client.alerts import MENTIONS, alert_of, may_highlight
 from cairn.rooms.client.cards import card_of
-from cairn.rooms.client.gists import OPEN_HISTORY, keep_gists
+from cairn.rooms.client.gists import OPEN_HISTORY, note_arrival
 from cairn.rooms.client.own_events import Transaction, claim_transaction
 from cairn.rooms.client.rendering import (
     StateEvent,
@@ -20,7 +19,6 @@ from cairn.rooms.client.rendering import (
     render_for_members,
     render_member,
     render_state,
-    replaced_by,
 )
 from cairn.rooms.client.sight import is_withheld, visibility_at
 from cairn.rooms.client.summary import SUMMARY_TYPES, summary_of
@@ -119,15 +117,12 @@ def _publish_event(room: Room, entry: Entry) -> None:
     if not _is_plain(room, entry):
         publish_start(room)
     elif not is_withheld(room, entry):
-        replaced = replaced_by(room, entry)
-        json = render_for_members(room, entry, replaced)
+        json = render_for_members(room, entry, note_arrival(room, entry))
         ROOM.add(shard, room.room_id, line_of(room, entry, json, transaction, alert))
         if event.state_key is None:
             return
         if (winner := room.history.newest(event.key).number) != entry.number:
             _correct(room, event.key, winner)
-        elif event.type == names.MEMBER:
-            keep_gists(room, event.state_key, winner, gist_of(event), replaced)
 
 
 def _is_plain(room: Room, entry: Entry) -> bool:

@@ -11,11 +11,12 @@ from cairn.cluster.shard.shard import Shard
 from cairn.rooms.client.alerts import alert_of
 from cairn.rooms.client.companions import device_changes
 from cairn.rooms.client.failures import contained
+from cairn.rooms.client.gists import replaced_by
 from cairn.rooms.client.live import MAX_CORRECTIONS, correction_of, is_seen_alike, line_of
 from cairn.rooms.client.own_events import transaction_of
 from cairn.rooms.client.presence import presence_in
 from cairn.rooms.client.receipts import MAX_KEPT, receipts_after
-from cairn.rooms.client.rendering import render_for_members, replaced_by
+from cairn.rooms.client.rendering import render_for_members
 from cairn.rooms.client.sight import is_withheld
 from cairn.rooms.client.typists import Typists
 from cairn.rooms.client.updates import MAIN_THREAD, Chunk, Line, Stale, Update, merge

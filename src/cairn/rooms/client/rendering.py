@@ -9,7 +9,7 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.client_format import Gist, client_json, gist_json
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER
-from cairn.rooms.client.gists import gist_at, member_gists, replaced_gist
+from cairn.rooms.client.gists import member_gists, replaced_by, replaced_gist
 from cairn.rooms.hooks import Hook
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
@@ -84,14 +84,6 @@ def with_replaced(json: bytes, replaced: Gist | None) -> bytes:
     if replaced is None:
         return json
     return b'{"unsigned":%b,%b' % (_encode(_replacement(replaced)), json[1:])
-
-
-def replaced_by(room: Room, entry: Entry) -> Gist | None:
-    """What a timeline event's key held just before it."""
-    if entry.event.state_key is None or entry.state_before is None:
-        return None
-    number = room.state_number(key := entry.event.key, entry.state_before)
-    return gist_at(room, key, number) if number else None
 
 
 def _replacement(replaced: Gist) -> JsonObject:
