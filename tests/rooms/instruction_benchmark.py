@@ -174,7 +174,10 @@ def main(name, mode):
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)
     # Time stands still, so that slices are as long under Valgrind as without it.
-    time.monotonic = clock.monotonic_s = repeat(time.monotonic()).__next__
+    running, time.monotonic = clock.monotonic_s, repeat(time.monotonic()).__next__
+    for module in list(sys.modules.values()):
+        if module.__name__.startswith("cairn.") and vars(module).get("monotonic_s") is running:
+            module.monotonic_s = time.monotonic
     workload = {"bulk": bulk, "everyday": everyday, "sends": sends}[name]
     if mode == "--profile":
         profile = cProfile.Profile()
