@@ -101,7 +101,7 @@ shows how the parts fit.
 | [tokens-from-a-lost-future](tokens-from-a-lost-future.md) | Noticing a sync token that a restore has rolled back |
 | [sync-from-tails](sync-from-tails.md) | Rendering an event once, and answering `/sync` on the front |
 | [room-chunks](room-chunks.md) | One piece for a room's news, holding replies by load, and tails that outlast a failover |
-| [members-who-fall-behind](members-who-fall-behind.md) | Why the first long fault run failed, and rendering a gap once for all who fill it |
+| [members-who-fall-behind](members-who-fall-behind.md) | Why the long fault runs failed: pages that got slower with a room's age. Rendering a gap once, and reading gaps ahead |
 | [unread-without-writes](unread-without-writes.md) | Unread counts, push and presence with no write for each member |
 | [pages-that-read-every-room](pages-that-read-every-room.md) | Requests whose cost grew with the account, and what mended them |
 | [cold-first-sync](cold-first-sync.md) | What a first sync reads after a restart, and warming the busiest rooms |

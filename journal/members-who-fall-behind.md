@@ -58,3 +58,72 @@ other leaf. And the first timing of a whole cluster showed only twice the speed,
   touched it. Copying a socket object in Python resets its blocking flag, which all processes share, so another front was asleep
   in `accept`. It probably explains the twelve-node launches that had timed out (`test_a_shared_listener_never_blocks_while_another_front_starts`).
 - `cairn status` said that nothing had been compacted, minutes after the first cut. It showed an old survey with no date.
+
+## The third failure, with evidence
+
+Leaves, and then [archives on the fronts](room-chunks.md#failover-and-members-who-are-behind), each shrank the failure and did not end it. Both were guesses from young rooms.
+So the long run was repeated unchanged (39d8cb0, seed 1306), with each late reader writing down its requests. It failed again, with a lag of 495 s.
+
+A *round* is one sync and the pages that fill its gaps. In the 181 rounds that took over a minute:
+
+| Where the time went | Share | Each |
+|---|---|---|
+| Attempts that failed, mostly the client's 35 s on a silent node | 40% | |
+| Pages of 500 to 1,000 events | 38% | 5.3 s, and over 30 s at worst |
+| The sync | 14% | 10.7 s |
+| Smaller pages | 7% | 3.0 s |
+
+The busiest room makes 1,000 events in 7 s, so its readers barely gained. And the first row follows from the others: a round that lasts a minute meets the next fault, and then the next.
+Not all of the lag was the readers'. Members whose rounds took under 3 s were also 50 to 120 s behind, because the busiest room's events were themselves taken in late. That loses no delivery.
+
+### A page got slower as its room got older
+
+A member event is shown with the content that it replaced. In `everyday` a quarter of events are member events, and half of those replace one from any time in the room's past.
+Live events took that from the member's row in `gists`. **Pages did not**, as the row had by then moved on to the new event. They opened the old event's pack: a read of the vault and 256 events unpacked,
+one after another, about 140 times in a page. While all of a room's packs fit the cache of blocks this costs nothing, so no short trial showed it, and the long runs failed after twenty minutes,
+whatever the faults were. The move and SQLite were bystanders. The same reads slowed limited syncs and the mending of tails, and pushed the blocks of live work out of the cache.
+
+`python -m tests.rooms.gap_benchmark` fills a gap of 15,000 events on a shard that has just opened, with 12 MiB for blocks. One run each:
+
+| Member events before the gap | 2013b56: reads of blocks, CPU | Now |
+|---|---|---|
+| 4,000 | 117, 1.3 s | 111, 1.2 s |
+| 40,000 | 941, 5.9 s | 115, 1.0 s |
+
+Here a read is local. On the busy cluster, a page's time suggests 30 to 200 ms for each.
+
+| Option | Verdict |
+|---|---|
+| Fetch a leaf's old packs side by side, abridged | Reasoned. It hides the waits, but the cost still grows with the room, and still empties the cache |
+| Store what was replaced beside each event | Reasoned. Exact for any age, but it adds about 100 bytes to one event in eight, and a redaction would have to find every copy |
+| **The member's row answers for their last two events** | Built. The row was being written anyway, and a redaction already deletes it. One event alone would miss about a fifth of a gap this long |
+
+A member who changed three times within the gap, or while no front followed the room, still costs a read. So does scrolling far back.
+
+### Every page waited for its own calls
+
+Three nodes on three shared cores, with SQLite, 400 events/s and a kill every 40 s, left the busiest member with rounds of over 30 s, at 1 to 2 s a page **whatever its size**. That was
+two calls in a row to workers that were catching up: the reader's own shard, and then the room's. Fifteen rooms took half a minute, by when each was `limited` again.
+
+| Option | Verdict |
+|---|---|
+| Return more than the filter's `limit`, or the oldest events first | The first breaks the specification, and the second shows real clients old news |
+| Put pages ahead of writes on the shard | It saves the queue, but not the slices, the commit or the vault. And the room's own backlog is the other half of the lag |
+| Extend the front's archive backwards | Shared by a front's readers, but only for plain stretches and no filter, and rooms are least plain after an outage. The shard already shares the rendering |
+| **Read the client's own next pages ahead, for all its rooms at once** | Built (`services/sync/read_ahead.py`). It is the same read, for any filter, so a page is only a reply that was delayed |
+
+A delayed page must not be stale. The room's tail already hears of every redaction, edit and thread reply before it is acknowledged, so a page that one of them touches is read again.
+A page with a gap, or with an event that may yet move, is never read ahead: giving it out has effects. Ten gaps of 40 pages now wait for at most 35 rounds of calls, where they waited for 800.
+
+Two traps were found by reading, each of which would keep a slow member slow:
+
+- After a client changed nodes, its syncs were passed back to the old front until it had made three within 10 s of each other, which a straggler never does. Its pages were not passed on,
+  so they reached a front that held nothing. Pages now follow the sync. In one local run, 24 of the 115 pages that went to a shard had come to such a front.
+- A session was closed after 120 s without a sync, with its tails, while its device was busy paging.
+
+### The governor was left alone
+
+It could spare what connected members have yet to fetch. But it already cuts the oldest first, across all rooms, so when it reached these members there was nothing older to take.
+The busiest room was cut by `cairn compact`, which an operator asks for. And with the default `history.min_age`, the governor cuts nothing that is minutes old.
+
+All 14 children that came without a parent in this run went to members who had been told of a cut. The three of the earlier run did not recur.

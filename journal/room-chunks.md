@@ -87,7 +87,7 @@ So a session still opens in five calls to its user's shard, and one or two for e
 
 Chunks that leave a busy room's tail are compressed and kept for ten minutes. The busiest member, 60 s behind at 700 events/s on one node, caught up in **2.3 s, against 6.0**.
 That reproduces the cost for each event, but not the minutes of the failed fault run. The shard also shares a gap from its first reader, and renders a member's other gaps side by side once they start on one.
-That matters only when a front has restarted, and its one trial, on starved cores, showed no gain: 19.9 s with and without.
+That matters only when a front has restarted, and its one trial, on starved cores, showed no gain: 19.9 s with and without. [Reading the pages ahead](members-who-fall-behind.md#the-third-failure-with-evidence) has replaced it.
 
 ## Wrong guesses
 
@@ -99,4 +99,15 @@ That matters only when a front has restarted, and its one trial, on starved core
 
 We chose the curve at 50/s and at a twelfth of the full world, and never compared it with 0.3.1 between them. On one node with 12 rooms at 1,000/s, d0ac8f2 gave a p99 to `/sync` of 472 to 532 ms in three runs, and
 bcea580 95 to 104, for the same CPU. 0.3.1 answered at once up to a number of replies a second. The new hold follows the front's whole load, also where replies are a small part of it, so that holding them saves little.
-That is inferred from the curve, and was not tested. The hold should follow the share of the loop that replies take. On twelve machines the two releases' p99 is the same.
+On twelve machines the two releases' p99 is the same.
+
+**So the hold is now also capped at 4 ms for each reply of the last rounds.** A reply and the next request cost about 0.3 ms, so past that spacing there is under a tenth of a core left to save.
+A front with over 112 replies in a round holds as before. On a quiet machine, with that world at 1,000/s and three runs each in turn:
+
+| | p99 to `/sync`, ms | CPU for each event, ms |
+|---|---|---|
+| By load alone (bcd256c) | 496 to 511 | 2.85 to 3.07 |
+| With the cap (3ec951f) | 149 to 157 | 2.83 to 3.18 |
+
+That is still half as much again as 0.3.1. The shard's own beat, of up to 0.2 s, is the likely rest. Timing each round, in place of counting it, was rejected by reasoning: a small round
+shares its turn of the loop with whatever else is ready, so the figure would be highest just where the hold should be least.
