@@ -1,4 +1,4 @@
-"""The `abuse` scenario with a machine for each node. The standby shares those machines.
+"""The `abuse` scenario with a machine for each node.
 
 Every machine goes through the same exchanges, in the same order. Each storage machine samples its
 own disk on the ticks of the wall clock, and the load machine adds up the samples of each tick.
@@ -37,20 +37,32 @@ START_SECONDS = 180.0
 
 @click.command("abuse-machines")
 @click.option("--storage", required=True, help="Twelve storage machines, with commas.")
+@click.option("--standby", required=True, help="The new cluster's. They may be among those.")
 @click.option("--load", required=True, help="The machine that makes the load, and reports.")
 @click.option("--network", required=True, help="The load machine's network, such as 10.0.0.0/24.")
 @click.option("--host", required=True, help="This machine. Start the command on each of them.")
 @click.option("--dir", "directory", type=click.Path(path_type=Path), required=True)
 @click.option("--meeting-port", default=9900, help="On the load machine.")
 def abuse_on_machines(
-    storage: str, load: str, network: str, host: str, directory: Path, meeting_port: int
+    storage: str,
+    standby: str,
+    load: str,
+    network: str,
+    host: str,
+    directory: Path,
+    meeting_port: int,
 ) -> None:
     """The abuse scenario at full size. --dir must not exist, and be the same on every machine."""
-    hosts, size, outcome = storage.split(","), abuse.SIZES["full"], rig.Outcome()
-    if len(hosts) != size.nodes or host not in (load, *hosts):
+    hosts = {"old": storage.split(","), "new": standby.split(",")}
+    everyone, size, outcome = (
+        {load, *hosts["old"], *hosts["new"]},
+        abuse.SIZES["full"],
+        rig.Outcome(),
+    )
+    if len(hosts["old"]) != size.nodes or host not in everyone:
         raise click.UsageError(f"give {size.nodes} storage machines, and one of all as --host")
     allow_many_files()
-    meeting = Meeting(load, meeting_port, "0.0.0.0", len(hosts) + 1, host == load)
+    meeting = Meeting(load, meeting_port, "0.0.0.0", len(everyone), host == load)
     for name, is_hostile in TRIALS.items():
         kit = Kit(directory.resolve() / name, hosts, size)
         if host != load:
@@ -72,15 +84,22 @@ class Kit:
     """The certificates and both clusters' directories, of which each machine gets a copy."""
 
     directory: Path
-    hosts: list[str]
+    hosts: dict[str, list[str]]
+    """By cluster."""
     size: Size
 
     @property
     def server_name(self) -> str:
-        return f"{self.hosts[0]}:{PORTS['old'][1]}"
+        return f"{self.hosts['old'][0]}:{PORTS['old'][1]}"
+
+    def size_of(self, cluster: str) -> Size:
+        """Both clusters have the same space for data."""
+        nodes = len(self.hosts[cluster])
+        budget_mb = self.size.budget_mb + abuse.LOG_RESERVE_MB * (nodes - self.size.nodes)
+        return dataclasses.replace(self.size, nodes=nodes, budget_mb=budget_mb)
 
     def make(self, authority: Authority, network: str) -> bytes:
-        identity = authority.issue(*self.hosts)
+        identity = authority.issue(*dict.fromkeys(self.hosts["old"] + self.hosts["new"]))
         settings = abuse.DEFAULTS | {
             "registration.open": "true",
             "limits.rate": "false",
@@ -89,16 +108,16 @@ class Kit:
             "tls.certificate": str(identity.certificate),
             "tls.key": str(identity.key),
         }
-        shared = [f"--node={host}={host}" for host in self.hosts]
-        shared += [f"--budget={self.size.budget_mb}MB"]
-        shared += [f"--set={key}={value}" for key, value in settings.items()]
+        shared = [f"--set={key}={value}" for key, value in settings.items()]
         own = {
             "old": [f"--server-name={self.server_name}", f"--shards={self.size.shards}"],
             "new": ["--standby"],
         }
         for cluster, (plain, federation, internal) in PORTS.items():
             ports = f"--port={plain} --federation-port={federation} --internal-port={internal}"
-            self.run(cluster, "init", *shared, *own[cluster], *ports.split())
+            nodes = [f"--node={host}={host}" for host in self.hosts[cluster]]
+            budget = f"--budget={self.size_of(cluster).budget_mb}MB"
+            self.run(cluster, "init", *shared, *own[cluster], *ports.split(), *nodes, budget)
         with tarfile.open(fileobj=(archive := io.BytesIO()), mode="w") as files:
             files.add(self.directory, ".")
         return archive.getvalue()
@@ -133,10 +152,10 @@ class Machines:
 
     def __init__(self, kit: Kit, host: str, network: str, meeting: Meeting) -> None:
         authority = Authority(kit.directory / "ca")
-        urls = tuple(f"https://{each}:{PORTS['old'][1]}" for each in kit.hosts)
+        urls = tuple(f"https://{each}:{PORTS['old'][1]}" for each in kit.hosts["old"])
         self.target = Target(kit.server_name, urls, authority.certificate)
         self.host, self.identity = host, authority.issue(host)
-        self._size, self._meeting = kit.size, meeting
+        self._kit, self._meeting = kit, meeting
         meeting.exchange(answer=lambda _: kit.make(authority, network))
         self._step()
 
@@ -150,19 +169,17 @@ class Machines:
 
     def judge_samples(self, outcome: rig.Outcome) -> Json:
         machines, peaks = self._step(), {}
-        for cluster in machines[0]:
-            nodes, disks, data = (
-                [each[cluster] for each in machines],
-                Counter[str](),
-                Counter[str](),
-            )
+        for cluster in PORTS:
+            if not (nodes := [each[cluster] for each in machines if cluster in each]):
+                continue
+            size, disks, data = self._kit.size_of(cluster), Counter[str](), Counter[str]()
             for node in nodes:
                 disks.update(node["disks"])
                 data.update(node["data"])
             memory = max(node["memory"] for node in nodes)
-            outcome.require(memory <= self._size.memory_mb * 1_000_000, f"{cluster}: {memory} B")
+            outcome.require(memory <= size.memory_mb * 1_000_000, f"{cluster}: {memory} B")
             samples = list(disks.values()), list(data.values())
-            peaks[cluster] = abuse.judge_disks(outcome, self._size, cluster, *samples)
+            peaks[cluster] = abuse.judge_disks(outcome, size, cluster, *samples)
             peaks[cluster]["node_memory_bytes"] = memory
         return peaks
 
@@ -179,9 +196,9 @@ class Machines:
 
 
 def serve(kit: Kit, host: str, meeting: Meeting, is_hostile: bool) -> None:
-    """A storage machine's side. The last one is also the operator's."""
+    """A storage machine's side. Each cluster's last one is also its operator's."""
     nodes: dict[str, WatchedNode] = {}
-    is_operator = host == kit.hosts[-1]
+    old, serving = kit.hosts["old"], "new" if is_hostile else "old"
 
     def step(work: Callable[[], object], is_ours: bool = True) -> None:
         meeting.exchange()
@@ -189,22 +206,23 @@ def serve(kit: Kit, host: str, meeting: Meeting, is_hostile: bool) -> None:
         meeting.exchange(json.dumps(result if isinstance(result, dict) else None).encode())
 
     def start(cluster: str, is_ready: Callable[[Json], object]) -> None:
-        nodes[cluster] = WatchedNode(kit, cluster, host, running)
-        if is_operator:
+        if host in kit.hosts[cluster]:
+            nodes[cluster] = WatchedNode(kit, cluster, host, running)
+        if host == kit.hosts[cluster][-1]:
             kit.wait_until(cluster, is_ready)
 
     def report() -> Json:
-        return dict(json.loads(kit.run(list(nodes)[-1], "budget", "show", "--json")))
+        return dict(json.loads(kit.run(serving, "budget", "show", "--json")))
 
     with contextlib.ExitStack() as running:
         step(lambda: start("old", lambda status: status.get("ready")))
         if is_hostile:
             step(lambda: start("new", _is_every_node_up))
-            step(nodes["old"].kill, host in kit.hosts[: (len(kit.hosts) - 1) // 2])
+            step(lambda: nodes["old"].kill(), host in old[: (len(old) - 1) // 2])
             new = str(kit.directory / "new")
-            step(lambda: kit.run("old", "move", "start", "--to", new), is_operator)
-            step(lambda: kit.run("old", "move", "cutover"), is_operator)
-        step(lambda: abuse.at_rest(report), is_operator)
+            step(lambda: kit.run("old", "move", "start", "--to", new), host == old[-1])
+            step(lambda: kit.run("old", "move", "cutover"), host == old[-1])
+        step(lambda: abuse.at_rest(report), host == kit.hosts[serving][-1])
         step(lambda: {cluster: node.samples() for cluster, node in nodes.items()})
 
 
