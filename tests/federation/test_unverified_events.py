@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from cairn.rooms.write.parking import MAX_TIPS
 from sim.matrix.signing import Signer
 from sim.remote.federation import Federation
 from sim.target import Target
@@ -128,6 +129,24 @@ async def test_a_fork_from_before_the_key_came_does_not_undo_what_it_restored(
         assert await alice.state(old.room.id) == state
         await assert_serves_the_state_before(old, fork.id)
     await verify(cairn, old.room.id)
+
+
+async def test_nor_do_parked_extremities_keep_it_out(cairn, peers, alice):
+    old = await OldRoom.of_ours(peers, alice)
+    ban = old.ban(old.host.user("troll"))
+    await old.bob_is_heard(alice)
+    # Alice may then send nothing, so she merges no extremities.
+    levels = {"users": {old.bob: 50}, "events_default": 50}
+    demoted = await alice.set_state(old.room.id, "m.room.power_levels", levels)
+    parents = [await eventually(lambda: old.room.events.get(demoted))]
+    forks = [
+        old.room.build(old.host.signer, old.bob, "m.room.message", text(n), parents=parents)
+        for n in range(MAX_TIPS + 6)
+    ]
+    assert await peers.link(old.host).send_all(forks) == {}
+    await peers.revive(old.gone)
+    await old.has_the_state(alice)
+    assert ban.id in (await alice.state(old.room.id)).values()
 
 
 async def test_an_unverified_ban_silences_and_removes_its_target(cairn, peers, alice, new_user):

@@ -15,6 +15,7 @@ from cairn.protocol.names import MEMBER, StateKey
 from cairn.rooms.model import EMPTY_STATE, StateVersion
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import Parked, Tip
+from cairn.rooms.write import parking
 from cairn.rooms.write.amended_states import RESTORED, Restored
 from cairn.rooms.write.settling import settle
 
@@ -46,9 +47,8 @@ def put_back(room: Room, entries: Entries, point: Point) -> bool:
 
 
 def _later(room: Room, point: Point) -> list[Tip | Parked]:
-    """When a parked extremity arrived is not known, but all came after our join."""
     tips = [tip for tip in room.head.tips if tip.number > point.last_number]
-    return [*tips, *(() if point.last_number else room.head.parked)]
+    return [*tips, *parking.groups_after(room, point.last_number)]
 
 
 def _winners(room: Room, entries: Entries, point: Point) -> Entries:

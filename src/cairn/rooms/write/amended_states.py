@@ -41,7 +41,9 @@ _amended: "FixedCache[tuple[int, int], StateVersion]" = fixed_cache(
 
 
 def amended_after(room: StoredRoom, record: Record) -> StateVersion:
-    """For an event up to `head.restored_through`. Pauses."""
+    """The state after an event. It may pause."""
+    if record.number > room.head.restored_through:
+        return record.after
     key = room.history.owner + record.number, room.head.restorations
     if (state := _amended.get(key)) is None:
         changes = {k: new for k, (_, new) in lacking(room, record, record.after).items()}

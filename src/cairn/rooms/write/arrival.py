@@ -93,9 +93,7 @@ def _state_after(room: StoredRoom, record: Record) -> StateVersion:
     for tip in reversed(room.head.tips):
         if tip.number == record.number:
             return tip.state
-    if record.number <= room.head.restored_through:
-        return amended_after(room, record)
-    return record.after
+    return amended_after(room, record)
 
 
 def check_auth_events(room: StoredRoom, arrival: Arrival) -> Sequence[str]:

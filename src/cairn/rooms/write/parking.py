@@ -16,6 +16,7 @@ from cairn.rooms.model import StateVersion
 from cairn.rooms.store.head import Head, Parked, Tip
 from cairn.rooms.store.schema import PARKED
 from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write.amended_states import amended_after
 from cairn.storage.engine import prefix_end
 
 MAX_TIPS = 64
@@ -51,6 +52,15 @@ def parked_among(room: StoredRoom, numbers: Iterable[int]) -> dict[int, int]:
     return {number: _group_of(room.head, row).id for number, row in rows if row is not None}
 
 
+def groups_after(room: StoredRoom, number: int) -> list[Parked]:
+    """Those that have an extremity later than this event. Pauses."""
+    ids = set()
+    for _, row in PARKED.under(room.shard, room.prefix, room.events.key(number + 1)):
+        ids.add(_group_of(room.head, row).id)
+        room.shard.pause()
+    return [group for group in room.head.parked if group.id in ids]
+
+
 def states_without(room: StoredRoom, covered: set[int]) -> list[StateVersion]:
     """The states of the parked extremities that an event leaves."""
     taken = Counter(parked_among(room, covered).values())
@@ -82,8 +92,8 @@ def citable(room: StoredRoom, most: int) -> list[Tip]:
     tips = []
     for key, _ in PARKED.scan(room.shard, start, prefix_end(room.prefix), most) if most else ():
         if (entry := room.entry(int.from_bytes(key[-8:]))) and entry.state_after is not None:
-            event = entry.event
-            tips.append(Tip(entry.number, event.event_id, event.depth, entry.state_after))
+            event, state = entry.event, amended_after(room, room.events.kept_record(entry.number))
+            tips.append(Tip(entry.number, event.event_id, event.depth, state))
     return tips
 
 
