@@ -9,6 +9,7 @@ import pytest
 from cairn.federation.inbound.edu_barriers import SET_ASIDE, Escort
 from cairn.federation.inbound.edus import EDU_HANDLERS, EduHandler
 from cairn.federation.inbound.fetch_requests import attend
+from cairn.federation.inbound.inbox import Inbox
 from cairn.federation.inbound.receiver import Receiver
 from cairn.federation.inbound.receiving import let_through, set_aside
 from cairn.rooms.registry import require_room
@@ -39,6 +40,19 @@ async def test_events_set_aside_are_neither_judged_nor_fetched(scene):
     await scene.run(lambda shard: let_through(shard, 0, "e"))
     await scene.reaches(last)
     assert await scene.run(lambda shard: list(SET_ASIDE.under(shard))) == []
+
+
+async def test_events_set_aside_get_through_an_inbox_that_their_children_have_filled(
+    scene, monkeypatch
+):
+    withheld, acknowledged, child = await scene.set(3)
+    escort = Escort("e", "a.test", b"{}")
+    assert await scene.run(lambda shard: set_aside(shard, 0, escort, [acknowledged]))
+    await scene.push("a.test", child)
+    monkeypatch.setattr(Inbox, "has_space", lambda *_: False)
+    await scene.run(lambda shard: let_through(shard, 0, "e"))
+    assert await scene.pull("a.test", withheld, withheld)
+    await scene.reaches(child)
 
 
 async def test_another_front_finishes_an_escort_after_a_crash(scene, monkeypatch):

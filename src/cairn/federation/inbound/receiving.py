@@ -52,6 +52,15 @@ def receive_events(
 
     Receipts come last, since one of the events may be their reader's join.
     """
+    errors = _receive_all(shard, origin, events, is_acknowledged=False)
+    if receipts:
+        receive_receipts(shard, receipts)
+    return errors
+
+
+def _receive_all(
+    shard: Shard, origin: str, events: list[Event], is_acknowledged: bool
+) -> dict[str, str]:
     errors: dict[str, str] = {}
     by_room: dict[str, deque[Event]] = {}
     for event in events:
@@ -60,10 +69,8 @@ def receive_events(
         while waiting:
             room = open_room(shard, room_id)
             with room.writing() if room else nullcontext():
-                _receive_some(shard, room, origin, waiting, errors)
+                _receive_some(shard, room, origin, waiting, errors, is_acknowledged)
             shard.pause()
-    if receipts:
-        receive_receipts(shard, receipts)
     return errors
 
 
@@ -93,9 +100,13 @@ def set_aside(
 
 @operation
 def let_through(shard: Shard, index: int, name: str) -> None:
-    """Call this once the escort's EDUs are stored."""
+    """Call this once the escort's EDUs are stored.
+
+    A full inbox takes these events too, since it may be full of their descendants. There was space
+    when they were set aside, and they take no more of the disk there than here.
+    """
     if (row := SET_ASIDE.get(shard, name)) is not None:
-        receive_events(shard, index, row[0].origin, row[1])
+        _receive_all(shard, row[0].origin, row[1], is_acknowledged=True)
         shard.local(Escorted).remove(*row)
 
 
@@ -136,25 +147,34 @@ def settle_unverified(
 
 
 def _receive_some(
-    shard: Shard, room: Room | None, origin: str, waiting: deque[Event], errors: dict[str, str]
+    shard: Shard,
+    room: Room | None,
+    origin: str,
+    waiting: deque[Event],
+    errors: dict[str, str],
+    is_acknowledged: bool,
 ) -> None:
     """The room is kept for a while. Otherwise transactions would take turns and all end late."""
     deadline = clock.monotonic_s() + LONGEST_TURN_S
     while waiting:
         event = waiting.popleft()
-        if (error := _receive(shard, room, origin, event)) is not None:
+        if (error := _receive(shard, room, origin, event, is_acknowledged)) is not None:
             errors[event.event_id] = error
         if room is None or not room.is_settled or clock.monotonic_s() > deadline:
             return
         shard.pause()
 
 
-def _receive(shard: Shard, room: Room | None, origin: str, event: Event) -> str | None:
+def _receive(
+    shard: Shard, room: Room | None, origin: str, event: Event, is_acknowledged: bool
+) -> str | None:
     inbox = shard.local(Inbox)
     if room is None or not room.is_joined:
         if not join_under_way(shard, event.room_id):
             return NOT_IN_ROOM
-        if refusal := inbox.refusal(event.room_id, origin, len(event.json)):
+        if not is_acknowledged and (
+            refusal := inbox.refusal(event.room_id, origin, len(event.json))
+        ):
             return refusal
         inbox.store(origin, event)
         inbox.ask_to_sort(event.room_id)
@@ -163,19 +183,21 @@ def _receive(shard: Shard, room: Room | None, origin: str, event: Event) -> str 
         return SHUT_OUT
     backlog = inbox.backlogs.get(room.room_id)
     if backlog and not backlog.waiters.keys().isdisjoint(event.prev_events):
-        return hold(room, origin, event, Missing(absent_parents(room, event), []))
+        return hold(room, origin, event, Missing(absent_parents(room, event), []), is_acknowledged)
     outcome = verdict_on(room, origin, event)
     if isinstance(outcome, Missing):
-        return hold(room, origin, event, outcome)
+        return hold(room, origin, event, outcome, is_acknowledged)
     if inbox.backlogs:
         release_children(room, event.event_id)
     return None if outcome.number else outcome.reason
 
 
-def hold(room: Room, origin: str, event: Event, missing: Missing) -> str | None:
+def hold(
+    room: Room, origin: str, event: Event, missing: Missing, is_acknowledged: bool = False
+) -> str | None:
     """Keep an event that a server has sent us, or say why not. Needs `writing()`."""
     inbox = room.shard.local(Inbox)
-    if refusal := inbox.refusal(room.room_id, origin, len(event.json)):
+    if not is_acknowledged and (refusal := inbox.refusal(room.room_id, origin, len(event.json))):
         return refusal
     waiter = inbox.add(origin, event)
     inbox.backlogs[room.room_id].note(waiter, first_needs(missing), origin)
