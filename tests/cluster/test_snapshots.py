@@ -24,7 +24,7 @@ class Scene:
     async def write(self, rows=1500):
         def work(shard):
             for _ in range(rows):
-                key = b"\xf0%d" % self.chance.randrange(4000)
+                key = ledger.NOTES.table.prefix + b"%d" % self.chance.randrange(4000)
                 shard.store.set(key, self.chance.choice([None, b"", self.chance.randbytes(40)]))
 
         await self.local.on_shard(0, work)

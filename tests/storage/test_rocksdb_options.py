@@ -28,3 +28,20 @@ async def test_a_busy_engine_with_room_keeps_deleted_rows_until_a_lull(
     await engine.reclaim()
     assert allocated(tmp_path) < 256 << 10
     engine.close()
+
+
+@pytest.mark.parametrize(("allowance", "is_put_off"), [(32 << 20, True), (8 << 20, False)])
+async def test_rows_that_stay_do_not_make_a_busy_engine_compact_until_it_is_full(
+    tmp_path, monkeypatch, allowance, is_put_off
+):
+    monkeypatch.setattr("cairn.storage.engines.rocksdb.COMPACTION_REST_FACTOR", 0)
+    engine, compactions = open_engine("rocksdb", tmp_path, allowance), []
+    fill(engine, 24_000)
+    engine.write((b"absent %d" % number, None) for number in range(12_000))
+    engine.clear(b"000000", b"000100")
+    await engine.reclaim()
+    monkeypatch.setattr(engine, "_flush", lambda then_compact: compactions.append(then_compact))
+    engine.write((b"gone %d" % number, None) for number in range(12_000))
+    await engine.reclaim()
+    assert (True not in compactions) == is_put_off
+    engine.close()

@@ -44,6 +44,11 @@ def extend_digest(digest: int, record: bytes) -> int:
     return xxh3_64_intdigest(record, digest)
 
 
+def parse_mark(mark: bytes) -> tuple[int, int]:
+    """A copy's first row has the sequence and the digest of the last record that it applied."""
+    return int.from_bytes(mark[:8]), int.from_bytes(mark[8:])
+
+
 class Replica:
     def __init__(self, index: int, engine: Engine, log: Log, vault: Vault) -> None:
         self.index = index
@@ -53,9 +58,9 @@ class Replica:
         self._vault = vault
         self._mark_key = self.prefix + b"\0"
         mark = engine.get(self._mark_key)
-        self.sequence = None if mark is None else int.from_bytes(mark[:8])
+        sequence, self.digest = (None, 0) if mark is None else parse_mark(mark)
+        self.sequence: int | None = sequence
         """The last record applied, or None if there is no usable copy here."""
-        self.digest = 0 if mark is None else int.from_bytes(mark[8:])
         self.erasures = 0
         self.on_replay: Callable[[Writes], None] | None = None
         self.is_awaited = False

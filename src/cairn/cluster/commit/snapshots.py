@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from cairn.cluster.commit.records import LargeRecord, encode_record
-from cairn.cluster.commit.replica import END_KEY, FIRST_KEY, ROWS_PER_SLICE, Replica
+from cairn.cluster.commit.replica import END_KEY, FIRST_KEY, ROWS_PER_SLICE, Replica, parse_mark
 from cairn.cluster.sealed.packer import PACKER
 from cairn.cluster.shard.overlay import Writes
 from cairn.runtime.errors import Unavailable
@@ -72,7 +72,7 @@ def _read_piece(
     """In the packer. None if the files are too old."""
     with files.opened() as scan:
         marks = scan(prefix, prefix + FIRST_KEY, 1)
-        if not marks or (sequence := int.from_bytes(marks[0][1][:8])) < least_sequence:
+        if not marks or (mark := parse_mark(marks[0][1]))[0] < least_sequence:
             return None
         rows: Writes = {}
         following: bytes | None = start
@@ -83,5 +83,4 @@ def _read_piece(
                 rows[key[1:]] = value
                 size += len(key) + len(value)
             following = page[-1][0][1:] + b"\0" if len(page) == ROWS_PER_SLICE else None
-    digest = int.from_bytes(marks[0][1][8:])
-    return _Piece(sequence, digest, encode_record(rows) if rows else None, following)
+    return _Piece(*mark, encode_record(rows) if rows else None, following)
