@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import web
 
-from cairn.federation.outbound import destination, transmitter
+from cairn.federation.outbound import transmitter
 from cairn.federation.outbound.destination import Destination, Parcel
 from cairn.federation.outbound.pacing import Pacer
 from cairn.federation.outbound.transmitter import Equipment, Transmitter
@@ -159,7 +159,7 @@ async def test_a_room_is_sent_again_once_another_sender_has_ended_the_absence():
 
 
 async def test_an_unexpected_error_leaves_the_queue_owed_and_being_sent(monkeypatch):
-    monkeypatch.setattr(destination, "RETRY", Backoff(0.001, 0.001))
+    monkeypatch.setattr(transmitter, "RETRY", Backoff(0.001, 0.001))
     seen = []
 
     async def deliver(edus, pdus, patience_s):
