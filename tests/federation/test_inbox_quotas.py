@@ -113,6 +113,20 @@ async def test_members_that_fill_the_inbox_leave_space_for_the_rest(cairn, scene
     await free(cairn, *hogs)
 
 
+async def test_a_walk_waits_for_a_full_inbox_to_drain(cairn, scene, peers):
+    """What is missing is too long to be stored, and lies behind a parent that is late itself."""
+    late, said = scene.say("late"), [scene.say(junk()["body"]) for _ in range(150)]
+    last = scene.say("last")
+    scene.room._state_before[late.id] = scene.room.state_before(late.id)
+    scene.room._state_before[said[0].id] = scene.room.state_before(said[0].id)
+    del scene.room.events[late.id]
+    assert await scene.link.send([last]) == {}
+    await eventually(lambda: peers.commons.requests["get_missing_events"] >= 3, 60)
+    assert await scene.link.send_all([late, *said]) == {}
+    await scene.alice.wait_for_event(scene.room.id, last.id)
+    assert not peers.commons.requests["state_ids"]
+
+
 async def test_a_banned_member_cannot_go_on_adding_soft_failed_events(cairn, scene, peers):
     banned = await peers.add_server()
     await peers.link(banned).join(scene.room.id, troll := banned.user("troll"))

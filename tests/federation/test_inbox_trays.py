@@ -11,7 +11,7 @@ from cairn.federation.inbound import fetch_plans, gaps, inbox, releasing
 from cairn.federation.inbound import fetch_requests as errands
 from cairn.federation.inbound.fetch_plans import Answer
 from cairn.federation.inbound.fetch_requests import Errand, Errands
-from cairn.federation.inbound.gaps import Step, stash
+from cairn.federation.inbound.gaps import Stashed, Step, stash
 from cairn.federation.inbound.inbox import EVENTS, Inbox
 from cairn.federation.inbound.receiving import receive_events
 from cairn.net.rpc.connection import pack
@@ -59,7 +59,10 @@ class Scene:
     async def push(self, origin, *events):
         assert await self.run(lambda shard: receive_events(shard, 0, origin, list(events))) == {}
 
-    def pull(self, origin, wanted, *events):
+    async def pull(self, *arguments):
+        return await self.offer(*arguments) is Stashed.TAKEN
+
+    def offer(self, origin, wanted, *events):
         ids, step = [wanted.event_id], Step(80, False)
         return self.run(lambda shard: stash(shard, self.room_id, origin, list(events), ids, step))
 
@@ -173,8 +176,24 @@ async def test_a_full_tray_is_no_reason_to_leave_out_parents_that_can_be_judged(
     await scene.push("a.test", waiting)
     monkeypatch.setattr(inbox, "has_space", lambda *_: False)
     monkeypatch.setattr(inbox, "is_quota_full", lambda *_: True)
-    assert await scene.pull("a.test", missing[-1], *missing[1:]) is False
+    assert await scene.offer("a.test", missing[-1], *missing[1:]) is Stashed.FULL
     assert await scene.pull("a.test", missing[-1], *missing)
+    await scene.reaches(waiting)
+
+
+async def test_a_retry_for_one_room_does_not_keep_out_what_another_waits_for(scene, monkeypatch):
+    missing, waiting = await scene.set(2)
+    await scene.push("a.test", waiting)
+
+    def orphan(shard):
+        branch = Branch(new_room(shard, name="other"))
+        return [branch.say() for _ in range(2)][-1]
+
+    refused = await scene.run(orphan)
+    monkeypatch.setattr(inbox, "has_space", lambda *_: False)
+    with pytest.raises(MatrixError) as refusal:
+        await scene.push("a.test", refused, missing)
+    assert refusal.value.status == 429
     await scene.reaches(waiting)
 
 
@@ -185,7 +204,7 @@ async def test_a_walk_waits_while_the_lender_of_space_does_not_answer(scene, mon
     monkeypatch.setattr(gaps, "ROW_BYTES", int(part * STRANGERS.owner_share) // 190)
     with monkeypatch.context() as outage:
         outage.setattr(Ledger, "_ask", lambda _: None)
-        assert await scene.pull("a.test", missing[-1], *missing) is None
+        assert await scene.offer("a.test", missing[-1], *missing) is Stashed.AWAITS_LOAN
     await eventually(lambda: scene.pull("a.test", missing[-1], *missing))
     await scene.push("a.test", first)
     await scene.reaches(waiting)

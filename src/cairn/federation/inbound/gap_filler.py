@@ -17,7 +17,7 @@ from cairn.cluster.front import Front, standing
 from cairn.federation.errors import RemoteError
 from cairn.federation.inbound.fetch_plans import ERRAND, Answer, Blocked, Bypass, Errand
 from cairn.federation.inbound.fetch_requests import attend
-from cairn.federation.inbound.gaps import Step, Survey, cross, stash
+from cairn.federation.inbound.gaps import Stashed, Step, Survey, cross, stash
 from cairn.federation.inbound.inbox import NO_ORIGIN
 from cairn.federation.inbound.left_out import keep_unstored, retry_left_out
 from cairn.federation.inbound.left_out_store import settle_left_out
@@ -46,13 +46,18 @@ STOCK_STRIDE = 20
 MAX_STARTS = 20
 QUICK_FAILURE_S = 5.0
 AWAY_PATIENCE_S = 60.0
-"""How long an origin may fail, while others answer, before their word for the state is taken."""
+"""How long an origin may fail, while others answer, before their word for the state is taken.
+A walk waits as long for space in the inbox."""
 KEY_GRACE_S = 2.5
 """How long to wait for a server's keys before taking a state that lacks its events."""
 HEAD_START_S = 2.0
 """That one server has over the next, where one that hangs must not hold up the room."""
 
 _decode_errand = msgspec.msgpack.Decoder(Errand).decode
+
+
+class _InboxFull(Exception):
+    """After an outage of ours it is, until the senders have caught up. So the walk waits."""
 
 
 @standing
@@ -116,6 +121,8 @@ class _Run:
             else:
                 has_helped = await self._verify_held()
             return Answer.HELPED if has_helped else Answer.REFUSED
+        except _InboxFull:
+            return Answer.WAITING
         except Unavailable:
             return Answer.INTERRUPTED
         except MatrixError as error:
@@ -228,11 +235,14 @@ class _Run:
         events = [event for event in events if event.depth >= self._errand.survey.min_depth]
         step = Step(min(step.stride * 4, LONGEST_STRIDE), is_stock)
         if any(event.event_id in self._wanted for event in events):
-            is_taken = await self._call(stash, self._room_id, origin, events, [*self._wanted], step)
-            if is_taken is None:
-                raise Unavailable("The inbox is waiting for a loan of space")
-            if is_taken:
+            stashed = await self._call(stash, self._room_id, origin, events, [*self._wanted], step)
+            if stashed is Stashed.TAKEN:
                 return True
+            if stashed is Stashed.AWAITS_LOAN:
+                raise Unavailable("The inbox is waiting for a loan of space")
+            is_overdue = all(each.heard_s >= AWAY_PATIENCE_S for each in self._errand.blocked)
+            if stashed is Stashed.FULL and not is_overdue:
+                raise _InboxFull
         self._lacking.add(source)
         return False
 

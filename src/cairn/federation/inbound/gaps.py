@@ -1,5 +1,6 @@
 """The shard's side of fetching what a room lacks: missing parents, auth events and old state."""
 
+import enum
 from collections.abc import Mapping
 
 import msgspec
@@ -44,6 +45,13 @@ class Survey(msgspec.Struct):
     sources: list[str]
 
 
+class Stashed(enum.Enum):
+    TAKEN = enum.auto()
+    USELESS = enum.auto()
+    FULL = enum.auto()
+    AWAITS_LOAN = enum.auto()
+
+
 class Step(msgspec.Struct, array_like=True, frozen=True):
     """How to ask for what lies before these events."""
 
@@ -54,24 +62,25 @@ class Step(msgspec.Struct, array_like=True, frozen=True):
 @operation
 def stash(
     shard: Shard, room_id: str, origin: str, events: list[Event], wanted: list[str], step: Step
-) -> bool | None:
-    """Take the wanted events, and their ancestors among `events`. Whether that was any help.
-
-    None if there will be space for them once a loan has come.
-    """
+) -> Stashed:
+    """Take the wanted events, and their ancestors among `events`."""
     room, inbox = require_room(shard, room_id), shard.local(Inbox)
     aside = shard.local(Escorted).event_ids
     offered = {event.event_id: event for event in events if event.event_id not in inbox.refused}
     if offered.keys().isdisjoint(wanted):
-        return False
+        return Stashed.USELESS
     needed = _needed(room, {k: event for k, event in offered.items() if k not in aside}, wanted)
     size = sum(len(event.json) + ROW_BYTES for event, _ in needed)
     has_space = not needed or inbox.has_space(room_id, origin, size, PULLED_SHARE)
     room.note_fetched(event for event, _ in needed)
     if not has_space:
         if _judge_at_once(room, origin, [event for event, _ in needed]):
-            return True
-        return False if inbox.is_full(room_id, origin, size, PULLED_SHARE) else None
+            return Stashed.TAKEN
+        holes = inbox.backlogs[room_id].holes if room_id in inbox.backlogs else {}
+        for hole in filter(None, map(holes.get, wanted)):
+            hole.stride = step.stride  # A longer list may reach what the room has.
+        is_full = inbox.is_full(room_id, origin, size, PULLED_SHARE)
+        return Stashed.FULL if is_full else Stashed.AWAITS_LOAN
     ready = []
     try:
         # Oldest first, so that the next step of the walk sets out while these are being stored.
@@ -84,7 +93,7 @@ def stash(
             shard.pause()
     finally:
         release_later(shard, room_id, ready)
-    return True
+    return Stashed.TAKEN
 
 
 @operation

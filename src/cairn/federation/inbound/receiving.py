@@ -16,6 +16,7 @@ from cairn.federation.inbound.releasing import (
     sort_event,
     verdict_on,
 )
+from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.rooms.client.receipts import ByRoom, receive_receipts
 from cairn.rooms.model import Missing
@@ -65,12 +66,20 @@ def _receive_all(
     by_room: dict[str, deque[Event]] = {}
     for event in events:
         by_room.setdefault(event.room_id, deque()).append(event)
+    put_off = None
     for room_id, waiting in by_room.items():
-        while waiting:
-            room = open_room(shard, room_id)
-            with room.writing() if room else nullcontext():
-                _receive_some(shard, room, origin, waiting, errors, is_acknowledged)
-            shard.pause()
+        try:
+            while waiting:
+                room = open_room(shard, room_id)
+                with room.writing() if room else nullcontext():
+                    _receive_some(shard, room, origin, waiting, errors, is_acknowledged)
+                shard.pause()
+        except MatrixError as refusal:
+            if refusal.status != 429:
+                raise
+            put_off = refusal  # The next room's events may be what the full inbox waits for.
+    if put_off:
+        raise put_off
     return errors
 
 
