@@ -33,7 +33,8 @@ live blobs, the governor prices them as if every node were up, and takes the les
 times. Refusals still follow the measured disks.
 
 An outage cannot be set aside for without limit, as each new byte costs 2.5 times as much with 5 of 12 down, counting the fragments that cannot be deleted. When the
-set-aside is spent, the choice is to refuse every send until the nodes are replaced, or to cut. We cut, and log it. Only the rule is tested, not a cluster in that state.
+set-aside is spent, the choice is to refuse every send until the nodes are replaced, or to cut. At first we cut at once, so a reboot under heavy load could cost history.
+Now sends wait for the first hour, and after that we cut, and log it. Only the rule is tested, not a cluster in that state.
 
 ## Pace
 
@@ -56,23 +57,60 @@ The `abuse` scenario found each of these, on three nodes.
 
 In one run on an overloaded machine, a copy took 70 s with a node down, and the old cluster's data reached 310 MB in a space of 300. The budget held only because the logs were under their
 reserve. The cause was not found. Scratch space is reserved at the price of a wide stripe, and merges reserve none, so those are the suspects.
+A later try to reproduce it, with both clusters on three busy cores, stages three times as long and 2.5 times the writes, peaked at 273 MB.
 
 `bounded` then hung. Six servers sent keys to one device that never fetched them, which filled the to-device class. None was heavier than the others, so all were
 refused, and with them their events, for a day. Such a device now loses its oldest messages when the class is full.
 
+## A full share of to-device messages
+
+| Option | Verdict |
+|---|---|
+| Drop the heaviest sender's oldest | The first choice. The heaviest sender may be an honest large server, and its oldest message a room key acknowledged a second ago |
+| Refuse everyone | Messages for abandoned devices wait 90 days, and a refused transaction also holds up that server's events |
+| Drop what has waited a day, and otherwise refuse | Chosen. Heavy senders leave an eighth of a shard's own part, so light ones still get in |
+
+The exception above stays: a device that holds a quarter of the class loses new messages too. Refusing there would let one member who never syncs stop every peer that writes to them.
+
 ## What a member can still spend
 
-Key backups and account data are floor, with fixed limits for each user and no share. On a budget of a few gigabytes, one member's 512 MiB of
-backups costs history. So do a member's own large messages.
+Key backups and account data are floor. With fixed limits, one member's 512 MiB of backups could displace all the history in a budget of a few gigabytes.
+A share of their own would have to be set aside on every server, and when full would refuse the keys of members who hold none. So each member's limit follows the budget instead:
+4% of the space for backups, 1% for account data and 0.5% for signatures. Deleting a backup refunded the quota a minute before the rows went, so the next upload now empties it first.
+Many members together still cost history, as lasting growth may. So do a member's own large messages.
 
 ## Upgrading
 
 The shares took a third of the room for messages, so a server that was over half full would have been cut on its first start. At first the changelog only warned of it, which left
-a loss under default settings. Now a key in the log says that the shares are set aside. The governor writes it once everything fits, and `cairn budget set` does so regardless.
+a loss under default settings. Now a key in the log says that the shares are set aside. A new server starts with it, the governor writes it once everything fits, and `cairn budget set` does so regardless.
 Until then the threshold is the old one, and an outage or uploads can cost history as they did.
 
-## A standby can still pass a very small budget
+## Readings that pass
 
-On a busy machine, `test_a_standby_stops_at_its_budget...` once sampled 30,056,448 bytes against 30 MB. Its blobs are up to 4.3 MB, and the token bucket lends, so an open lane takes a whole blob however little room is left.
-We take that to be the cause. We tried refusing, in `Pipe.carry`, a blob larger than the lane's rate times `LEAD_S`. In three runs of three `cairn move status` then did not say within a minute that the budget was full,
-so we took the change out. **This is not fixed.**
+The test of that upgrade failed once in CI. It looked like a race in the test, which slept and then asserted. Printing the report twice a second showed a real loss, in one run of three:
+the space was 167 MB for a moment and then 229, and 17 MB of messages had gone.
+
+| Passing reading | What it cost | Now |
+|---|---|---|
+| The budget came from the view, and its overhead from the node's copy, which lags by about a second | A budget lowered from 2 GB to 240 MB was charged 72 MB for logs, and history was cut to fit. This was the one observed | Both come from the view |
+| Swollen logs counted as less space | A burst shrank the room for history | Logs count at their least in the window, like engines. The rest counts as passing data, which slows writes |
+| Engines count for nothing for 30 s after a start, and a replaced node's vault is empty | Low readings spare history, except in deciding that the shares fit, which is for good | That waits for a calm cluster, and uses the listed blobs |
+
+The lesson: a reading that is safe when too low for one decision is unsafe for the opposite one.
+
+## A standby's claims
+
+On a busy machine a standby once reached 30,056,448 bytes in a budget of 30 MB. Its blobs were up to 4.3 MB, and the token bucket lent, so an open lane took a whole blob however little room was left.
+
+| Option | Verdict |
+|---|---|
+| Refuse a blob larger than the lane's rate times the lead | Tried. `move status` no longer said that the budget was full, as it reported only the log's obstacles. Two workers could also both pass |
+| Never lend, with each worker's part of the room | Reasoned only. A blob would need its size free for every worker, so a large standby would stop far short |
+| One worker keeps every claim, until a measurement must have seen it | Chosen. A call for each blob and each batch of records. A stalled measurement stops the copy, where a stale rate let it run on |
+
+The same test then peaked at 23.5 MB, and the script with a budget of 50 MB at 41 and 46, as it stops short of 93% of the space. Copies in the engines of a shard's standby are priced in the claim, but may be written after it ends.
+
+## A silent lender
+
+`make_room` gave one answer for a full class and for a lender in a failover. Uploads and parked EDUs each told the two apart, and the other callers did not: a soft-failed event
+was passed over, and an event was left out of a state. It now raises `LoanPending`, which is retried like any failover.
