@@ -13,13 +13,30 @@ Reading the code gave six ways to one. The first three were run on real servers,
 | A key was fetched, but storing it waited for a failover | Read only | | It counts before it is stored |
 | The inbox was full, though the parents could be judged at once | Tested without a network | | They bypass the inbox |
 
-The first fits the long run best: its fronts also refused to-device messages for want of a loan, after the losses of the majority. That is a fit, not a proof.
+The first, and [a full inbox](#a-full-inbox), fit the long run best. Its fronts also refused to-device messages for want of a loan, after the losses of the majority. That is a fit, not a proof.
 Most of the 652 requests can have led to nothing, as scripted servers keep too little history to answer them.
 
 A 401 no longer counts as a denial, since it is what a peer says when it could not fetch *our* key. A fault of our own no longer doubles a hole's rest.
 
 **What stays.** A parent whose key takes over 2.5 s is still passed, as a healthy server's events may wait only 10 s, and a slow key cannot be told from a dead one.
 So is one that its child's server denies, if that server gives the state before the others answer.
+
+## A full inbox
+
+A later run on twelve machines filled the inbox of its busiest rooms for good. Events that had been set aside behind their room keys were refused by the inbox, which
+was full of their descendants. They are now always let in. That had two siblings:
+
+- A 429 for one room ended the whole transaction, so the events of its other rooms stayed out, even those that the inbox was waiting for. They are now taken first.
+  Each server sends in order, so the oldest missing event is always at the head of some queue, and needs no space.
+- A walk that found the inbox full crossed the gap at once. After an outage it is full only until the senders catch up, so the walk now waits a minute, and asks for longer lists.
+  The price is that minute, for a gap that really is larger than the inbox.
+
+| 4,000 events of 2 kB in two rooms, from six servers of which two start 12 s late; 1% withheld; budget 400 MB. Two seeds | 2013b56 | After |
+|---|---|---|
+| Requests for `/state_ids` | 559, 473 | 0, 0 |
+| Until the last event showed, on a busy machine | 18 s, 16 s | 26 s, 21 s |
+
+The old server was quicker because it left gaps for readers to fill. This needs no fault at all, and gives counts like the long run's.
 
 ## The late parent
 
