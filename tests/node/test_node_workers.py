@@ -24,7 +24,7 @@ SETTINGS = {
 }
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def server(tmp_path_factory, authority):
     with Cairn(tmp_path_factory.mktemp("node"), authority, shards=4, settings=SETTINGS) as server:
         yield server
