@@ -24,8 +24,8 @@ from cairn.runtime.memory import MIB, MemoryClass, Reservation
 
 R = TypeVar("R", bound=HttpRequest)
 
-TURN_S = 0.008
-TURN_BYTES = 48 << 10
+TURN_S = 0.004
+TURN_BYTES = 24 << 10
 """The signatures in this much take about a turn to check."""
 LEAST_COST_S = 0.0001
 AVERAGED_REQUESTS = 16

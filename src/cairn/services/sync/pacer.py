@@ -13,8 +13,9 @@ from typing import ClassVar
 from cairn.cluster.settings import Seconds, Section
 from cairn.runtime.load import load
 
-MOST_IN_A_TURN = 32
-"""An event in a large room wakes thousands, and other requests must get in between them."""
+MOST_IN_A_TURN = 8
+"""An event in a large room wakes thousands, and other requests must get in between them. A send
+crosses the loop four times, and each crossing waits for a turn."""
 SHORTEST_HOLD_S = 0.002
 HOLD_PER_REPLY_S = 0.004
 """At this spacing replies take under a tenth of the loop, and a longer hold would gain little."""

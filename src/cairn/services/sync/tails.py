@@ -18,6 +18,7 @@ from cairn.services.sync.tail import UNKNOWN, Tail
 
 GENERATION_S = 1.0
 MAX_GENERATIONS = 30
+RETIRED_IN_A_STEP = 8
 ARCHIVED_S = 600.0
 CHUNKS = MemoryClass("room chunks", 96 * MIB)
 SHEETS = MemoryClass("archived room chunks", 160 * MIB)
@@ -127,6 +128,7 @@ class Tails:
         self._trim()
         while len(self._generations) >= MAX_GENERATIONS:
             self._retire()
+            await asyncio.sleep(0)
 
     def _trim(self) -> None:
         self._generations.append((self._grown, self._grown_bytes))
@@ -142,9 +144,13 @@ class Tails:
                 tail.forget_marks()
 
     def _retire(self) -> None:
-        reached, size = self._generations.popleft()
-        CHUNKS.used_bytes -= size
-        for tail, position in reached.items():
+        """A few tails of the oldest generation. All of a busy one would take 50 ms."""
+        reached, size = self._generations[0]
+        if len(reached) <= RETIRED_IN_A_STEP:
+            self._generations.popleft()
+            CHUNKS.used_bytes -= size
+        for _ in range(min(len(reached), RETIRED_IN_A_STEP)):
+            tail, position = reached.popitem()
             since = tail.held_from
             for sheet in tail.archive.add(since, tail.trim(position)):
                 self._keep(tail, sheet)
