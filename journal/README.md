@@ -17,6 +17,7 @@ shows how the parts fit.
 | [overlapping-commits](overlapping-commits.md) | Why a full transaction waited two commits for its reply, and what removing that gained |
 | [placing-by-load](placing-by-load.md) | Placing shards by their cost and each machine's speed, and how many workers to run |
 | [placing-by-lateness](placing-by-lateness.md) | The quotas that it replaced |
+| [where-a-reply-waits](where-a-reply-waits.md) | Tracing the tail on twelve machines: fixed costs, the slowest machine, and what was tried |
 | [holds-by-load](holds-by-load.md) | One measure of load for every batch, priorities, and where twelve machines' cores go |
 | [deterministic-simulation](deterministic-simulation.md) | The cluster core on a seeded clock, network and disk |
 | [slow-links](slow-links.md) | A node that is alive behind a slow link, and why it falls silent |

@@ -55,7 +55,7 @@ spend on answering sooner. By that slope 48 cores would carry 11,000/s. The limi
 - A commit's median is 17 ms there, and it waits for seven of eight ledgers, on machines that are as busy.
 - A front's full garbage collection stops it for 400 to 700 ms. We found no other stall of a loop in steady state.
 
-The profile is not exhausted. Next we would take rendering and receipts off the busiest owner, end the fronts' full collections, and cut the packets, of which there are 70 an event at 2,000/s, counting a tunnel's twice.
+[Tracing](where-a-reply-waits.md) later corrected parts of this list. The profile is not exhausted. Next we would take rendering and receipts off the busiest owner, end the fronts' full collections, and cut the packets, of which there are 70 an event at 2,000/s, counting a tunnel's twice.
 
 ## Wrong guesses
 
