@@ -10,8 +10,9 @@ from cairn.federation.inbound.edu_barriers import SET_ASIDE, Escort
 from cairn.federation.inbound.edus import EDU_HANDLERS, EduHandler
 from cairn.federation.inbound.fetch_requests import attend
 from cairn.federation.inbound.inbox import Inbox
-from cairn.federation.inbound.receiver import Receiver
+from cairn.federation.inbound.receiver import Receiver, _Delivery, _Share
 from cairn.federation.inbound.receiving import let_through, set_aside
+from cairn.protocol.errors import MatrixError, retry_later
 from cairn.rooms.registry import require_room
 from cairn.runtime.errors import Unavailable
 from tests.federation.scenes import Scene as PeerScene
@@ -78,6 +79,32 @@ async def test_another_front_finishes_an_escort_after_a_crash(scene, monkeypatch
     await receiver.finish(0, escort)
     assert tries == [("a.test", [{"n": 1}], before)] * 2
     await scene.reaches(event)
+
+
+async def test_a_transaction_whose_edus_are_refused_is_set_aside_once(scene, monkeypatch):
+    first, second = await scene.set(2)
+
+    async def refuse(front, origin, contents):
+        raise retry_later("The share is full", 5000)
+
+    async def verify(pdus, delivery):
+        return pdus
+
+    async def deliver(origin, pdus, receipts, ahead):
+        await receiver._store(0, _Share(pdus, {}), _Delivery(origin, None, {}, ahead))
+
+    def call(operation, *args):
+        return scene.run(lambda shard: operation(shard, *args))
+
+    monkeypatch.setitem(EDU_HANDLERS, "t", EduHandler(refuse, is_durable=True))
+    receiver = Receiver(SimpleNamespace(cluster=SimpleNamespace(call=call)))
+    receiver._verify, receiver._deliver = verify, deliver
+    edus = [{"edu_type": "t", "content": {"n": 1}}]
+    for events in [[first]] * 5 + [[first, second]]:
+        with pytest.raises(MatrixError, match="full"):
+            await receiver.receive("a.test", {"pdus": events, "edus": edus})
+    rows = await scene.run(lambda shard: list(SET_ASIDE.under(shard)))
+    assert sorted(len(events) for _, (_, events) in rows) == [1, 2]
 
 
 async def test_keys_reach_a_device_in_order_and_ahead_of_their_events(cairn, peers, new_user):

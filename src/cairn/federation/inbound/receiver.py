@@ -6,10 +6,10 @@ fails the whole request, which the sender repeats; it would never repeat a per-e
 
 import asyncio
 import logging
-import os
 from collections import defaultdict
 from collections.abc import Coroutine, Sized
 from contextlib import suppress
+from hashlib import blake2b
 from operator import attrgetter
 from typing import Any, NamedTuple
 
@@ -69,7 +69,7 @@ class _Share(NamedTuple):
 class _Ahead(NamedTuple):
     """The EDUs that a transaction's events must not overtake."""
 
-    escort: Escort
+    edus: bytes
     stored: asyncio.Task[None]
 
 
@@ -144,7 +144,7 @@ class Receiver:
             return await self._deliver(origin, pdus, receipts)
         stored = asyncio.create_task(self._handle_durable_edus(origin, durable))
         try:
-            ahead = _Ahead(Escort(os.urandom(12).hex(), origin, text), stored)
+            ahead = _Ahead(text, stored)
             return await self._deliver(origin, pdus, receipts, ahead)
         finally:
             await stored
@@ -262,10 +262,11 @@ class Receiver:
         if not events and not receipts:
             return
         if ahead and events:
-            is_aside = await self._cluster.call(set_aside, index, ahead.escort, events, receipts)
+            escort = _escort_for(events, origin, ahead.edus)
+            is_aside = await self._cluster.call(set_aside, index, escort, events, receipts)
             await ahead.stored
             if is_aside:
-                self._front.tasks.spawn(self._let_through(index, ahead.escort))
+                self._front.tasks.spawn(self._let_through(index, escort))
                 return
         errors = await self._cluster.call(receive_events, index, origin, events, receipts)
         for event in events if errors else ():
@@ -286,6 +287,12 @@ class Receiver:
             return False
         await self._cluster.call(record_remote, user_id, event, known.room_version, [])
         return True
+
+
+def _escort_for(events: list[Event], origin: str, edus: bytes) -> Escort:
+    """Named by content, so a transaction that is refused again and again is set aside once."""
+    content = b"\0".join([origin.encode(), edus, *(event.json for event in events)])
+    return Escort(blake2b(content, digest_size=12).hexdigest(), origin, edus)
 
 
 def _check_counts(pdus: Sized, edus: Sized) -> None:
