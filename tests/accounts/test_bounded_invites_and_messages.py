@@ -193,6 +193,12 @@ async def test_an_unused_device_does_not_get_all_who_write_to_it_refused(local):
     assert await held(local, TO_DEVICE) <= 100_000
 
 
+async def test_nor_does_one_whose_small_messages_fill_the_class_with_their_overhead(local):
+    for number in range(700):
+        await send(local, f"{number % 8}.test", str(number), 30)
+    assert (await local.call(account_changes, ADA, "A", 0)).to_device[0].strip() != b"0"
+
+
 async def test_one_message_for_many_devices_reaches_each_once(local, monkeypatch):
     monkeypatch.setattr(to_device, "MAX_STEP_BYTES", 1500)
     await local.call(sign_in, ADA, NewDevice("B", b"B", None, ""), None)

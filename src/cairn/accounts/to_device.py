@@ -34,6 +34,8 @@ PROTECTED_MS = DAY_MS
 """A sender is refused, rather than have its own or others' messages dropped before this age."""
 LIGHT_SHARE, HEADROOM_SHARE = 1 / 16, 1 / 8
 """Of a shard's own part. Senders who hold more than the first leave the second to the rest."""
+LEAST_HOARD_SHARE = 1 / 8
+"""Of one owner's share. A smaller inbox is never thinned to make room."""
 MOST_LOSERS = 16
 """The senders among whose messages old ones are looked for."""
 ROW_BYTES = 48
@@ -162,11 +164,23 @@ def _find_room(shard: Shard, user_id: str, messages: dict[str, bytes], payer: Pa
                 return
         # Or else one unused device would have the transactions of all who write to it refused.
         for device_id in messages if is_within_share else ():
-            if (stored := INBOX_SIZES.get(shard, user_id, device_id) or 0) > most:
+            if _is_hoard(shard, stored := INBOX_SIZES.get(shard, user_id, device_id) or 0, most):
                 _thin_inbox(shard, user_id, device_id, stored - size)
         if _make_room(shard, budget_class, owner, size):
             return
     raise reservations.no_room(budget_class, owner)
+
+
+def _is_hoard(shard: Shard, stored: int, most: int) -> bool:
+    """Whether an inbox has more than one owner's share of the class, or of what waits here.
+
+    The first alone is not enough: the class also pays for indexes and remembered transactions, and
+    one shard gets only a part of it, so it can be full while no inbox is that large.
+    """
+    if stored <= most * LEAST_HOARD_SHARE:
+        return False
+    waiting = sum(size for _, size in INBOX_SIZES.under(shard))
+    return stored > min(most, waiting * TO_DEVICE.owner_share)
 
 
 def _make_room(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:
