@@ -117,3 +117,16 @@ def test_a_worker_takes_busy_shards_from_live_owners_one_at_a_time():
     assert owners(halfway, busy, serving=[0], is_settling=True) == "ba"
     assert owners(halfway, busy, serving=[0]) == "bb"
     assert owners([Seat("dead", "b")] * 2, busy, is_settling=True) == "bb"
+
+
+def test_busy_orphans_are_spread_although_one_worker_has_most_room():
+    def worker(name, *shards):
+        serving = dict.fromkeys(shards, 0)
+        return WorkerInfo(
+            name, name, "", "", "", 99, 1, False, [], serving, [], False, LoadReport(1)
+        )
+
+    workers = {"a": worker("a"), "b": worker("b", 0), "c": worker("c", 1)}
+    plan, work = [Seat("b"), Seat("c"), *[Seat("dead")] * 4], dict(enumerate([0.4] * 2 + [0.1] * 4))
+    heirs = Counter(seat.owner for seat in replan(plan, workers, 6, work, may_balance=False)[2:])
+    assert heirs == {"a": 2, "b": 1, "c": 1}

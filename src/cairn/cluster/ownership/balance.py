@@ -20,6 +20,8 @@ LEAST_GAIN_TO_REHOUSE = 0.22
 """More than for other moves, as the busiest room pauses and loses its caches."""
 LEADER_HANDICAP = 1.5
 """Every commit waits for the machine of the log's leader, so its cores count as slower."""
+BACKLOG = 2.0
+"""What a shard that has yet to open costs besides, for some seconds, as a multiple of its usual."""
 
 _GRAIN = LEAST_CORES / 2
 
@@ -46,8 +48,16 @@ class Layout:
         return sum(self.cost_of(index, name) for index in self.held[name])
 
     def best_place(self, index: int) -> str:
-        """Among equals, one with a warm copy."""
-        return min(self.held, key=lambda name: self._rank(index, name, self.cost(name)))
+        """For a shard that has lost its owner. Among equals, one with a warm copy."""
+
+        def burden(name: str) -> float:
+            serving = self._workers[name].serving
+            arriving = [
+                self.cost_of(i, name) for i in (index, *self.held[name]) if i not in serving
+            ]
+            return self.cost(name) + BACKLOG * sum(c for c in arriving if c > LEAST_CORES)
+
+        return min(self.held, key=lambda name: self._rank(index, name, burden(name)))
 
     def rebalance(self) -> Iterator[Move]:
         """Make the moves that are worth their pauses, and yield each."""
@@ -72,13 +82,16 @@ class Layout:
                 return moves
         return []
 
-    def _shed(self, source: str, costs: dict[str, float], bar: float) -> list[Move]:
+    def _shed(
+        self, source: str, costs: dict[str, float], bar: float, but: int | None = None
+    ) -> list[Move]:
         """Give away the shards that others can hold better, if that gets the cost under the bar."""
         moves, costs, left = [], dict(costs), costs[source]
         del costs[source]
         for index in sorted(self.held[source], key=lambda index: self._reluctance(index, source)):
             name = self._cheapest(index, costs)
-            if (cost := costs[name] + self.cost_of(index, name)) < min(bar, left - _GRAIN):
+            cost = costs[name] + self.cost_of(index, name)
+            if index != but and cost < min(bar, left - _GRAIN):
                 moves.append((index, name))
                 costs[name], left = cost, left - self.cost_of(index, source)
         return moves if left < bar else []
@@ -88,11 +101,12 @@ class Layout:
         faster = [name for name in costs if self._pace_s[name] < self._pace_s[source]]
         if not faster or not self.held[source]:
             return []
-        worst, moves = min(self._clearing(source, name, costs) for name in faster)
-        return moves if worst < min(bar, (1 - LEAST_GAIN_TO_REHOUSE) * costs[source]) else []
+        bar = min(bar, (1 - LEAST_GAIN_TO_REHOUSE) * costs[source])
+        worst, moves = min(self._clearing(source, name, costs, bar) for name in faster)
+        return moves if worst < bar else []
 
     def _clearing(
-        self, source: str, heir: str, costs: dict[str, float]
+        self, source: str, heir: str, costs: dict[str, float], bar: float
     ) -> tuple[float, list[Move]]:
         """The highest cost among the workers that it changes, and the moves."""
         heaviest = max(self.held[source], key=lambda index: self.cost_of(index, source))
@@ -101,6 +115,14 @@ class Layout:
         del after[heir]
         for index in sorted(self.held[heir], key=lambda index: -self.cost_of(index, heir)):
             name = self._cheapest(index, after)
+            after[name] += self.cost_of(index, name)
+            moves.append((index, name))
+        # One that this leaves too full may make room by passing on shards of its own.
+        fullest = max([source, *(name for _, name in moves[1:])], key=after.__getitem__)
+        for index, name in (
+            self._shed(fullest, after, bar, heaviest) if after[fullest] >= bar else ()
+        ):
+            after[fullest] -= self.cost_of(index, fullest)
             after[name] += self.cost_of(index, name)
             moves.append((index, name))
         changed = {source, *(name for _, name in moves[1:])}
