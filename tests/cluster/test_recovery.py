@@ -7,7 +7,7 @@ import pytest
 
 from cairn.cluster.commit import archiver, replica
 from cairn.cluster.commit.replica import Replica
-from cairn.cluster.ownership import directory, heartbeat
+from cairn.cluster.ownership import directory, early_calls, heartbeat
 from cairn.cluster.ownership.controller import read_recent
 from cairn.cluster.ownership.directory import LoadReport, Seat, WorkerInfo
 from cairn.cluster.ownership.placement import replan
@@ -209,3 +209,34 @@ async def test_a_worker_that_returns_takes_no_shard_until_it_has_caught_up(tmp_p
         assert {seat.owner for seat in local.cluster.view.plan} == {"w0"}
         may_read.set()
         await eventually(lambda: len(local.cluster.view.workers["w1"].serving) == 2)
+
+
+@pytest.mark.parametrize(("wait_s", "is_refused"), [(600, False), (0.01, True)])
+async def test_a_call_waits_a_while_at_an_owner_that_is_opening(
+    tmp_path, monkeypatch, wait_s, is_refused
+):
+    async with LocalCluster(tmp_path, shards=1) as local:
+        monkeypatch.setattr(early_calls, "LONGEST_WAIT_S", wait_s)
+        running, arrivals, may_open = local.running["w0"], [], asyncio.Event()
+        controller, handler = (
+            running.worker.controllers[0],
+            running.server.handlers[ledger.add.name],
+        )
+        catch_up = controller.replica.catch_up
+
+        async def catch_up_late():
+            await may_open.wait()
+            await catch_up()
+
+        controller.replica.catch_up = catch_up_late
+        running.server.handlers[ledger.add.name] = lambda *call: (
+            arrivals.append(1),
+            handler(*call),
+        )
+        controller.close()
+        adding = asyncio.create_task(local.call(ledger.add, "a", 1))
+        await eventually(lambda: len(arrivals) > 2 * is_refused)
+        assert is_refused or await eventually(lambda: controller.early_calls._waiting)
+        assert not adding.done()
+        may_open.set()
+        assert await adding == 1

@@ -32,7 +32,7 @@ from cairn.cluster.shard.shard import Call, Shard
 from cairn.cluster.shard.timetable import TICK_S, Timetable
 from cairn.cluster.subscriptions.hints import SENDERS, HintSender
 from cairn.cluster.subscriptions.serving import subscription_handlers
-from cairn.net.rpc.connection import Connection, pack
+from cairn.net.rpc.connection import Connection, Handler, pack
 from cairn.net.rpc.peers import RELAY, Dialer, Server
 from cairn.runtime.clock import elapsed_s, monotonic_s, wall_s
 from cairn.runtime.errors import Unavailable
@@ -130,8 +130,7 @@ class Worker:
     def start(self, server: Server) -> None:
         """Answer on `server`, which must listen on both of the identity's addresses."""
         for name, operation in OPERATIONS.items():
-            handler = self._on_held_call if name in HELD else self._on_call
-            server.handlers[name] = partial(handler, operation)
+            server.handlers[name] = self._handler_of(operation)
         server.handlers |= subscription_handlers(lambda: self._heartbeat.lease_end, self._shard_at)
         SENDERS[self] = HintSender(self.cluster, self._tasks)
         server.handlers[RELAY] = Relay(self.cluster, self._tasks).handle
@@ -272,6 +271,9 @@ class Worker:
         holding = self.controllers[index].holding
         return holding.shard if holding else None
 
+    def _handler_of(self, operation: Operation[Any, Any]) -> Handler:
+        return partial(self._on_held_call if operation.name in HELD else self._on_call, operation)
+
     def _on_held_call(
         self, operation: Operation[Any, Any], caller: Connection, number: int, body: Raw
     ) -> None:
@@ -287,7 +289,11 @@ class Worker:
         has_run: Callable[[], None] = lambda: None,
     ) -> None:
         index, call_id, encoded = _decode_call(body)
-        holding = self.controllers[index].holding
+        holding = (controller := self.controllers[index]).holding
+        if holding is None and number and controller.should_serve() and self.has_lease():
+            controller.early_calls.add(self._handler_of(operation), caller, number, body)
+            has_run()
+            return
         if holding is None or not self.has_lease():
             raise Unavailable(f"Shard {index} is not served here")
         shard, args = holding.shard, operation.decode_arguments(encoded)

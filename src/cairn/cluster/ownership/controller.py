@@ -14,6 +14,7 @@ from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.replica import Replica
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Head, Seat, Tenure
+from cairn.cluster.ownership.early_calls import EarlyCalls
 from cairn.cluster.ownership.heartbeat import Heartbeat
 from cairn.cluster.shard.eras import Eras
 from cairn.cluster.shard.operations import JOBS
@@ -57,6 +58,7 @@ class ShardController:
         self.replica = Replica(index, engine, log, host.vault)
         self.holding: Holding | None = None
         self.archiver: Archiver | None = None
+        self.early_calls = EarlyCalls()
         self._name = name
         self._host = host
         self._cluster = cluster
@@ -89,7 +91,7 @@ class ShardController:
         self.replica.is_spare = seat.standby == self._name and not (owner and owner.is_draining)
         if self._dismissal is not None:
             return True
-        if self._should_serve():
+        if self.should_serve():
             return self.holding is None
         if self._claim is not None:
             return True
@@ -101,7 +103,7 @@ class ShardController:
         return self.replica.sequence is not None
 
     async def tend(self) -> None:
-        if self._should_serve():
+        if self.should_serve():
             await self.dismiss_fronts()
             await self._take()
             return
@@ -133,7 +135,7 @@ class ShardController:
         plan = self._cluster.view.plan
         return plan[self.index] if plan else Seat()
 
-    def _should_serve(self) -> bool:
+    def should_serve(self) -> bool:
         """Under a seal the planned owner keeps its copy, and runs no operation or job."""
         return self._seat().owner == self._name and self._cluster.view.seal is None
 
@@ -186,7 +188,7 @@ class ShardController:
         began, was_warm = monotonic_s(), self.is_warm
         if not was_warm:
             await self.replica.catch_up()
-        while self._should_serve() and self._heartbeat.is_member:
+        while self.should_serve() and self._heartbeat.is_member:
             if claim := await self._stake_claim():
                 await self._open(claim)
                 break
@@ -252,6 +254,7 @@ class ShardController:
         for job in JOBS:
             is_wanted = timetable.has_new_writes() if job.follows_writes else None
             timetable.add(partial(shard.run, partial(job.step, shard)), job.interval_s, is_wanted)
+        self.early_calls.start()
 
     def _hold_commits(self, holding: Holding) -> None:
         """Operations run meanwhile, but every reply and effect waits for the first commit."""
