@@ -1,5 +1,7 @@
+import psutil
 import pytest
 
+from cairn.runtime.errors import Unavailable
 from cairn.storage.engines import open_engine
 from cairn.storage.engines.rocksdb import BUSY_ROWS
 from tests.storage.test_engines import allocated, fill
@@ -45,3 +47,21 @@ async def test_rows_that_stay_do_not_make_a_busy_engine_compact_until_it_is_full
     await engine.reclaim()
     assert (True not in compactions) == is_put_off
     engine.close()
+
+
+def test_a_reader_of_the_files_fails_on_damage_and_then_holds_none_open(tmp_path):
+    engine = open_engine("rocksdb", tmp_path, 1 << 30)
+    rows, poll = fill(engine), engine.watch_files()
+    assert poll() is None
+    engine._flush(then_compact=False)
+    files = poll()
+    engine.close()
+    with files.opened() as scan:
+        assert scan(b"", b"z", len(rows) + 1) == rows
+    with next(tmp_path.rglob("*.sst")).open("r+b") as table:
+        table.seek(1 << 20)
+        table.write(bytes(100))
+    with pytest.raises(Unavailable) as failure, files.opened() as scan:
+        scan(b"", b"z", len(rows) + 1)
+    assert "checksum" in str(failure.value)
+    assert not [f for f in psutil.Process().open_files() if f.path.startswith(str(tmp_path))]

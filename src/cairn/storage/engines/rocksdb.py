@@ -8,7 +8,7 @@ import asyncio
 import logging
 import threading
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -54,12 +54,23 @@ class RocksFiles:
         options.set_max_open_files(MAX_OPEN_FILES)
         options.set_skip_stats_update_on_db_open(True)
         read_only = rocksdict.AccessType.read_only()
+        db = _aside(rocksdict.Rdict, self.path, options, {"default": options}, read_only)
         try:
-            # Not closed, which would try to flush. It goes with its last reference.
-            db = rocksdict.Rdict(self.path, options, {"default": options}, read_only)
-            yield partial(_ascend, db)
-        except Exception as error:  # rocksdict raises nothing more specific.
-            raise Unavailable(f"The engine's files could not be read: {error}") from None
+            yield partial(_aside, _ascend, db)
+        finally:
+            # Or an idle packer would keep deleted files on the disk.
+            with suppress(Exception):
+                db.close()
+
+
+def _aside(read: Callable[..., Any], *arguments: object) -> Any:
+    try:
+        return read(*arguments)
+    except Exception as error:  # rocksdict raises nothing more specific.
+        # The traceback's frames hold an iterator, which would keep the database open.
+        raise Unavailable(f"The engine's files could not be read: {error}") from (
+            error.with_traceback(None)
+        )
 
 
 class RocksEngine:
