@@ -3,7 +3,8 @@
 **Problem.** One room took at most 3,100/s of `everyday` and 5,700/s of `bulk`. On twelve machines `bulk` had a p99 of 2.3 s at 10,000/s, and the shard workers
 went from 6.0 to 8.7 cores in twenty minutes. We believed that the busiest room filled its worker.
 
-**Outcome.** RESULT
+**Outcome.** Reading rows back and looking for anchors take about an eighth less of the loop, and RocksDB's threads less than half of what they did.
+**Every target is still missed,** and twenty minutes of `bulk` on twelve machines were not run again.
 
 Shares are of the CPU time of a worker's Python thread, sampled every 2 ms. Unless it says otherwise a figure is from one run, on a crowded machine.
 
@@ -35,11 +36,12 @@ file that this makes, down to the last level. The cost therefore follows the siz
 
 | Minutes | 0-5 | 5-10 | 15-20 | 55-60 | Scans, at 15-20 |
 |---|---|---|---|---|---|
-| Compact for deletions | 4.9 | 6.1 | 6.6 | OLD60 | 0.39 |
-| **Do not** | 1.9 | 2.5 | 3.0 | NEW60 | 0.84 |
+| Compact for deletions | 4.9 | 6.1 | 6.6 | 8.6 | 0.39 |
+| **Do not** | 1.9 | 2.5 | 3.0 | 3.9 | 0.84 |
 | Do not, with universal compaction | 2.1 | 2.1 | 2.2 | | 0.86 |
-| Do not, with files a quarter as large | 2.3 | 2.6 | About the same | | About the same |
+| Do not, with files a quarter as large | 2.3 | 2.6 | 3.2 | | 0.76 |
 
+The column for the hour is from a second run. What growth is left from minute 10 to 60 is 1.5% of a core, where it was 2.8%; on the real machines the threads cost about twice what they do here.
 Universal compaction can need twice the engine's size in disk, which is too much for the last 0.8%. Real servers side by side agreed. In `bulk` the threads took 7.3 s against 3.0, and scans went from 18 to 21 µs an event.
 In `everyday`, whose queues leave more deleted rows to cross, they took 5.7 s against 3.4, and scans went from 41 to 48 µs of 1,370. An engine with less than 256 MB keeps the old rule.
 
@@ -49,7 +51,18 @@ A second rule would have made a step in the cost at about 290 MB: a busy engine 
 
 In that run the busiest room's worker took up to 1,650 events/s with 55% of a core. One with 330 events/s took 32%. So about a quarter of a core is spent on frames, TLS and rounds whatever the rate.
 
-TWELVE
+The p99 was 2.1 s in the first 100 s, while shards moved to where their load belonged, the busiest among them. It was then 313, 310 and 357 ms, and the workers took 7.1, 7.2, 7.8 and 7.6 cores.
+We suspected that compaction's bursts moved shards, but none moved in the last three minutes.
+
+A second run, of two minutes with all five changes and others' work on messages, timed each call of a transaction on its worker. Its p99 was 295 to 588 ms, with 5.0 to 6.2 cores.
+
+| Mean ms of a call | Queued | Running, or waiting for its room | Waiting for its commit |
+|---|---|---|---|
+| Nine others | 0 to 1.2 | 0.5 to 5 | 16 to 24 |
+| The two slowest workers | 5.5 | 13 to 14 | 30 to 31 |
+
+A transaction waits for the slowest of about twelve workers, after 19 ms of a front's CPU, and its sender's next one waits for it. So the limit in `bulk` is the time of a round, and the slowest machines.
+Commits of over 120 ms came on several workers at once, while their loops ran freely. We suspect the ledgers' disks, and did not trace it.
 
 ## The roofline, and what is left under it
 
@@ -66,7 +79,7 @@ After these changes, in one room:
 | Cuts, sealing and snapshots | 9% | 6% |
 | Calls, replies and the loop | The rest | The rest |
 
-No Python function has more than 2.5%. To hold 6,000/s with a fifth of the loop to spare, an event may take 135 µs, and it takes about 185. `everyday` may take 230, and takes about 340.
+No Python function has more than 2.5%. To hold 6,000/s with a fifth of the loop to spare, an event may take 135 µs, and it takes about 190. `everyday` may take 230, and takes about 340.
 What could still leave the thread does not add up to that:
 
 | Option | At most | Outcome |
