@@ -130,3 +130,16 @@ def test_busy_orphans_are_spread_although_one_worker_has_most_room():
     plan, work = [Seat("b"), Seat("c"), *[Seat("dead")] * 4], dict(enumerate([0.4] * 2 + [0.1] * 4))
     heirs = Counter(seat.owner for seat in replan(plan, workers, 6, work, may_balance=False)[2:])
     assert heirs == {"a": 2, "b": 1, "c": 1}
+
+
+@pytest.mark.parametrize("count", range(1, 6))
+def test_small_clusters_settle_whatever_their_loads_and_speeds(count):
+    nodes = {name: name for name in list(TWELVE)[:count]}
+    for seed in range(20):
+        rng = random.Random(seed)
+        work = {index: rng.choice([0, 0, 0.03]) * rng.random() for index in range(SHARDS)}
+        work |= {rng.randrange(SHARDS): rng.uniform(0, 2) for _ in range(rng.randrange(4))}
+        paces = {name: rng.uniform(0.5, 2) for name in nodes}
+        assert {
+            seat.owner for seat in settle(settle([], nodes), nodes, work=work, paces=paces)
+        } <= {*nodes}

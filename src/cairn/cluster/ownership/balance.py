@@ -119,9 +119,8 @@ class Layout:
             moves.append((index, name))
         # One that this leaves too full may make room by passing on shards of its own.
         fullest = max([source, *(name for _, name in moves[1:])], key=after.__getitem__)
-        for index, name in (
-            self._shed(fullest, after, bar, heaviest) if after[fullest] >= bar else ()
-        ):
+        may_shed = after[fullest] >= bar and len(after) > 1
+        for index, name in self._shed(fullest, after, bar, heaviest) if may_shed else ():
             after[fullest] -= self.cost_of(index, fullest)
             after[name] += self.cost_of(index, name)
             moves.append((index, name))
