@@ -70,7 +70,9 @@ refused, and with them their events, for a day. Such a device now loses its olde
 | Refuse everyone | Messages for abandoned devices wait 90 days, and a refused transaction also holds up that server's events |
 | Drop what has waited a day, and otherwise refuse | Chosen. Heavy senders leave an eighth of a shard's own part, so light ones still get in |
 
-The exception above stays: a device that holds a quarter of the class loses new messages too. Refusing there would let one member who never syncs stop every peer that writes to them.
+The exception above stays: a device that hoards loses new messages too. Refusing there would let one member who never syncs stop every peer that writes to them.
+Our first version hung `bounded` again. Dropping the heaviest sender's messages had hidden that a hoard was measured against a quarter of the whole class, which one shard hardly reaches.
+It is now a quarter of what waits on the shard. A peer can still be refused, with its events, for up to a day: at its own limit, or when many inboxes of like size fill the class.
 
 ## What a member can still spend
 
@@ -114,3 +116,13 @@ The same test then peaked at 23.5 MB, and the script with a budget of 50 MB at 4
 
 `make_room` gave one answer for a full class and for a lender in a failover. Uploads and parked EDUs each told the two apart, and the other callers did not: a soft-failed event
 was passed over, and an event was left out of a state. It now raises `LoanPending`, which is retried like any failover.
+
+## Twelve machines
+
+One machine of 32 cores had passed `abuse`. One of 8 cannot judge it: the control alone had a reply p99 of 2 s. With a machine for each node, disk, memory and history hold, and
+[the copy misses the reply limit](../docs/developers/scenarios.md#results). With both clusters on the same machines tasks waited for a core up to half the time, and the p99 was 1,296 ms.
+Giving the standby its own brought that to 427 ms, so sharing is most of it, but not all. We did not find the rest. Untried: a lower `--rate`, as seven nodes decode and send 100 MB/s,
+and keeping ledgers during the copy, as a commit to etcd then waits for all seven.
+
+At the small size the abused run kept 92% to 99% of the control's messages in five runs, against a bar of 90%. The gap is a fixed 6 MB of floor, much of it the state events of the server that forks its room,
+in a room of 146 MB. So that size now has 500 MB of space instead of 300, with the same abuse.

@@ -52,4 +52,5 @@ set aside for logs; the first and last runs had 3.4. Its events are 60 kB of noi
 The scenario's bar for the last column is 70%. A flood's segments and unsealed rows take space until it ends, and history is
 cut for them too.
 
-The run of `abuse` in [the manual](../docs/developers/scenarios.md#results) was at 02ba832.
+At 02ba832 `abuse` passed with both clusters on one machine of 32 cores: 6,316 messages kept of 6,712, and a reply p99 of 56 ms, or 106 during the copy.
+The runs in [the manual](../docs/developers/scenarios.md#results) had the code of 4a1eb9f and 1b4fbfd.
