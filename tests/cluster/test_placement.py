@@ -143,3 +143,16 @@ def test_small_clusters_settle_whatever_their_loads_and_speeds(count):
         assert {
             seat.owner for seat in settle(settle([], nodes), nodes, work=work, paces=paces)
         } <= {*nodes}
+
+
+def test_shards_that_queue_for_a_busy_heir_are_sent_to_a_worker_that_joins():
+    old = WorkerInfo("a", "a", "", "", "", 99, 1, False, [], {}, [], False, LoadReport(1))
+    workers = {
+        "a": replace(old, serving=dict.fromkeys(range(9), 0)),
+        "b": replace(old, name="b", node="b", warm=[*range(9)], is_settling=True),
+        "c": replace(old, name="c", node="c"),
+    }
+    plan = [Seat("a", "b", index < 5) for index in range(9)]
+    plan = replan(plan, workers, 9, dict.fromkeys(range(9), 0.2))
+    assert {seat.owner for seat in plan} == {"a"}
+    assert Counter(seat.standby for seat in plan if seat.is_moving) == {"b": 3, "c": 3}

@@ -48,7 +48,7 @@ CUT_OFF_S = 10.0
 """After this long without the log, callers are sent away rather than held."""
 LATE_BEAT_S = 2.0
 """How much longer than the timeout a silence must last, as the last heartbeat may land late."""
-SETTLING_S, LONGEST_SETTLING_S = 1.5, 15.0
+SETTLING_S, LONGEST_SETTLING_S = 1.5, 4.0
 RECLAIM_INTERVAL_S = 5.0
 DRAIN_POLL_S = 0.05
 TIMER_SLACK_S = 0.002

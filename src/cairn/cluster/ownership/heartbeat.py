@@ -31,8 +31,8 @@ LEASE_SHARE = 0.9
 LATE_S = 1.5 * BEAT_INTERVAL_S
 BLIND_S = 1.0
 """After a gap this long in our own view, others' silence may be the log's fault and not theirs."""
-AFTERMATH_S = 5.0
-"""Other work gives way for this long after a worker has gone, and after its heirs have settled."""
+AFTERMATH_S = 10.0
+"""For this long after a worker has gone, its heirs have a backlog, and other work gives way."""
 BALANCE_INTERVAL_S = 3.0
 FIRST_BEATS = 3
 
@@ -120,8 +120,7 @@ class Heartbeat:
         rows, holder = await self._proxy.read([directory.VIEW_SPAN, single(self.guard()[0])])
         view, expelled = directory.parse_view(rows), directory.expelled_in(rows)
         self.detector.note([*view.workers.values(), *expelled])
-        is_settling = any(worker.is_settling for worker in view.workers.values())
-        if self._names - view.workers.keys() or (is_settling and self.has_lately_lost_workers()):
+        if self._names - view.workers.keys():
             self._lost_at = elapsed_s()
         self._names = set(view.workers)
         return view, dict([*rows, *holder])

@@ -40,7 +40,7 @@ def replan(
     seats = [
         _promote(index, seat, workers) for index, seat in enumerate(plan or [Seat()] * shard_count)
     ]
-    for index in (postponed := _handovers_to_postpone(plan, seats, workers, work)):
+    for index in _handovers_to_postpone(plan, seats, workers, work):
         seats[index] = plan[index]
     layout = Layout(staying, work)
     homeless: list[int] = []
@@ -50,10 +50,10 @@ def replan(
         name = layout.best_place(index)
         layout.held[name].append(index)
         seats[index] = _bound_for(seats[index], name)
-    if may_balance and not postponed:
+    if may_balance:
         for index, name in layout.rebalance():
             seats[index] = _bound_for(seats[index], name)
-    _choose_standbys(seats, list(staying), workers, may_spread=not postponed)
+    _choose_standbys(seats, list(staying), workers)
     return seats
 
 
@@ -108,7 +108,7 @@ def _promote(index: int, seat: Seat, workers: Mapping[str, WorkerInfo]) -> Seat:
 
 
 def _choose_standbys(
-    seats: list[Seat], staying: list[str], workers: Mapping[str, WorkerInfo], may_spread: bool
+    seats: list[Seat], staying: list[str], workers: Mapping[str, WorkerInfo]
 ) -> None:
     """Spread each owner's standbys, so that no one worker inherits all of its shards."""
     load = Counter(seat.standby for seat in seats)
@@ -118,7 +118,7 @@ def _choose_standbys(
         if seat.is_moving or not others:
             continue
         best = min(others, key=lambda name: (load[name] + pairs[seat.owner, name], load[name]))
-        if seat.standby not in others or (may_spread and load[seat.standby] > load[best] + 2):
+        if seat.standby not in others or load[seat.standby] > load[best] + 2:
             seats[index] = Seat(seat.owner, best)
             load.update({best: 1, seat.standby: -1})
             pairs.update({(seat.owner, best): 1, (seat.owner, seat.standby): -1})
