@@ -26,6 +26,22 @@ One room is `bulk --rooms 1 --scale 0.001 --compact 10s`, after 100 s before the
    it would more than double the flushes. SQLite, small snapshots and urgent ones are read on the loop, as before.
 4. Only the few events that reach behind a cut have their bodies read. Their 64 records still are.
 
+## One room, on a running server
+
+2013b56 and dca0652 took turns three times on a quiet machine, by [the manual's command](../docs/performance.md#one-room). The later commit has other work too, on messages and on `/sync`.
+
+| | Before | After |
+|---|---|---|
+| `bulk` at 4,000/s: the worker's cores | 0.90, 0.89, 0.84 | 0.80, 0.72, 0.74 |
+| The same: reply p99, ms | 357, 383, 320 | 267, 232, 257 |
+| `bulk` at 6,000/s: readable a second | 4,894, 4,877, 4,640 | 5,283, 5,143, 5,242 |
+| `everyday` at 2,500/s: the worker's cores | 1.00, 0.97, 0.91 | 0.90, 0.85, 0.86 |
+| The same: runs within the limits | One | Three |
+| `everyday` at 3,500/s: readable a second | 2,933, 2,810, 2,644 | 2,552, 2,849, 2,771 |
+
+So `bulk` gained 8%, and **the most that `everyday` delivers did not rise.** There the generator's busiest process takes 0.9 of a core and is up to 0.5 s late, so it may be part of the limit.
+Two earlier comparisons, of 7b58f78 and 50c5a96 with stages of 12 and 20 s, were noisier. Their medians gained 4% and 10% in `bulk`. In `everyday` they gained 15% and nothing, and no run of 50c5a96 held 2,500/s.
+
 ## What grew with time was RocksDB's threads
 
 On twelve machines, with changes 1 to 4, we ran `bulk` at 10,000/s for six minutes and read each thread's CPU every 30 s. From the second minute on the loops stayed at
@@ -79,7 +95,7 @@ After these changes, in one room:
 | Cuts, sealing and snapshots | 9% | 6% |
 | Calls, replies and the loop | The rest | The rest |
 
-No Python function has more than 2.5%. To hold 6,000/s with a fifth of the loop to spare, an event may take 135 µs, and it takes about 190. `everyday` may take 230, and takes about 340.
+No Python function has more than 2.5%. To hold 6,000/s with a fifth of the loop to spare, an event may take 135 µs, and it takes about 190. `everyday` may take 230, and takes about 350.
 What could still leave the thread does not add up to that:
 
 | Option | At most | Outcome |
