@@ -22,6 +22,7 @@ shows how the parts fit.
 | [deterministic-simulation](deterministic-simulation.md) | The cluster core on a seeded clock, network and disk |
 | [slow-links](slow-links.md) | A node that is alive behind a slow link, and why it falls silent |
 | [where-a-failover-goes](where-a-failover-goes.md) | Age, not SQLite, and what else delayed recovery |
+| [taking-over-inside-the-lease](taking-over-inside-the-lease.md) | Acting on a closed port without trusting it, and sharing a dead node's clients |
 | [a-dead-nodes-clients](a-dead-nodes-clients.md) | Why a kill at peak took so long: its clients, and not its shards |
 | [starting-on-starved-cores](starting-on-starved-cores.md) | Two ways in which a first start never ended |
 | [etcd-releases](etcd-releases.md) | Running on 3.4 to 3.6, without relying on what each gets wrong |

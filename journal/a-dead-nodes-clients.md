@@ -72,4 +72,4 @@ Threads and the first, harsher surcharge gave 1,248/s, 27 s and 39 s. That is on
 - **The heir keeps twice the clients,** even after the node has returned. If it cannot carry them, it stays overloaded. A balancer that spreads a dead node's clients should avoid most of this; we did not try one.
 - **Both shards of a dead worker may have the same standby.** That happened in the runs of 15.0 and 9.8 s. Standbys are spread when first chosen, and not afterwards.
 - **Every reader of a moved shard asks its new owner to catch up,** at about 1 ms each, since a failover empties the fronts' tails.
-- None of this was run on twelve machines.
+- None of this was run on twelve machines. [Later runs there](taking-over-inside-the-lease.md) led to sharing the heir's clients.

@@ -53,4 +53,4 @@ The two runs were 50 minutes apart, other changes came between them, and the mac
 **What is left** is mostly the lease. Nobody may take a shard for 2.5 s, and noticing, planning and opening take about 0.7 s more. So
 the aim of 3 s needs a lower `failover.timeout`, at the risk of failing over whenever etcd elects a leader.
 
-At peak load, more time goes to [the dead node's clients](a-dead-nodes-clients.md) than to its shards.
+At peak load, more time goes to [the dead node's clients](a-dead-nodes-clients.md) than to its shards. The noticing, planning and opening have since been [moved inside the lease](taking-over-inside-the-lease.md).
