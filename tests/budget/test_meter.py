@@ -170,6 +170,17 @@ async def test_a_new_governor_counts_what_a_dead_node_held(cluster):
     assert (await meter.Meter.of(cluster.front).read()).data == 45 * GB
 
 
+async def test_so_does_one_that_was_in_charge_once_before(cluster):
+    earlier, later = meter.Meter.of(cluster.front), meter.Meter.of(cluster.front)
+    await earlier.read()
+    cluster.reports["n1"] = report(vault=20, engines=3)
+    await later.read()
+    await later.save()
+    cluster.reports["n1"] = None
+    earlier.distrust_sizes()
+    assert (await earlier.read()).data == 53 * GB
+
+
 async def test_a_room_that_fails_does_not_stop_the_others():
     async def cut(room_id):
         if room_id == "!broken":

@@ -102,7 +102,11 @@ class Meter:
         await self._access.log.commit([Change(put=[(DISKS_KEY, directory.encode(self._disks))])])
 
     def distrust_sizes(self) -> None:
-        """For a governor that has not been watching: shards may just have moved."""
+        """For a governor that has not been watching: shards may just have moved.
+
+        What it saw in an earlier term is forgotten, or a dead node would count at that old size.
+        """
+        self._disks = {}
         self._disturbed_at = self._whole_at = clock.monotonic_s()
         self._engines.add(0)
         self._logs.add(0)
