@@ -56,8 +56,10 @@ The `abuse` scenario found each of these, on three nodes.
 | The small size would then pass too | Three runs kept 95%, 93% and 88%. One member's hundred filters of 60 kB were floor, which ended 8 MB larger in a room of 150. With filters bounded in bytes, four runs kept 92% to 105%. All four missed the reply limit during the copy, at 262 to 594 ms, with both clusters on 8 cores |
 
 In one run on an overloaded machine, a copy took 70 s with a node down, and the old cluster's data reached 310 MB in a space of 300. The budget held only because the logs were under their
-reserve. The cause was not found. Scratch space is reserved at the price of a wide stripe, and merges reserve none, so those are the suspects.
-A later try to reproduce it, with both clusters on three busy cores, stages three times as long and 2.5 times the writes, peaked at 273 MB.
+reserve. We suspected scratch space and merges, and starving the machine did not reproduce it (273 MB). A larger space did, nearly: 482 and 487 MB of 500, with sends
+still flowing above the line at which they close. So the governor saw less than was there. A front keeps its readings when it stops governing, and several govern while a cluster starts.
+Taking over from a dead governor, it preferred its own old reading of that node to the one in the log. With those forgotten, two runs peaked at 429 and 425 MB.
+A unit test shows the fault. That it was also the cause of the 310 MB is an inference.
 
 `bounded` then hung. Six servers sent keys to one device that never fetched them, which filled the to-device class. None was heavier than the others, so all were
 refused, and with them their events, for a day. Such a device now loses its oldest messages when the class is full.

@@ -53,4 +53,4 @@ The scenario's bar for the last column is 70%. A flood's segments and unsealed r
 cut for them too.
 
 At 02ba832 `abuse` passed with both clusters on one machine of 32 cores: 6,316 messages kept of 6,712, and a reply p99 of 56 ms, or 106 during the copy.
-The runs in [the manual](../docs/developers/scenarios.md#results) had the code of 4a1eb9f and 1b4fbfd.
+The runs in [the manual](../docs/developers/scenarios.md#results) had the code of 4a1eb9f and 1b4fbfd, before d98dfd8 corrected the count of a dead node.
