@@ -2,7 +2,78 @@
 
 [The manual](../docs/developers/faults.md) says what is checked and how, and has each fault's time in the latest run.
 
-## 0.4.0
+## The runs that found the causes
+
+The run at d0ac8f2, below, failed and left nothing to explain it. So `everyday`'s readers were given [trails](../docs/developers/faults.md#running-it), and the same run was made twice more, with the same 35 faults.
+
+### At 39d8cb0: failed `everyday` and `answers`
+
+The server was that of d0ac8f2, give or take a few commits. The audit was stopped unfinished, so the other promises have no verdict.
+
+| | |
+|---|---|
+| Events offered / acknowledged / read by all their members | 1,889,361 / 1,881,396 / 1,792,069 |
+| Deliveries that never came | 591,705 |
+| Events that came without a parent, to members who were told of a cut / who were not | 1,176 / 0 |
+| p50 / p99 / longest, s: to the reply | 0.13 / 111 / 265 |
+| To a member's `/sync` | 0.83 / 150 / 498 |
+
+The trails showed three causes, where we had assumed one:
+
+| Seen | Cause | Fix |
+|---|---|---|
+| During the move, a member's 19 pages took 72 s, and the slowest page 20 s | Each member event in a page opened an old pack for its `prev_content`, and pages went to fronts without the member's session | c2dbbae, 5c4a369 |
+| Before the move, on a healthy cluster, 65 members' rounds took under a second, but their events were a minute old, and came at 0.4 s a second | The events were late into the room. The readers were not behind at all | Not proved, but likely the next |
+| After the last partition had healed, every member of the busiest room stopped at one event. For four minutes a healthy, idle cluster answered 429, also to three servers that had next to nothing in the inbox | Events that were set aside behind an EDU could not be let through while the inbox was full, and it was full of their children | 4756dca, 8623e04 |
+
+Our earlier guess, that the fronts' memory does not outlast a restart, was at most a part of the first. And the lag did not begin with the move: reports by the minute had hidden that it began a minute earlier.
+
+**The event without a parent at d0ac8f2 did not come again,** so it stays unexplained by direct evidence. Three ways were since found and fixed (336085a) in which a room went past a parent that could have been had, always behind a marked gap.
+That fits the 652 requests for `/state_ids`. But this run had 4,262 of them and no such event.
+
+### A trial whose code changed as it ran
+
+It began on eb7d3a3, and took b091b5d and then 28343cc when all nodes restarted, so it is no verdict on any of them. One fault came 47 s early, and the last six were in another order or new.
+
+**It found a regression that was twelve minutes old.** After "pause five, then erase five others" the shards piled on the two untouched nodes, and none moved for three minutes. One worker was at 100% while nine machines were over half idle,
+and 320 rooms fell up to 150 s behind, against 37 s in the run before. Handovers that waited for a busy heir held up all balancing (e6e9428, fixed in 28343cc).
+
+**Members now passed:** all 1,741,247 events reached all of them, in order, and none was told of a cut. The longest lag was 151 s, around the cutover, and those rounds took 0.3 s, so the events were late into their rooms.
+The longest that a member took to fill one sync's gaps fell from 217 s to 42. No server was asked for `/state_ids`. The same fault again, on 28343cc and SQLite, cost 104 s of lag that was gone a minute later.
+
+**It still failed `everyday`, in a new way.** Healthy servers were written off, so 5,051 deliveries to them never came, and 139 events reached one before a parent. The other 13 promises held.
+A write-off logs nothing. By reading, the outbound log took a loan of space that was only pending for a full share.
+
+### The judge of removed keys
+
+Seeds 13, 33 and 19 had failed `state` with a topic that resolution had removed. The specification's `state`, `state_after` and `timeline` are lists of events, which can add or replace a key and never remove one. So the judge was wrong.
+
+| Allowance, for a key that the oracle lacks | Outcome |
+|---|---|
+| Any contested event that was not rejected | The old one. It fails a slow reader who rightly keeps one of our topics, and passes one who is left with a contested topic that was replaced long ago |
+| Any event that once held the key | Proposed below, and not built. It passes a reader who missed every later topic |
+| The oracle's value at the end of the reader's last sync that had the key, or one that came and went within a later sync | Chosen. The extremities at each sync are worked out from what that reader was shown |
+
+- The records of seeds 13 and 33 pass under it, unchanged.
+- **Seed 19 could not be traced,** as its record was not kept. It passed when run again, with no key removed, which shows nothing.
+- The record now has the state that each sync told. In 11,483 replies of three runs, the reader's topic was the oracle's after every one, but for seven removals. The new rule allows all seven, and the old one would have failed three.
+- A second reader, who had not written it, approved it: the old check was wrong, and the new one is stricter for contested values. They saw one risk, of a false failure only: a fork's tip that a cut hid from the reader is missing from its extremities.
+
+### Other servers' troubles, again
+
+With 3 nodes, `--hosts` and one kill, the checker's newer kinds still fail bcea580:
+
+| Kind | Broken at bcea580 |
+|---|---|
+| Dead and re-keyed servers, and joins to their rooms | `state` 13 times, `timelines` 9, and `answers` for a join that never succeeded |
+| A written-off server, with its bans and invites | `delivery`, `to_device` |
+| An invite that crosses a leave | `saved`, 3 or 4 times |
+| Expired anchors | `timelines` twice and `compacted`. This needs a run without the kinds above: after their failure, requests get only 2 s, and the probe's did not finish |
+| A stranger's flood | `isolated`, in two runs of three. The other ended at 1.9% of the budget, with no refusal |
+
+`resize`, and `--expire` with `power-all`, passed at about dad233c.
+
+## 0.4.0 at d0ac8f2
 
 These ran on d0ac8f2, once each, and no check was changed after a failure. Later changes to the server were in none of them. They include 441799f, which changes where the governor cuts.
 
