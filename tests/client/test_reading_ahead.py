@@ -148,3 +148,13 @@ async def test_the_room_being_filled_goes_on_when_the_others_have_used_their_sha
     assert 25_000 < PAGES.used_bytes <= 50_000
     shards.gaps.close()
     assert PAGES.used_bytes == 0
+
+
+async def test_pages_that_may_have_changed_are_read_ahead_again():
+    shards = Shards(["!0"])
+    await shards.page("!0", "c40")
+    shards.gaps.watcher.reader.tails["!0"].restart(0)
+    rounds = shards.rounds
+    assert (await shards.page("!0", "c39")).events == [b"39"]
+    assert shards.rounds == rounds + 1
+    shards.gaps.close()

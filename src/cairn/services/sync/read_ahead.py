@@ -114,8 +114,8 @@ class Gaps:
         self._starts = {}
         for room_id, fill in list(self._fills.items()):
             if fill.is_void():
-                self._close(room_id)
                 self._waiting[room_id] = fill.rest()
+                self._close(room_id)
         self._read_more()
 
     async def take(self, room_id: str, walk: Walk) -> Chunk | None:
