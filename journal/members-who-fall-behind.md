@@ -74,14 +74,14 @@ A *round* is one sync and the pages that fill its gaps. In the 181 rounds that t
 | Smaller pages | 7% | 3.0 s |
 
 The busiest room makes 1,000 events in 7 s, so its readers barely gained. And the first row follows from the others: a round that lasts a minute meets the next fault, and then the next.
-Not all of the lag was the readers'. Members whose rounds took under 3 s were also 50 to 120 s behind, because the busiest room's events were themselves taken in late. That loses no delivery.
+Not all of the lag was the readers'. Members whose rounds took under 3 s were also 50 to 120 s behind, because the busiest room's events were themselves taken in late.
 
 ### A page got slower as its room got older
 
 A member event is shown with the content that it replaced. In `everyday` a quarter of events are member events, and half of those replace one from any time in the room's past.
 Live events took that from the member's row in `gists`. **Pages did not**, as the row had by then moved on to the new event. They opened the old event's pack: a read of the vault and 256 events unpacked,
-one after another, about 140 times in a page. While all of a room's packs fit the cache of blocks this costs nothing, so no short trial showed it, and the long runs failed after twenty minutes,
-whatever the faults were. The move and SQLite were bystanders. The same reads slowed limited syncs and the mending of tails, and pushed the blocks of live work out of the cache.
+one after another, about 140 times in a page. While all of a room's packs fit the cache of blocks this costs nothing, so no short trial showed it. It fits the long runs, which all failed late,
+and the move and SQLite may have mattered only because they came then. No run separates the two. The same reads slowed limited syncs and the mending of tails, and pushed the blocks of live work out of the cache.
 
 `python -m tests.rooms.gap_benchmark` fills a gap of 15,000 events on a shard that has just opened, with 12 MiB for blocks. One run each:
 
@@ -96,7 +96,7 @@ Here a read is local. On the busy cluster, a page's time suggests 30 to 200 ms f
 |---|---|
 | Fetch a leaf's old packs side by side, abridged | Reasoned. It hides the waits, but the cost still grows with the room, and still empties the cache |
 | Store what was replaced beside each event | Reasoned. Exact for any age, but it adds about 100 bytes to one event in eight, and a redaction would have to find every copy |
-| **The member's row answers for their last two events** | Built. The row was being written anyway, and a redaction already deletes it. One event alone would miss about a fifth of a gap this long |
+| **The member's row answers for their last two events** | Built. The row was being written anyway, and a redaction already deletes it. By our estimate, one event alone would miss a fifth of a gap this long |
 
 A member who changed three times within the gap, or while no front followed the room, still costs a read. So does scrolling far back.
 
@@ -120,6 +120,24 @@ Two traps were found by reading, each of which would keep a slow member slow:
 - After a client changed nodes, its syncs were passed back to the old front until it had made three within 10 s of each other, which a straggler never does. Its pages were not passed on,
   so they reached a front that held nothing. Pages now follow the sync. In one local run, 24 of the 115 pages that went to a shard had come to such a front.
 - A session was closed after 120 s without a sync, with its tails, while its device was busy paging.
+
+### The same faults again
+
+On the same machines, with both changes. The second run is a trial and no verdict: it also had other changes of that hour, took a newer build part of the way through, and ended after fewer faults on SQLite.
+
+| Of members who were over 20 s behind | Before | After |
+|---|---|---|
+| A page of 500 events or more: median, p99 | 0.63 s, 28 s | 0.08 s, 4.7 s |
+| Rounds that took over a minute | 181 | 0 |
+| The longest round | 217 s | 59 s |
+| Pages that met a cut | 33 | 0 |
+| The longest lag | 495 s | 151 s |
+
+**What is left of the lag is not the readers'.** In the worst minutes their rounds took under a second, and the events had been taken in late. During the move we did not find why.
+The first run had also ended with a room that stood still: its inbox was full of the descendants of events that were set aside, and refused those. They are now let through whatever it holds.
+
+On three nodes of a shared machine at 500 events/s, the busiest member stayed away for 120 s (`sim run everyday --nodes 3 --engine sqlite --scale 0.02 --straggle 120`). It had 99% of its late events 1.6 s
+after its return, and 3.3 s if a node had been killed meanwhile. The slowest took 10 s and 26 s, though that figure also counts any event that is late afterwards. It was not run at 5,000/s.
 
 ### The governor was left alone
 
