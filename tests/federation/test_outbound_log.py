@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
-from cairn.cluster.budget.reservations import charge, held
+from cairn.cluster.budget.reservations import Ledger, charge, held, own_part
 from cairn.federation.outbound.absences import caught_up, owed_to, write_off
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.remote.lanes import LANES, Recipients, lane_of
@@ -163,6 +163,15 @@ async def test_a_log_past_its_share_has_its_laggards_written_off(local):
     assert await sender.acknowledge(11, {"b.test": 0}) > 0
     assert await sender.acknowledge(11) == 0
     assert await local.on_shard(0, lambda shard: held(shard, OUTBOUND, EVERYONE)) == 0
+
+
+async def test_a_late_loan_writes_off_nobody(local, monkeypatch):
+    monkeypatch.setattr(Ledger, "_ask", lambda _: None)
+    part = await local.on_shard(0, lambda shard: own_part(shard, OUTBOUND))
+    sender = await Sender(local).subscribe()
+    await add(local)
+    await add(local, json=bytes(part + 1000))
+    assert await sender.acknowledge(2, {"b.test": 0}) == 0
 
 
 async def test_a_flood_for_one_absent_server_takes_nothing_from_another(local):

@@ -88,6 +88,11 @@ def is_full(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> b
     return shard.local(Ledger).accounts[budget_class].was_denied
 
 
+def is_overdrawn(shard: Shard, budget_class: BudgetClass, owner: str) -> bool:
+    """Whether something already stored must go. A loan that is only late is no reason."""
+    return not has_room(shard, budget_class, owner, 0) and is_full(shard, budget_class, owner, 0)
+
+
 def make_room(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:
     """Like `has_room`, but waits for the loan. It may suspend, so call it before any write.
 

@@ -19,7 +19,7 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
-from cairn.cluster.budget.reservations import charge, has_room, held
+from cairn.cluster.budget.reservations import charge, held, is_overdrawn
 from cairn.cluster.shard.operations import operation, unhurried
 from cairn.cluster.shard.shard import Batch, Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -287,7 +287,7 @@ class OutboundLog:
         is_small = 4 * self._stored_bytes <= held(shard, OUTBOUND)
         self._memory = self._memory or LOGS.try_reserve(self, 0)
         fits_memory = self._memory is not None and self._memory.resize(self._memory_bytes)
-        return fits_memory and (is_small or has_room(shard, OUTBOUND, EVERYONE, 0))
+        return fits_memory and (is_small or not is_overdrawn(shard, OUTBOUND, EVERYONE))
 
     def _release_memory(self, _: object) -> None:
         if self._memory is not None:
