@@ -88,9 +88,10 @@ def is_full(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> b
     return shard.local(Ledger).accounts[budget_class].was_denied
 
 
-def is_overdrawn(shard: Shard, budget_class: BudgetClass, owner: str) -> bool:
-    """Whether something already stored must go. A loan that is only late is no reason."""
-    return not has_room(shard, budget_class, owner, 0) and is_full(shard, budget_class, owner, 0)
+def is_overdrawn(shard: Shard, budget_class: BudgetClass, owner: str, more: int = 0) -> bool:
+    """Whether something already accepted must go. A loan that is only late is no reason."""
+    claim = shard, budget_class, owner, more
+    return not has_room(*claim) and is_full(*claim)
 
 
 def make_room(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:

@@ -50,7 +50,8 @@ def hold(shard: Shard, room_id: str, receipt: Receipt, is_server_in_room: bool) 
     others = [each for each in take(shard, room_id, user_id) if each.thread_id != receipt.thread_id]
     payer = Payer((INBOX if is_server_in_room else STRANGERS).name, server_of(user_id))
     waiting = _Waiting([*others, receipt][-MAX_THREADS:], payer, now_ms())
-    if reservations.has_room(shard, payer.budget_class, payer.owner, size := waiting.size(room_id)):
+    size = waiting.size(room_id)
+    if not reservations.is_overdrawn(shard, payer.budget_class, payer.owner, size):
         WAITING.put(shard, room_id, user_id, value=waiting)
         payer.charge(shard, size)
 

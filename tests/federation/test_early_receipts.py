@@ -1,0 +1,24 @@
+import pytest
+
+from cairn.cluster.budget.classes import INBOX
+from cairn.cluster.budget.reservations import Ledger, charge, most_for_one, own_part
+from cairn.rooms.client import early_receipts
+from cairn.rooms.client.updates import Receipt
+from tests.rigs.local import LocalCluster
+
+RECEIPT = Receipt(0, "@ada:b.test", "m.read", "", "$read", 1)
+
+
+@pytest.mark.parametrize(("limit", "kept"), [(own_part, [RECEIPT]), (most_for_one, [])])
+async def test_one_is_dropped_for_a_full_share_and_not_for_a_late_loan(
+    tmp_path, monkeypatch, limit, kept
+):
+    monkeypatch.setattr(Ledger, "_ask", lambda _: None)
+
+    def hold(shard):
+        charge(shard, INBOX, "b.test", limit(shard, INBOX))
+        early_receipts.hold(shard, "!room:b.test", RECEIPT, is_server_in_room=True)
+        return early_receipts.take(shard, "!room:b.test", RECEIPT.user_id)
+
+    async with LocalCluster(tmp_path, shards=4, budget=50_000_000) as local:
+        assert await local.on_shard(0, hold) == kept
