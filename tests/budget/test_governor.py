@@ -83,6 +83,7 @@ async def test_a_server_over_its_budget_shrinks_while_it_serves_and_keeps_what_f
     await client.send(rooms[0], noise(random.Random(0), 10))
     await until(lambda: server.disk_bytes() < 60 * MB)
     await until(lambda: is_at_rest(server))
+    await asyncio.sleep(10)  # A further, needless cut would come in this time.
     assert server.report("budget", "show")["layers"]["messages"] > 20 * MB
     assert (await fetch(client, spared, treasured[0])).status == 200
 
@@ -108,6 +109,7 @@ async def test_shares_are_not_set_aside_at_the_cost_of_history_until_the_budget_
     await eventually(has_the_governor_seen_it, 120)
     await access.close()
     await until(lambda: is_at_rest(server))
+    await asyncio.sleep(10)  # A further, needless cut would come in this time.
     assert "Nothing is set aside" in "".join(server.report("budget", "show")["warnings"])
     for room, events in zip(rooms, sent, strict=True):
         assert (await fetch(client, room, events[0])).status == 200
