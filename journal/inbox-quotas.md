@@ -18,3 +18,7 @@ Every row now counts against its origin in a class of the disk budget: `inbox` i
 An honest event that cited a banned user's unstored message used to open a gap. A reader who paged into it got the message, as backfilled
 events are not soft-failed. Now such a parent opens no gap, unless something behind it is missing too, which may be honest history. Backfill now
 [soft-fails such a message too](needless-gaps.md#backfill-and-soft-failure).
+
+A soft-failed *state* event cannot be passed over, because the state after it contains it. It used to be dropped all the same when `strangers` was full, and
+never fetched again, so its descendants waited until a peer gave the state across the gap: for ever, if none would. Now it is stored if its origin is in the
+room. Such a server gains nothing by that, as the state that it names across a gap is already stored without charge. An outsider's is still dropped.

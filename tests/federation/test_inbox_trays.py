@@ -1,6 +1,7 @@
 """In a busy room, one missing parent sends every server's next events into the inbox."""
 
 import asyncio
+from itertools import permutations
 
 import msgspec
 import pytest
@@ -16,12 +17,15 @@ from cairn.federation.inbound.inbox import EVENTS, Inbox
 from cairn.federation.inbound.receiving import receive_events
 from cairn.net.rpc.connection import pack
 from cairn.protocol.errors import MatrixError
+from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room
 from cairn.runtime import clock
 from cairn.runtime.backoff import Backoff
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
-from tests.rooms.room_rig import Branch, new_room
+from tests.rooms.room_rig import ADA, Branch, new_room, receive
+
+MODERATOR, NOBODY = "@moderator:a.test", "@nobody:a.test"
 
 
 class Scene:
@@ -289,3 +293,50 @@ async def test_rows_from_format_3_are_read_and_given_a_whole_lifetime(scene):
     assert await scene.run(lambda shard: held(shard, STRANGERS)) > len(old.json)
     await scene.push("a.test", missing)
     await scene.reaches(old)
+
+
+async def behind_a_demotion(scene, monkeypatch):
+    """A moderator's branch that does not know of it, when strangers have no space left."""
+
+    def build(shard):
+        room = new_room(shard)
+        receive(room, Branch(room).member(MODERATOR))
+        with room.writing():
+            room.send(ADA, "m.room.power_levels", {"users": {MODERATOR: 50}}, "")
+        branch = Branch(room)
+        with room.writing():
+            room.send(ADA, "m.room.power_levels", {"users": {}}, "")
+        return branch
+
+    branch = await scene.run(build)
+    scene.room_id = branch.room_id
+    monkeypatch.setattr(releasing, "spend", lambda *_: False)
+    return branch
+
+
+@pytest.mark.parametrize("order", list(permutations(range(3))), ids=str)
+async def test_a_soft_failed_state_event_holds_up_no_child(scene, monkeypatch, order):
+    """It was once dropped for lack of space, and with it the state that its children needed."""
+    branch = await behind_a_demotion(scene, monkeypatch)
+    events = _, topic, child = [
+        branch.say(MODERATOR),
+        branch.event(MODERATOR, "m.room.topic", {"topic": "late"}, ""),
+        branch.say(MODERATOR),
+    ]
+    for index in order:
+        await scene.push("a.test", events[index])
+
+    def verdicts(shard):
+        found = map(require_room(shard, scene.room_id).events.find, ids)
+        return [record and record.verdict for record in found]
+
+    ids = topic.event_id, child.event_id
+    await eventually(lambda: scene.run(lambda shard: not shard.local(Inbox).backlogs))
+    assert await scene.run(verdicts) == [Verdict.SOFT_FAILED, Verdict.ACCEPTED]
+
+
+@pytest.mark.parametrize(("origin", "sender"), [("outsider.test", MODERATOR), ("a.test", NOBODY)])
+async def test_other_refused_state_events_still_need_space(scene, monkeypatch, origin, sender):
+    branch = await behind_a_demotion(scene, monkeypatch)
+    topic = branch.event(sender, "m.room.topic", {"topic": "late"}, "")
+    assert topic.event_id in await scene.run(lambda s: receive_events(s, 0, origin, [topic]))

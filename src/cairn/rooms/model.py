@@ -76,8 +76,9 @@ class Delivery(Struct, frozen=True):
     """What the inbox knows of an event that another server has given us."""
 
     origin: str
-    keeps_refused: Callable[[], bool]
-    """Asked before a rejected or soft-failed event is stored."""
+    keeps_refused: Callable[[bool], bool]
+    """Asked before a rejected or soft-failed event is stored, and told whether it leaves the state
+    as it was."""
     hidden_parents: Collection[str] = ()
     """Those that were judged but not stored, and behind which nothing else is missing."""
 

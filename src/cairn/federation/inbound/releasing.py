@@ -38,7 +38,9 @@ def verdict_on(
 ) -> Received | Missing:
     """Like `room.receive`, but an event that is refused outright disturbs no other.
 
-    One that is rejected or soft-failed is stored only within its origin's quota.
+    One that is rejected or soft-failed is stored only within its origin's quota. The exception is
+    a soft-failed state event from a server in the room. It is part of its children's state, so
+    they could never be judged without it.
     """
     shard, states = room.shard, parent_states or {}
     passed_over = shard.local(Inbox).passed_over
@@ -51,9 +53,11 @@ def verdict_on(
             if is_whole:
                 hidden.append(parent)
 
-    def keeps_refused() -> bool:
+    def keeps_refused(is_void: bool) -> bool:
         # Once one is passed over, so are its refused descendants, which could open a gap to it.
-        return not follows_unstored and spend(shard, origin, len(event.json))
+        if not follows_unstored and spend(shard, origin, len(event.json)):
+            return True
+        return not is_void and origin in room.joined_servers
 
     if room.head.has_left_out:
         restore(room, event.auth_events)

@@ -67,10 +67,11 @@ def receive(
             room.resolvers.note_state_before(arrival.before)
     if room.head.precautions and arrival.verdict is ACCEPTED:
         arrival.refuse(SOFT_FAILED, precautions.objection(room, event))
-    if arrival.verdict is not ACCEPTED and (is_own or (delivery and not delivery.keeps_refused())):
+    if arrival.verdict is not ACCEPTED:
         is_void = event.state_key is None or arrival.verdict is REJECTED
-        after = arrival.before if is_void else None
-        return Received(arrival.verdict, 0, arrival.reason, state_after=after)
+        if is_own or (delivery and not delivery.keeps_refused(is_void)):
+            after = arrival.before if is_void else None
+            return Received(arrival.verdict, 0, arrival.reason, state_after=after)
     if delivery and (hidden := delivery.hidden_parents):
         # They would leave a gap, and a reader's backfill would then show what had been refused.
         arrival.absent_parents = [each for each in arrival.absent_parents if each not in hidden]
