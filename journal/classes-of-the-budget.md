@@ -127,4 +127,4 @@ Giving the standby its own brought that to 427 ms, so sharing is most of it, but
 and keeping ledgers during the copy, as a commit to etcd then waits for all seven.
 
 At the small size the abused run kept 92% to 99% of the control's messages in five runs, against a bar of 90%. The gap is a fixed 6 MB of floor, much of it the state events of the server that forks its room,
-in a room of 146 MB. So that size now has 500 MB of space instead of 300, with the same abuse.
+in a room of 146 MB. For an hour that size had 500 MB of space instead of 300, and kept 99.4%. We put it back, as more space makes the bar easier.
