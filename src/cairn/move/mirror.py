@@ -168,9 +168,9 @@ class Mirror:
         goal = None
         while goal is None or self._copy.head.sequence < goal:
             after = self._copy.head.sequence
-            excerpt = await self._pipe.peer.call(source.read_log, self._index, after)
+            excerpt = await self._pipe.peer.call(source.read_log, self._index, after, True)
             self._offered, goal = excerpt.manifest, goal or excerpt.head.sequence
-            if self._is_behind_log() or self._log.is_crowded():
+            if (self._is_behind_log() and not excerpt.records) or self._log.is_crowded():
                 return False
             async with self._pipe.space.claiming(row_bytes=sum(map(len, excerpt.records))):
                 await self._copy.append(after, excerpt)

@@ -8,8 +8,9 @@ from math import inf
 import msgspec
 
 from cairn.cluster.client import Cluster
-from cairn.cluster.commit.ensembles import want_records_in_log
+from cairn.cluster.commit.ensembles import CHUNK_RECORDS, want_records_in_log
 from cairn.cluster.commit.ledger_writer import COPYING_S
+from cairn.cluster.commit.records import decode_segment
 from cairn.cluster.commit.replica import RECORDS_PER_READ
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.ownership import directory
@@ -52,7 +53,7 @@ class Excerpt(msgspec.Struct, frozen=True):
     head: directory.Head
     manifest: Manifest
     records: list[bytes]
-    """Consecutive, from the one asked for. Empty if that one has left the log."""
+    """Consecutive, from the one asked for. Empty if that one is out of reach."""
 
 
 def owner_address(cluster: Cluster, index: int) -> str:
@@ -63,7 +64,9 @@ def owner_address(cluster: Cluster, index: int) -> str:
 
 
 @remote
-async def read_log(source: Source, index: int, after: int) -> Excerpt:
+async def read_log(source: Source, index: int, after: int, may_use_vault: bool = False) -> Excerpt:
+    """A busy shard may trim its log more often than a copy can fetch a segment and ask again.
+    With `may_use_vault`, a copy that is only a little behind is given those records too."""
     await source.keep_records_in_log()
     ensemble, head, stored, rows = await source.access.log.read(
         [
@@ -76,14 +79,30 @@ async def read_log(source: Source, index: int, after: int) -> Excerpt:
     if ensemble:
         raise Unavailable(f"The newest records of shard {index} are not in the log yet")
     manifest = directory.parse_manifest(stored)
+    found = await _recently_trimmed(source, manifest, after) if may_use_vault and after else []
+    if after + len(found) >= manifest.trimmed:
+        found += [record for _, record in rows]
     records: list[bytes] = []
     size = 0
-    for _, record in rows if after >= manifest.trimmed else []:
+    for record in found[:CHUNK_RECORDS]:
         size += len(record)
         if records and size > EXCERPT_BYTES:
             break
         records.append(record)
     return Excerpt(parse_head(head[0][1] if head else None), manifest, records)
+
+
+async def _recently_trimmed(source: Source, manifest: Manifest, after: int) -> list[bytes]:
+    """Nothing if they are more than one excerpt holds, or a snapshot has replaced them."""
+    needed = [segment for segment in manifest.segments if segment.last > after]
+    if not needed or needed[0].first > after + 1 or sum(s.size for s in needed) > EXCERPT_BYTES:
+        return []
+    try:
+        blobs = await asyncio.gather(*(source.access.vault.read(each.blob) for each in needed))
+    except BlobMissing:
+        return []
+    records = [record for blob in blobs for record in decode_segment(blob)]
+    return records[after + 1 - needed[0].first :]
 
 
 @remote
