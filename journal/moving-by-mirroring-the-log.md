@@ -43,3 +43,17 @@ the two whose state was kept had such a list. With the fix, none of 43 did.
 
 A second move once gave the third cluster the wrong server name, and it refused every token. The command took the name from the directory
 that it was run in, and a copy of a standby's directory learns the name only if a node runs there. It now asks the log.
+
+## Chasing the trim
+
+In a fault run on twelve machines the copy's lag grew by a second each second for 190 s, and then vanished. Under a budget of 6 GB the busiest shard trims its log at 62 kB, which is about once a second.
+A copy that had fallen behind fetched the segments, asked for records again, and found the log trimmed further. It counted as caught up only when a whole round fitted between two trims.
+That is from reading the code: the cutover came before we could look at the heads.
+
+| Option | Verdict |
+|---|---|
+| Hold the trim back while a copy is near | Reasoned. The log is what is shortest under a small budget |
+| Let the copy adopt a manifest and the records after it in one step | Reasoned. Adopting would then race with the sweep |
+| **The old cluster reads up to 4 MB of trimmed records back from its segments** | Built. The copy takes them as any others |
+
+Four seeds whose cutovers had timed out on starved machines got through their first cutover with and without the change, so they show no gain.

@@ -273,3 +273,13 @@ while other work kept the same machine busy. A cluster with 100,000 devices was 
 - **`cairn compact` over all rooms** gives way to live events, so in the runs on twelve machines 9,000 rooms took 36 to 111 s.
 - **Remote delivery stalled for 5 s** in two runs of early builds, which began seconds after the server started. The cause is unknown.
 - The server speaks HTTP/1.1 only. Put a proxy in front of it for HTTP/2.
+
+## One machine, twice during 0.4.0
+
+The manual's table is of 2afe131 beside bcea580, on seeds 71601 to 71603, and its sends and medians at 50/s are on 71611 to 71613. An earlier comparison, of d0ac8f2, was on a quicker machine:
+bcea580 held 2,000 to 3,500/s of `everyday` and 6,000 to 8,000/s of `bulk` there. d0ac8f2 held 2,500 to 3,500/s and 8,000 to 10,000/s, with a p99 to `/sync` of 472 to 532 ms at 1,000/s.
+
+At 50/s with one front, the median to `/sync` was 33 ms in one earlier run, and is 69 to 99 ms in these three, against 259 to 267 for bcea580. We did not find whether the machine or a change made that difference.
+Three overloaded stages of `bulk` ended with 94 to 217 deliveries outstanding after the drain: one of 2afe131, and two of bcea580.
+
+A run of ten minutes after ten at 2,500/s on twelve machines, at b51b5f1, lost a machine to its host and gave no figures.
