@@ -1,6 +1,7 @@
 """What is waiting for one remote server, sent one transaction at a time and in order."""
 
 import asyncio
+import logging
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import chain
@@ -18,6 +19,8 @@ from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, Signal, how_many_f
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu, SentRow
 from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.tasks import Tasks
+
+logger = logging.getLogger(__name__)
 
 MAX_QUEUED = 10_000
 MAX_SIGNALS = 2000
@@ -69,7 +72,7 @@ class Destination:
         """Set while the server is written off."""
         self._owed_rooms: set[str] = set()
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
-        self._has_begun = False
+        self._has_begun = self._is_stopped = False
         self._task: asyncio.Task[None] | None = None
         self._alarm: asyncio.Future[None] | None = None
 
@@ -101,9 +104,10 @@ class Destination:
         self._retry_at_ms = retry_at_ms
         self._wake()
 
-    def write_off_soon(self) -> None:
+    def write_off_soon(self, reason: str) -> None:
         """For a queue that is too long, or that keeps a shard from trimming its log."""
         if self.is_active and not self._must_write_off:
+            logger.warning("%s is written off: %s", self.server, reason)
             self._must_write_off = True
             if self._is_sending:
                 self._transmitter.abandon()
@@ -112,6 +116,7 @@ class Destination:
     def stop(self) -> None:
         """For good. Another sender takes over from the shards' cursors."""
         self._is_running = True  # So that a turn that it is waiting for starts nothing.
+        self._is_stopped = True
         if self._task is not None:
             self._task.cancel()
         if self._is_sending:
@@ -123,7 +128,7 @@ class Destination:
                 self._alarm.set_result(None)
         elif self._is_running:
             if len(self.pdus) + len(self._edus) + len(self._signals) > MAX_QUEUED:
-                self.write_off_soon()
+                self.write_off_soon("too much is waiting for it")
         elif self._gains_nothing_by_waiting():
             self._start()
         elif not self.is_active:
@@ -201,10 +206,14 @@ class Destination:
             is_delivered = await self._transmitter.deliver(edus, pdus, self._context.patience_s)
         finally:
             self._is_sending = False
+        if self._is_stopped:
+            # The cancellation was lost in a race with a failure, which is then not the server's.
+            raise asyncio.CancelledError
         if is_delivered:
             del self.pdus[: len(pdus)], self._edus[:durable_count]
             self._signals_sent = []
         elif not self._must_write_off:
+            logger.info("%s is written off: it does not answer", self.server)
             await self._write_off()
             await self._postpone()
 

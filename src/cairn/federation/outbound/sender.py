@@ -307,7 +307,7 @@ class _Assignment:
         stream.acknowledged, stream.is_acknowledging = progress, False
         for server, reached in progress.cursor.behind.items():
             if reached < needed and (destination := self._destinations.get(server)):
-                destination.write_off_soon()
+                destination.write_off_soon("the outbound log is full")
         self._acknowledge_if_due(stream)
 
 
