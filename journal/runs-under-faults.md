@@ -2,6 +2,49 @@
 
 [The manual](../docs/developers/faults.md) says what is checked and how, and has each fault's time in the latest run.
 
+## The final check of 0.4.0
+
+The source changed three times while it was being checked, each time for something that a run or a test had found. No check was changed after a failure.
+
+### Twelve machines at 2afe131: failed `everyday` and `saved`
+
+The same 35 faults and the move took 30 minutes, in 2,008 s of load. The other 12 promises held.
+
+| | |
+|---|---|
+| Events of `everyday`, all acknowledged, and read in order by all their members | 2,007,701 |
+| Members told of a cut; requests for `/state_ids` | 0; 0 |
+| Deliveries to servers that never came / that came before a parent | 1,768 / 35 |
+| p50 / p99 / longest, s: to the reply | 0.15 / 105 / 156 |
+| To a member's `/sync` | 0.47 / 116 / 159 |
+| To a remote server | 0.30 / 34 / 82 |
+| Events judged by the oracle; the governor's cuts; the disks' peak | 129,924; 195; 66% |
+
+- **A healthy server was written off again,** from the instant of a power loss of all nodes. So the pending loan, which 2afe131 had just fixed, was not the cause, or not the only one. All the examples kept name one server, and 1,768 events is about 20 s of its traffic.
+  A real server would have fetched them. 4760127 closes another possible cause, and logs the reason of every write-off.
+- **`saved` failed in 18 rooms, for "too much was compacted".** The six that the verdict spells out had about 30 events left, where 60 are required. The log had said that the floor, 2.75 GB, left no room for messages, and with `history.min_age=0s` the governor then cuts to the present.
+  So the server did as its manual says, and the check overlooks the governor. This run was 160 s longer than earlier ones. The failure stands, and the check needs replacing.
+- **The cutover waited 194 s for the copy,** whose lag grew by a second a second while `move status` named no problem. In the three runs before, it had taken 46, 65 and 9 s. By reading, the busiest shard's log was trimmed again each time before the copy had adopted its segments (2e4a1e6).
+  Our first suspect, the claims of space from ad920a8, does not fit: the 9 s came after it.
+
+### Seeds
+
+Each had a machine to itself. An odd seed has 3 nodes and an even one 5, seeds 2, 3, 6, 7 and so on use SQLite, and multiples of five have `--press`.
+
+| Commit | Machines | Passed | No verdict, as a move's command took over 300 s | Other |
+|---|---|---|---|---|
+| 28343cc, a preview | 4 cores | 10, 13, 19, 33, 40, 45 | | **35 failed** |
+| 2afe131 | 4 cores, but for ten of the five-node seeds | 44 | 14, 18, 22, 25, 26 | 31's machine was lost |
+| b271cf7 | 8 cores for moves with five nodes, and moves under `--press` | 47 | 13, 29 | 45 was stopped for the next commit |
+| 2e4a1e6 | 8 cores | 13, 14, 25, 26, 29, 35 | | The rest were stopped for the next commit |
+
+All seven without a verdict had two clusters on 4 cores, at a load average of about 25 or more. Six were run once more on 8 cores, to tell starvation from a hang, and passed in under five minutes. Seed 25 passed there on the next commit. The chase of the trimmed log would explain them too.
+`resize`, `stay-down`, `--expire`, and the run that fails bcea580 all passed on 2afe131 and on b271cf7.
+
+**Seed 35 broke `saved`, `compacted`, `timelines` and `answers`.** Its two moves on 4 cores took 14 minutes, in which the checker's uploads filled their share, which explains `answers`.
+But 77 acknowledged events of one room were still unreadable 150 s after the load had ended. They all descend from a demoted moderator's topic, which was acknowledged 95 s after it was made, and before its parent.
+The likely cause is that it was soft-failed, and not stored for want of space, so that its children waited in the inbox (2879bdb). The nodes' disks were gone by then, so that is not proved.
+
 ## The runs that found the causes
 
 The run at d0ac8f2, below, failed and left nothing to explain it. So `everyday`'s readers were given [trails](../docs/developers/faults.md#running-it), and the same run was made twice more, with the same 35 faults.
