@@ -6,6 +6,25 @@
 
 The source changed three times while it was being checked, each time for something that a run or a test had found. No check was changed after a failure.
 
+### Twelve machines at 4760127: passed
+
+All 14 promises held. The 35 faults and the move took 27 minutes, in 1,816 s of load, as at d0ac8f2. That is short of the 30 minutes of faults that we had meant to run.
+It was the fifth start of this run in a day, each on other code. One on 2e4a1e6 was stopped before its first fault, for this commit.
+
+| | |
+|---|---|
+| Events of `everyday`, all acknowledged, and delivered in order to all their members and healthy servers | 1,814,910 |
+| Members told of a cut; requests for `/state_ids` | 0; 0 |
+| p50 / p99 / longest, s: to the reply | 0.07 / 49 / 113 |
+| To a member's `/sync` | 0.30 / 47 / 169 |
+| To a remote server | 0.26 / 28 / 60 |
+| Events judged by the oracle; the governor's cuts; the disks' peak | 119,617; 186; 62% |
+
+- Outside the move, no event took over 43 s to reach a member. During it the lag grew for two minutes, so the margin against compaction is thin: at 39d8cb0, members were overtaken at about this lag.
+- No healthy server of `everyday` was written off. Slow and hanging ones were, mostly because "the outbound log is full". That writes off whoever is behind the middle of the log,
+  which after a power loss could include a healthy server. So the earlier write-offs may have had that cause, which is still there.
+- The cutover took 7 s.
+
 ### Twelve machines at 2afe131: failed `everyday` and `saved`
 
 The same 35 faults and the move took 30 minutes, in 2,008 s of load. The other 12 promises held.
@@ -37,9 +56,10 @@ Each had a machine to itself. An odd seed has 3 nodes and an even one 5, seeds 2
 | 2afe131 | 4 cores, but for ten of the five-node seeds | 44 | 14, 18, 22, 25, 26 | 31's machine was lost |
 | b271cf7 | 8 cores for moves with five nodes, and moves under `--press` | 47 | 13, 29 | 45 was stopped for the next commit |
 | 2e4a1e6 | 8 cores | 13, 14, 25, 26, 29, 35 | | The rest were stopped for the next commit |
+| 4760127 | 8 cores | 41 | | 4, 5, 30, 40, 43, 45, 47, 48 and 50 did not finish or start, for lack of time |
 
 All seven without a verdict had two clusters on 4 cores, at a load average of about 25 or more. Six were run once more on 8 cores, to tell starvation from a hang, and passed in under five minutes. Seed 25 passed there on the next commit. The chase of the trimmed log would explain them too.
-`resize`, `stay-down`, `--expire`, and the run that fails bcea580 all passed on 2afe131 and on b271cf7.
+`resize`, `stay-down`, `--expire`, and the run that fails bcea580 all passed on 2afe131 and on b271cf7. The whole test suite, with the four planted faults and the doctored records, passed with the new judge.
 
 **Seed 35 broke `saved`, `compacted`, `timelines` and `answers`.** Its two moves on 4 cores took 14 minutes, in which the checker's uploads filled their share, which explains `answers`.
 But 77 acknowledged events of one room were still unreadable 150 s after the load had ended. They all descend from a demoted moderator's topic, which was acknowledged 95 s after it was made, and before its parent.
