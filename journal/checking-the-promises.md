@@ -153,6 +153,8 @@ are gone. Seeds 5, 25, 35 and 45 then passed two at a time at c16c180.
   Waking it while all others were paused still missed one of six. The plant now also answers a lapsed worker's heartbeats a second late (c16c180), and was caught in six of six, each time
   with lost writes. That delay alone, with fencing intact, passed one run. A second reader found the assertion, the load and the length of the pause unchanged. The test accepts any of three broken promises, so
   only the doctored records prove `fresh` by itself.
+- Once, the server with that plant never started: a shard's copy did not match the log however often it was rebuilt. The plant had removed all of a commit's guards. So, by our reading, a commit that was in flight at an ordinary handover
+  landed on top of its successor's, and forked the log. The plant now keeps the guard on the head, and drops those on the tenure and the seal. It is a smaller fault, and was caught in three runs of three, each time under all three promises.
 
 ## Searching the ledgers
 

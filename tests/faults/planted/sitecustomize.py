@@ -51,6 +51,7 @@ def no_fencing():
     """A deposed owner answers, and commits, for as long as it has not heard of its successor."""
     from cairn.cluster import worker
     from cairn.cluster.commit import holding
+    from cairn.cluster.ownership import directory
     from cairn.storage.ledger import Ledger
 
     def read_without_fencing(self, *args):
@@ -58,8 +59,12 @@ def no_fencing():
         self._least_epochs.clear()
         return testimony
 
-    change = holding.Attempt.change
-    holding.Attempt.change = lambda self: holding.Change([], change(self).put)
+    def guard_only_the_head(self):
+        """Without that guard a late commit can fork the log, and the shard never opens again."""
+        head = (directory.head_key(self.entry.shard), self.previous_head)
+        return holding.Change([head], change(self).put)
+
+    change, holding.Attempt.change = holding.Attempt.change, guard_only_the_head
     fence, Ledger.fence = Ledger.fence, read_without_fencing
     worker.Worker.has_lease = lambda self: True
     worker.CUT_OFF_S = float("inf")
