@@ -20,6 +20,7 @@ from sim.target import Target
 from sim.workloads import parts
 from sim.workloads.fleet import Fleet, allow_many_files
 from sim.workloads.meddling import Meddling
+from sim.workloads.schedule import BURST_SHARE
 from sim.workloads.spec import Site, Spec, Workload
 from sim.workloads.world import Census
 
@@ -42,6 +43,25 @@ _DECORATORS = (
         "--roaming", is_flag=True, help="Members' requests go to any front, as by a proxy."
     ),
     click.option("--straggle", default=0.0, help="Seconds that the busiest member stays away."),
+    click.option(
+        "--round-trip",
+        type=click.FloatRange(min=0),
+        default=0.0,
+        help="Milliseconds to the median remote server and back.",
+    ),
+    click.option(
+        "--speakers",
+        type=click.IntRange(min=0),
+        default=0,
+        help="More servers in the largest room, which send a tenth of all events.",
+    ),
+    click.option(
+        "--burst",
+        type=click.FloatRange(min=1, max=1 / BURST_SHARE, max_open=True),
+        default=1.0,
+        help="One second in ten has this many times the mean rate.",
+    ),
+    click.option("--devices", type=_COUNT, default=1, help="Of each online member. All sync."),
     click.option("--processes", type=_COUNT, default=4, help="Of the generator, on this machine."),
     click.option("--setup-concurrency", type=_COUNT, default=8, help="Requests per process."),
     click.option(
@@ -92,6 +112,10 @@ class Options:
     sync_pause: float
     roaming: bool
     straggle: float
+    round_trip: float
+    speakers: int
+    burst: float
+    devices: int
     processes: int
     setup_concurrency: int
     cores: int | None
@@ -116,11 +140,13 @@ class Options:
         return Spec(
             self.workload,
             self.seed,
-            Census.at(self.scale, self.rooms),
+            Census.at(self.scale, self.rooms, self.speakers, self.devices),
             history=self.history,
             sync_pause_seconds=self.sync_pause,
             roaming=self.roaming,
             straggle_seconds=self.straggle,
+            round_trip_seconds=self.round_trip / 1000,
+            burst=self.burst,
             setup_concurrency=self.setup_concurrency,
         )
 
@@ -141,7 +167,7 @@ class Options:
                 server, site = None, self._external_site(part)
             else:
                 server = running.enter_context(launched(self._server, self.directory, self.cores))
-                names = tuple(f"127.0.0.1:{free_port()}" for _ in range(spec.census.servers))
+                names = tuple(f"127.0.0.1:{free_port()}" for _ in spec.census.all_servers)
                 site = Site(spread(server), names, server.authority.issue(), "127.0.0.1")
             fleet = running.enter_context(Fleet(spec, site, cells, self.processes))
             click.echo(f"Setting up {spec.census}", err=True)

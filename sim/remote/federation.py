@@ -65,6 +65,13 @@ class Federation:
     async def revive(self, server: RemoteServer) -> None:
         await self._listeners[server.name].start()
 
+    def set_round_trip(self, server: RemoteServer, seconds: float) -> None:
+        """For requests to it, and for those on the links that it has so far."""
+        self._listeners[server.name].round_trip_seconds = seconds
+        for target in self._targets:
+            if link := self._links.get((server.name, target)):
+                link.round_trip_seconds = seconds
+
     def link(self, server: RemoteServer, target: Target | None = None) -> Link:
         """The way from `server` to `target`, by default the first."""
         key = (server.name, target or self._targets[0])

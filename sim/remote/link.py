@@ -29,10 +29,17 @@ class Link:
         self.target = target
         self.patience_seconds = 60.0
         self.on_retry: Callable[[str], None] | None = None
+        self.round_trip_seconds = 0.0
+        self._travelled_seconds = self._arrives_at = 0.0
         self._room_for = room_for
         self._http = target.connect(first)
         self._transaction_ids = itertools.count(time.time_ns() // 1000)
         self._sending = asyncio.Lock()
+
+    @property
+    def travelled_seconds(self) -> float:
+        """The time that its requests and their answers have been on the way, until now."""
+        return self._travelled_seconds - max(0.0, self._arrives_at - time.monotonic())
 
     async def request(self, method: str, path: str, body: Json | None = None) -> Response:
         """A signed request. `path` follows `/_matrix/federation`, and is already encoded."""
@@ -40,10 +47,22 @@ class Link:
         content = b"" if body is None else canonical(body)
         header = self.signer.authorization(method, path, self.target.server_name, content)
         return await persist(
-            lambda: self._http.request(method, path, content, header),
+            lambda: self._exchange(method, path, content, header),
             self.patience_seconds,
             self.on_retry,
         )
+
+    async def _exchange(self, method: str, path: str, content: bytes, header: str) -> Response:
+        await self._travel()
+        response = await self._http.request(method, path, content, header)
+        await self._travel()
+        return response
+
+    async def _travel(self) -> None:
+        if one_way := self.round_trip_seconds / 2:
+            self._travelled_seconds += one_way
+            self._arrives_at = time.monotonic() + one_way
+            await asyncio.sleep(one_way)
 
     async def read(
         self, endpoint: str, *arguments: str, **query: str | int | list[str]

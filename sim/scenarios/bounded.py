@@ -108,7 +108,7 @@ class Talk:
             self.first_ids.setdefault(line.room_id, events[0].id)
             edus = [content.receipt(line.room_id, speaker, line.tip)]
             if rng.random() < 0.1:
-                edus.append(content.room_key(rng, 0, speaker, host.user_id, host.device_id))
+                edus.append(content.room_key(rng, 0, speaker, host.user_id, [host.device_id]))
             if errors := await link.send(events, edus):
                 raise rig.ScenarioError(f"events were refused: {errors}")
             self.counts.update(events=count, edus=len(edus))

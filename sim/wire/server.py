@@ -12,6 +12,8 @@ import httptools
 from sim.wire.client import Response
 
 _log = logging.getLogger(__name__)
+_HANDSHAKE_ROUND_TRIPS = 2
+"""One for TCP and one for TLS 1.3. A connection's first request waits for them."""
 
 
 @dataclass(slots=True)
@@ -28,7 +30,9 @@ Handler = Callable[[Request], Awaitable[Response]]
 
 class HttpServer:
     def __init__(self, handler: Handler, host: str, port: int, tls: ssl.SSLContext) -> None:
-        self._handler = handler
+        self.round_trip_seconds = 0.0
+        """Half passes before a request is handled, and half after."""
+        self.handler = handler
         self._address = (host, port)
         self._tls = tls
         self._listener: asyncio.Server | None = None
@@ -37,7 +41,7 @@ class HttpServer:
     async def start(self) -> None:
         if self._listener is None:
             self._listener = await asyncio.get_running_loop().create_server(
-                lambda: _Connection(self._handler, self._connections), *self._address, ssl=self._tls
+                lambda: _Connection(self, self._connections), *self._address, ssl=self._tls
             )
 
     def stop(self) -> None:
@@ -52,8 +56,9 @@ class HttpServer:
 class _Connection(asyncio.Protocol):
     """Answers one request at a time; homeservers do not pipeline."""
 
-    def __init__(self, handler: Handler, registry: set["_Connection"]) -> None:
-        self._handler = handler
+    def __init__(self, server: HttpServer, registry: set["_Connection"]) -> None:
+        self._server = server
+        self._handshakes_owed = _HANDSHAKE_ROUND_TRIPS
         self._registry = registry
         self._parser = httptools.HttpRequestParser(self)
         self._path = b""
@@ -98,11 +103,17 @@ class _Connection(asyncio.Protocol):
         self._answering = asyncio.create_task(self._answer(request))
 
     async def _answer(self, request: Request) -> None:
+        round_trip = self._server.round_trip_seconds
+        handshakes, self._handshakes_owed = self._handshakes_owed, 0
+        if round_trip:
+            await asyncio.sleep((handshakes + 0.5) * round_trip)
         try:
-            response = await self._handler(request)
+            response = await self._server.handler(request)
         except Exception:
             _log.exception("answering %s %s", request.method, request.path)
             response = Response(500, b'{"errcode":"M_UNKNOWN","error":"simulator fault"}')
+        if round_trip:
+            await asyncio.sleep(round_trip / 2)
         if not self._transport.is_closing():
             self._transport.write(
                 b"HTTP/1.1 %d -\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"

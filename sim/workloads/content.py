@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import random
 import time
+from collections.abc import Sequence
 
 from sim.matrix.signing import Json, encode_base64
 
@@ -55,13 +56,19 @@ def presence(rng: random.Random, user_id: str) -> Json:
     return {"edu_type": "m.presence", "content": {"push": [update]}}
 
 
-def room_key(rng: random.Random, stage: int, sender: str, user_id: str, device_id: str) -> Json:
-    """A to-device message. Its `stage` lets the recipient count it."""
+def room_key(
+    rng: random.Random, stage: int, sender: str, user_id: str, devices: Sequence[str]
+) -> Json:
+    """A to-device message for each. Its `stage` lets the recipient count it, and after the first
+    its `id` names the device."""
     message_id = rng.randbytes(8).hex()
-    body = {
-        "stage": stage,
-        "id": message_id,
-        "ciphertext": encode_base64(rng.randbytes(_OLM_BYTES)),
+    bodies = {
+        device: {
+            "stage": stage,
+            "id": f"{message_id} {device}" if place else message_id,
+            "ciphertext": encode_base64(rng.randbytes(_OLM_BYTES)),
+        }
+        for place, device in enumerate(devices)
     }
     return {
         "edu_type": "m.direct_to_device",
@@ -69,6 +76,6 @@ def room_key(rng: random.Random, stage: int, sender: str, user_id: str, device_i
             "sender": sender,
             "type": "m.room.encrypted",
             "message_id": message_id,
-            "messages": {user_id: {device_id: body}},
+            "messages": {user_id: bodies},
         },
     }

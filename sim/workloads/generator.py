@@ -46,13 +46,14 @@ class Generator:
             await population.settle()
             kind = SlidingReader if self._spec.workload == "sliding" else Reader
             readers = [
-                kind(member, client, lambda: self._witness, self._trails)
-                for member, client in population.clients.items()
-                if self._reads(member)
+                kind(device, client, lambda: self._witness, self._trails)
+                for device, client in population.clients.items()
+                if self._reads(device % self._spec.census.members)
             ]
             await population.step("first syncs", readers, lambda reader: reader.catch_up())
-            links = {voice.link for room in population.rooms for voice in room.voices}
+            links = {v.link for room in population.rooms for v in (*room.voices, *room.crowd)}
             await population.each(links, lambda link: link.send([]))
+        population.spread_out()
         for link in links:
             link.on_retry = self._note_retry
         for client in population.clients.values():
@@ -117,7 +118,7 @@ class Generator:
             room
             for room, log in self._logs()
             if len(log.fates) == self._witness.events_seen(room.plan.members[0], room.graph.id)
-            and not any(voice.is_waiting for voice in room.voices)
+            and not any(voice.is_waiting for voice in (*room.voices, *room.crowd))
         ]
         busiest = sorted(settled, key=lambda room: room.plan.number)[:_AUDITED_ROOMS]
         await self._population.each(busiest, self._audit_state)
@@ -171,8 +172,11 @@ class Generator:
 
     def _issued(self, room: LiveRoom, log: RoomLog) -> Issued:
         health, plan = self._population.world.health, room.plan
-        servers = [s for s in (*plan.speakers, *plan.listeners) if health[s] is Health.HEALTHY]
-        return Issued(bytes(log.fates), log.digest, [*filter(self._reads, plan.members)], servers)
+        present = (*plan.speakers, *plan.listeners, *plan.crowd)
+        servers = [server for server in present if health[server] is Health.HEALTHY]
+        readers = filter(self._reads, plan.members)
+        devices = [device for member in readers for device in self._spec.census.devices_of(member)]
+        return Issued(bytes(log.fates), log.digest, devices, servers)
 
     def _spawn(self, work: Coroutine[None, None, None]) -> None:
         task = asyncio.create_task(work)

@@ -33,7 +33,7 @@ def server_names(census: Census, hosts: Sequence[str], base_port: int) -> tuple[
     """Cells go round the hosts. Ports differ even between hosts, so one may be listed twice."""
     return tuple(
         f"{hosts[census.cell_of_server(server) % len(hosts)]}:{base_port + server}"
-        for server in range(census.servers)
+        for server in census.all_servers
     )
 
 

@@ -22,10 +22,11 @@ from sim.target import Target
 from sim.wire.retry import persist
 from sim.workloads.spec import Site, Spec
 from sim.workloads.voices import LiveRoom, Voice
-from sim.workloads.world import ONLINE_ONE_IN, RoomPlan, World, is_online
+from sim.workloads.world import ONLINE_ONE_IN, RoomPlan, World, draw_round_trips, is_online
 
 _Item = TypeVar("_Item")
 _POLL_SECONDS = 0.5
+_PASSWORD = "for the other devices"
 _ENCRYPTION = {"type": "m.room.encryption", "content": {"algorithm": "m.megolm.v1.aes-sha2"}}
 _KEPT_EVENTS = 50_000
 """For each room. An overloaded target asks late for a withheld parent, and must still get it."""
@@ -45,6 +46,7 @@ class Population:
         )
         self.servers: dict[int, RemoteServer] = {}
         self.clients: dict[int, Client] = {}
+        """By the numbers of `Census.devices_of`."""
         self.rooms: list[LiveRoom] = []
         self._spec = spec
         self._site = site
@@ -56,7 +58,8 @@ class Population:
     async def settle(self) -> None:
         """Local members join before remote ones, or each join would go to every server."""
         census, rooms = self.world.census, self.world.rooms
-        for number, name in enumerate(self._site.server_names):
+        names = self._site.server_names
+        for number, name in enumerate(names):
             if census.cell_of_server(number) in self.cells:
                 self.servers[number] = await self.federation.add_server(name)
         members = [m for m in range(census.members) if census.cell_of_member(m) in self.cells]
@@ -66,9 +69,16 @@ class Population:
         joins = [(m, plan) for plan in rooms for m in plan.members[1:] if m in self.clients]
         random.Random(self._spec.seed).shuffle(joins)
         await self.step("local joins", joins, lambda pair: self._join(*pair))
-        await self.each(self._site.server_names[-census.cells :], self._wait_for_server)
+        await self.each(names[: census.servers][-census.cells :], self._wait_for_server)
         await self.step("rooms federated", own_rooms, self._federate)
         self.rooms.sort(key=lambda room: room.plan.number)
+
+    def spread_out(self) -> None:
+        """After the set-up, which distances would only lengthen."""
+        spec = self._spec
+        round_trips = draw_round_trips(spec.census, spec.seed, spec.round_trip_seconds)
+        for number, server in self.servers.items():
+            self.federation.set_round_trip(server, round_trips[number])
 
     async def step(
         self, name: str, items: Collection[_Item], work: Callable[[_Item], Awaitable[object]]
@@ -95,9 +105,15 @@ class Population:
         """Offline members share connections: a TLS handshake each would be most of the set-up."""
         target, place = self._site.target, member // ONLINE_ONE_IN
         shared = self._shared_http[member % len(self._shared_http)]
-        own = self._proxy or target.connect(place)
-        client = Client(target, own if is_online(member) else shared)
-        self.clients[member] = await client.register(self._localpart(member))
+        name, devices = self._localpart(member), self._spec.census.devices_of(member)
+        for order, device in enumerate(devices):
+            own = self._proxy or target.connect(place + order)
+            client = Client(target, own if is_online(member) else shared)
+            if order:
+                await client.login(name, _PASSWORD)
+            else:
+                await client.register(name, _PASSWORD if len(devices) > 1 else None)
+            self.clients[device] = client
 
     async def _create(self, plan: RoomPlan) -> None:
         steward = self.clients[plan.members[0]]
@@ -145,7 +161,9 @@ class Population:
             graph = await link.join(room_id, self._resident(server))
         senders = [self.clients[member] for member in plan.members if member in self.clients]
         room = LiveRoom(plan, graph, steward, senders[:8])
-        relayed = (*plan.speakers[handshakes:], *plan.listeners)
+        for device in self._spec.census.devices_of(plan.members[0]):
+            room.steward_devices.append(self.clients[device].device_id)
+        relayed = (*plan.speakers[handshakes:], *plan.listeners, *plan.crowd)
         for start in range(0, len(relayed), MAX_PDUS):
             joins = [
                 self._remote_join(room, server) for server in relayed[start : start + MAX_PDUS]
@@ -153,6 +171,9 @@ class Population:
             await self._push(room, links[0], joins)
         for server, link in zip(plan.speakers, links, strict=True):
             room.voices.append(Voice(room, link, self._resident(server)))
+        for server in plan.crowd:
+            link = self.federation.link(self.servers[server])
+            room.crowd.append(Voice(room, link, self._resident(server)))
         if plan.large:
             await self._age(room)
         self.rooms.append(room)

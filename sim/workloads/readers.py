@@ -95,7 +95,7 @@ class Reader:
             if children:
                 wrong_orders[room_id] = children
         for message in to_device.get("events", ()):
-            witness.device_got(message["content"])
+            witness.device_got(self._client.device_id, message["content"])
         for room_id in self._trail.end_round(lags, wrong_orders):
             await self._ask_for_context(room_id, wrong_orders[room_id][0]["event_id"])
 

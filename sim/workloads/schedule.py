@@ -3,7 +3,7 @@
 import enum
 import itertools
 import random
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from sim.remote.link import MAX_PDUS, Link
@@ -14,6 +14,12 @@ LOCAL_SHARE = 0.25
 MEMBERSHIP_SHARE = 0.25
 FORK_SHARE = 0.02
 WITHHELD_SHARE = 0.01
+CROWD_SHARE = 0.1
+"""Of all events, if there is a crowd. The busiest room of the whole world has as many."""
+BURST_SHARE = 0.1
+"""Of the time."""
+_BURST_PERIOD_SECONDS = 10.0
+_GOLDEN_RATIO = 0.618034
 
 
 class Twist(enum.Enum):
@@ -37,6 +43,8 @@ class RemoteSend:
     voice: Voice
     membership: bool
     twist: Twist
+    travelled_before: float = 0.0
+    """Its link's `travelled_seconds` when it fell due."""
 
 
 Slot = tuple[float, LocalSend | list[RemoteSend]]
@@ -70,6 +78,32 @@ def bulk(rng: random.Random, rooms: Sequence[LiveRoom], stage: Stage) -> Iterato
         [(own, weights)] = rng.choices(origins, cum_weights=totals)
         chosen = rng.choices(own, cum_weights=weights, k=MAX_PDUS)
         yield due, [_remote(rng, due, voice, MEMBERSHIP_SHARE, 0.0) for voice in chosen]
+
+
+def crowd(rng: random.Random, rooms: Sequence[LiveRoom], stage: Stage) -> Iterator[Slot]:
+    """All of `stage.rate` if the crowd is in one of these rooms, and otherwise nothing."""
+    voices = [voice for room in rooms for voice in room.crowd]
+    rate = stage.rate / (1 + WITHHELD_SHARE) if voices else 0.0
+    for due in _arrivals(rng, rate, stage.seconds):
+        yield due, [_remote(rng, due, rng.choice(voices), MEMBERSHIP_SHARE, WITHHELD_SHARE)]
+
+
+def in_bursts(slots: Iterable[Slot], factor: float, seconds: float) -> Iterator[Slot]:
+    """The same events in the same order, drawn together once in each period.
+
+    Every cell has its bursts at the same times. Their place in the period varies, so that they
+    do not keep step with a timer of the target's.
+    """
+    period = seconds / max(1, round(seconds / _BURST_PERIOD_SECONDS))
+    calm = (1 - factor * BURST_SHARE) / (1 - BURST_SHARE)
+    for even, work in slots:
+        number, events = divmod(even / period, 1)
+        before = (number + 1) * _GOLDEN_RATIO % 1 * (1 - BURST_SHARE) * calm
+        inside = min(max(0.0, events - before), factor * BURST_SHARE)
+        due = (number + inside / factor + (events - inside) / calm) * period
+        for send in [work] if isinstance(work, LocalSend) else work:
+            send.due = due
+        yield due, work
 
 
 def _remote(

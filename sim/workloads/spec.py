@@ -23,6 +23,10 @@ class Spec:
     roaming: bool = False
     straggle_seconds: float = 0.0
     """For how long, from the start of each longer stage, the busiest member stops syncing."""
+    round_trip_seconds: float = 0.0
+    """To the median remote server."""
+    burst: float = 1.0
+    """The rate in a burst, over the mean rate."""
     verify_every: int = 16
     setup_concurrency: int = 8
     setup_timeout_seconds: float = 900.0

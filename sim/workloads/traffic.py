@@ -1,22 +1,23 @@
 """The sending side of a stage, for one cell. It is open-loop: a slow target never slows it."""
 
 import asyncio
+import heapq
 import random
 import time
 from collections import deque
-from collections.abc import Callable, Coroutine, Iterable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field, replace
+from operator import itemgetter
 
 from lru import LRU
 
 from sim.matrix.events import Event
 from sim.matrix.signing import Json
 from sim.remote.link import MAX_EDUS, MAX_PDUS, Link
-from sim.remote.room import MAX_PARENTS
 from sim.wire.client import RefusedError
 from sim.workloads import content, schedule
 from sim.workloads.marker import fingerprint, marked_text, write_marker
-from sim.workloads.schedule import LocalSend, RemoteSend, Twist
+from sim.workloads.schedule import LocalSend, RemoteSend, Slot, Twist
 from sim.workloads.spec import Spec, Stage
 from sim.workloads.tally import Fate, Tally
 from sim.workloads.voices import LiveRoom, Voice
@@ -68,8 +69,7 @@ class Traffic:
         self._spawn = spawn
         self._everyday = spec.workload != "bulk"
         name = f"{spec.seed} {stage.number} {rooms[0].plan.cell}"
-        plan = schedule.everyday if self._everyday else schedule.bulk
-        self._slots = plan(random.Random(f"schedule {name}"), rooms, stage)
+        self._slots = _plan(spec, stage, rooms, name)
         self._rng = random.Random(f"content {name}")
         self._queues: dict[Link, deque[RemoteSend]] = {}
         self._local: deque[LocalSend] = deque()
@@ -101,6 +101,8 @@ class Traffic:
     def _offer_remote(self, sends: list[RemoteSend]) -> None:
         self._tally.count("offered", sum(1 + (s.twist is Twist.WITHHELD_PARENT) for s in sends))
         link = sends[0].voice.link
+        for send in sends:
+            send.travelled_before = link.travelled_seconds
         if link not in self._queues:
             self._queues[link] = deque()
             self._spawn(self._drain_remote(link))
@@ -150,8 +152,7 @@ class Traffic:
         edus: list[Json] = []
         for send in sends:
             voice = send.voice
-            tips = list(voice.room.graph.tips.values())[:MAX_PARENTS]
-            parents = [voice.last] if voice.is_waiting or send.twist is Twist.FORK else tips
+            parents = [voice.last] if voice.is_waiting or send.twist is Twist.FORK else voice.tips()
             built.append(self._build(send, parents))
             if send.twist is Twist.WITHHELD_PARENT:
                 self._tally.count("withheld")
@@ -198,9 +199,9 @@ class Traffic:
             else:
                 edus.append(content.presence(rng, user))
         if room.plan.encrypted and rng.random() < _ROOM_KEY_SHARE:
-            device = (room.steward.user_id, room.steward.device_id)
-            edus[0] = content.room_key(rng, self._stage.number, voice.someone(rng), *device)
-            self._tally.count("to_device_sent")
+            devices = (room.steward.user_id, room.steward_devices)
+            edus[0] = content.room_key(rng, self._stage.number, voice.someone(rng), *devices)
+            self._tally.count("to_device_sent", len(room.steward_devices))
         return edus
 
     def _settle(self, built: Iterable[_Built], errors: dict[str, str]) -> None:
@@ -211,10 +212,25 @@ class Traffic:
             room.graph.publish(item.event)
             item.send.voice.answered = item.event
             if item.event.id not in errors:
-                self._tally.time(self._tally.transaction_reply, "reply", item.send.due, elapsed)
+                # The way to the target and back is not the target's time.
+                away = item.send.voice.link.travelled_seconds - item.send.travelled_before
+                replies = self._tally.transaction_reply
+                self._tally.time(replies, "reply", item.send.due, elapsed - away)
                 self.logs[room].confirm(item.number, Fate.REMOTE, item.digest)
             elif reason := errors[item.event.id]:
                 self._tally.wrong.record("valid event refused", f"{item.event.id}: {reason}")
 
     def _elapsed(self) -> float:
         return time.time() - self._stage.start
+
+
+def _plan(spec: Spec, stage: Stage, rooms: Sequence[LiveRoom], name: str) -> Iterator[Slot]:
+    usual = schedule.bulk if spec.workload == "bulk" else schedule.everyday
+    crowd_rate = stage.rate * schedule.CROWD_SHARE if spec.census.crowd else 0.0
+    rest = replace(stage, rate=stage.rate - crowd_rate)
+    slots: Iterator[Slot] = heapq.merge(
+        usual(random.Random(f"schedule {name}"), rooms, rest),
+        schedule.crowd(random.Random(f"crowd {name}"), rooms, replace(stage, rate=crowd_rate)),
+        key=itemgetter(0),
+    )
+    return schedule.in_bursts(slots, spec.burst, stage.seconds) if spec.burst > 1 else slots

@@ -9,7 +9,7 @@ from sim.clients import Client
 from sim.matrix.events import MEMBER, Event
 from sim.matrix.signing import Json
 from sim.remote.link import Link
-from sim.remote.room import Room
+from sim.remote.room import MAX_PARENTS, Room
 from sim.workloads.world import RoomPlan
 
 _JOIN_SHARE = 0.5
@@ -24,6 +24,8 @@ class LiveRoom:
     steward: Client
     senders: list[Client]
     voices: list["Voice"] = field(default_factory=list)
+    crowd: list["Voice"] = field(default_factory=list)
+    steward_devices: list[str] = field(default_factory=list)
 
 
 @dataclass(slots=True)
@@ -51,6 +53,13 @@ class Voice:
     @property
     def is_waiting(self) -> bool:
         return self.last is not self.answered
+
+    def tips(self) -> list[Event]:
+        """If there are too many to cite, its own last event keeps its chain whole."""
+        tips = list(self.room.graph.tips.values())
+        if len(tips) <= MAX_PARENTS:
+            return tips
+        return [self.last, *(tip for tip in tips if tip.id != self.last.id)][:MAX_PARENTS]
 
     def someone(self, rng: random.Random) -> str:
         return rng.choice(self._present).id

@@ -78,10 +78,12 @@ class Witness:
         else:
             self.tally.count("repeated_pdus")
 
-    def device_got(self, content: Json) -> None:
+    def device_got(self, device_id: str, content: Json) -> None:
         if content.get("stage") != self.stage.number:
             return
-        if content["id"] in self._to_device:
+        if content["id"].partition(" ")[2] not in ("", device_id):
+            self.tally.wrong.record("to-device message at another device", content["id"])
+        elif content["id"] in self._to_device:
             self.tally.wrong.record("to-device message synced twice", content["id"])
         else:
             self._to_device.add(content["id"])

@@ -9,6 +9,7 @@ import enum
 import itertools
 import math
 import random
+import statistics
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -21,6 +22,9 @@ _PRIVATE_SHARE = 0.5
 _ENCRYPTED_SHARE = 0.9
 _ALWAYS_PUBLIC = 3
 _OWN_SENDERS = 4
+_DISTANCES = ((0.35, 0.25), (0.45, 1.25), (0.20, 3.0))
+"""The share of servers on our continent, an ocean away and beyond, and their round trips."""
+_DISTANCE_SPREAD = 0.3
 
 
 class Health(enum.Enum):
@@ -42,9 +46,15 @@ class Census:
     members: int
     servers: int
     cells: int
+    crowd: int = 0
+    """Servers beyond `servers`, and numbered after them, which all speak in the largest room."""
+    devices: int = 1
+    """Of each online member."""
 
     @classmethod
-    def at(cls, scale: float, rooms: int | None = None) -> "Census":
+    def at(
+        cls, scale: float, rooms: int | None = None, crowd: int = 0, devices: int = 1
+    ) -> "Census":
         servers = max(60, round(3000 * scale))
         rooms = rooms or max(12, round(9000 * scale))
         return cls(
@@ -53,10 +63,27 @@ class Census:
             members=max(300, round(60_000 * scale)),
             servers=servers,
             cells=min(96, servers // 10),
+            crowd=crowd,
+            devices=devices,
         )
 
+    @property
+    def all_servers(self) -> range:
+        return range(self.servers + self.crowd)
+
+    @property
+    def largest_room(self) -> int:
+        """It cannot be the busiest: 2,000 servers and a tenth of all traffic would alone put the
+        mean fan-out at 200."""
+        return self.rooms // 40
+
     def cell_of_server(self, server: int) -> int:
-        return server % self.cells
+        return (server if server < self.servers else self.largest_room) % self.cells
+
+    def devices_of(self, member: int) -> range:
+        """A number for each. The first device has the member's own."""
+        count = self.devices if is_online(member) else 1
+        return range(member, member + count * self.members, self.members)
 
     def cell_of_member(self, member: int) -> int:
         return member // ONLINE_ONE_IN % self.cells
@@ -76,6 +103,8 @@ class RoomPlan:
     speakers: tuple[int, ...]
     listeners: tuple[int, ...]
     """Servers that are in the room and never speak there."""
+    crowd: tuple[int, ...] = ()
+    """Servers that speak there and nowhere else, outside the room's `share`."""
 
 
 @dataclass(slots=True)
@@ -94,6 +123,18 @@ def is_online(member: int) -> bool:
 
 def steward_of(cell: int) -> int:
     return cell * ONLINE_ONE_IN
+
+
+def draw_round_trips(census: Census, seed: int, median_seconds: float) -> list[float]:
+    """For each server. Three humps, as continents give."""
+    rng = random.Random(f"distances {seed}")
+    shares, lengths = zip(*_DISTANCES, strict=True)
+    drawn = [
+        rng.choices(lengths, shares)[0] * rng.lognormvariate(0, _DISTANCE_SPREAD)
+        for _ in census.all_servers
+    ]
+    unit = median_seconds / statistics.median(drawn)
+    return [length * unit for length in drawn]
 
 
 class _Pool:
@@ -122,7 +163,7 @@ class World:
     def __init__(self, census: Census, seed: int) -> None:
         self.census = census
         self._rng = random.Random(f"world {seed}")
-        self.health = self._draw_health()
+        self.health = self._draw_health() + [Health.HEALTHY] * census.crowd
         servers = range(census.servers)
         self._healthy = _Pool([s for s in servers if self.health[s] is Health.HEALTHY])
         self._ailing = _Pool([s for s in servers if self.health[s] is not Health.HEALTHY])
@@ -163,10 +204,8 @@ class World:
             )
             for rank in range(1, count + 1)
         ]
-        # The largest rooms cannot be the busiest: 2,000 servers and a tenth of all traffic would
-        # alone put the mean fan-out at 200.
         for order in range(self.census.large_rooms):
-            draft = drafts[count // 40 + order * max(1, count // 320)]
+            draft = drafts[self.census.largest_room + order * max(1, count // 320)]
             draft.large, draft.private = True, False
             draft.servers = round(len(self._healthy.parties) * 2 / 3 / math.sqrt(order + 1))
             draft.online = round(
@@ -198,6 +237,7 @@ class World:
             listeners += self._healthy.draw(rng, draft.servers - len(speakers), speakers)
             ailing = draft.servers * len(self._ailing.parties) / len(self._healthy.parties)
             listeners += self._ailing.draw(rng, int(ailing + rng.random()))
+        crowd = self.census.all_servers[self.census.servers :]
         return RoomPlan(
             number=number,
             cell=cell,
@@ -208,6 +248,7 @@ class World:
             members=tuple(members),
             speakers=tuple(speakers),
             listeners=tuple(listeners),
+            crowd=tuple(crowd) if number == self.census.largest_room else (),
         )
 
 

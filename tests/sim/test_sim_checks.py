@@ -5,6 +5,7 @@ import random
 import pytest
 
 from sim.workloads.bench import search
+from sim.workloads.content import room_key
 from sim.workloads.marker import fingerprint, write_marker
 from sim.workloads.report import report
 from sim.workloads.spec import Stage
@@ -90,6 +91,20 @@ def test_missing_events_fail_the_limits(fault, readable, undelivered):
     assert result["undelivered"].get("counts") == undelivered
     assert not result["complete"]
     assert not result["limits_held"]
+
+
+def test_a_room_key_counts_once_and_only_at_its_own_device():
+    edu = room_key(random.Random(1), STAGE.number, "@a:far", "@c:target", ["PHONE", "DESK"])
+    bodies, witness = edu["content"]["messages"]["@c:target"], Witness(STAGE, Tally(), "target")
+    witness.device_got("PHONE", bodies["DESK"])
+    for device in ("PHONE", "DESK", "DESK"):
+        witness.device_got(device, bodies[device])
+
+    assert witness.tally.counts == {"to_device_received": 2}
+    assert witness.tally.wrong.counts == {
+        "to-device message at another device": 1,
+        "to-device message synced twice": 1,
+    }
 
 
 def test_late_deliveries_fail_the_limits_and_lower_the_rate():

@@ -33,3 +33,27 @@ def test_every_event_is_delivered(workload, rate, readers):
     assert stage["fan_out"]["members"] == pytest.approx(readers, rel=0.25)
     assert stage["counts"]["rooms_audited"]
     assert stage["server"]["cpu_seconds"] > 0
+
+
+def run_with(*options):
+    result = figures(
+        start("run", "everyday", "--rate", 50, "--drain", 60, *SMALL, *FEW_WORKERS, *options)
+    )
+    [stage] = result["stages"]
+    assert result["correct"]
+    assert stage["events"]["readable"] == stage["events"]["offered"] > 100
+    assert stage["counts"]["rooms_audited"]
+    return stage
+
+
+def test_a_crowd_speaks_from_afar_and_in_bursts():
+    stage = run_with("--speakers", 60, "--round-trip", 200, "--burst", 5)
+
+    assert stage["fan_out"]["servers"] > 28
+    assert stage["latency_ms"]["remote"]["p50"] > 80
+
+
+def test_every_device_gets_every_event():
+    stage = run_with("--devices", 2)
+
+    assert stage["fan_out"]["members"] == pytest.approx(40, rel=0.25)

@@ -1,13 +1,16 @@
 """The world and its traffic have the shape that the workloads promise."""
 
 import random
+import statistics
+from collections import Counter
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
 
 from sim.workloads import schedule
 from sim.workloads.spec import Stage
-from sim.workloads.world import Census, Health, World, is_online
+from sim.workloads.world import Census, Health, World, draw_round_trips, is_online
 
 
 @pytest.mark.parametrize("scale", [0.001, 0.1, 1])
@@ -65,3 +68,47 @@ def test_bulk_transactions_are_full_and_keep_the_rooms_shares(rooms):
     assert all(len(batch) == 50 and len({s.voice.link for s in batch}) == 1 for batch in batches)
     hottest = sum(send.voice.room is rooms[0] for batch in batches for send in batch)
     assert hottest / 100_000 == pytest.approx(rooms[0].plan.share, rel=0.1)
+
+
+@pytest.mark.parametrize("scale", [0.001, 0.1])
+def test_a_crowd_joins_a_public_room_in_its_cell_and_changes_nothing_else(scale):
+    census = Census.at(scale, crowd=2000, devices=3)
+    rooms = World(census, seed=7).rooms
+    [crowded] = [room for room in rooms if room.crowd]
+
+    assert [replace(room, crowd=()) for room in rooms] == World(Census.at(scale), seed=7).rooms
+    assert len(set(crowded.crowd) - {*crowded.speakers, *crowded.listeners}) == 2000
+    assert {census.cell_of_server(server) for server in crowded.crowd} == {crowded.cell}
+    assert not crowded.private
+
+
+def test_most_of_a_crowd_speaks(rooms):
+    for room in rooms:
+        room.crowd = []
+    assert not list(schedule.crowd(random.Random(1), rooms, Stage(1, 500, 10, 0)))
+
+    rooms[0].crowd = [SimpleNamespace(room=rooms[0], link=server) for server in range(2000)]
+    sends = [work[0] for _, work in schedule.crowd(random.Random(1), rooms, Stage(1, 500, 10, 0))]
+    assert len(sends) == pytest.approx(5000, rel=0.02)
+    assert len({send.voice.link for send in sends}) > 1750
+
+
+def test_round_trips_are_uneven_around_their_median():
+    round_trips = draw_round_trips(Census.at(1), 7, 0.1)
+    shortest, *_, longest = statistics.quantiles(round_trips, n=10)
+
+    assert statistics.median(round_trips) == pytest.approx(0.1)
+    assert (shortest, longest) == pytest.approx((0.02, 0.3), rel=0.15)
+
+
+def test_bursts_move_events_without_changing_them_or_their_order(rooms):
+    even = list(schedule.everyday(random.Random(1), rooms, Stage(1, 1000, 30, 0)))
+    moved = list(schedule.in_bursts(even, 5, 30))
+    dues = [due for due, _ in moved]
+    tenths = Counter(int(due * 10) for due in dues)
+
+    assert [id(work) for _, work in moved] == [id(work) for _, work in even]
+    assert dues == [(work[0] if isinstance(work, list) else work).due for _, work in moved]
+    assert dues == sorted(due for due in dues if 0 <= due <= 30)
+    assert sum(count > 400 for count in tenths.values()) == pytest.approx(30, abs=3)
+    assert statistics.median(tenths.values()) == pytest.approx(56, abs=3)
