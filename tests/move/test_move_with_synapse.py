@@ -74,6 +74,9 @@ async def test_nobody_notices_a_cutover(start_cairn, start_synapse):
         for member in (ada, bob):
             while room_id not in member.client.rooms:
                 await member.client.sync(1000)
+            # Synapse can show a room with a token from before its faster join ended.
+            # Its next sync then shows the room again, as new and `limited`.
+            await member.client.sync(0)
         earlier = [await ada.say(room_id, number) for number in range(-20, 0)]
         for member in (ada, bob):
             while earlier[-1] not in member.heard:
