@@ -11,7 +11,7 @@ from typing import Any
 
 import click
 
-from sim.promises.everyday import Everyday, roaming
+from sim.promises.everyday import MIN_AGE_SECONDS, Everyday, roaming
 from sim.promises.external import RemoteOperator
 from sim.promises.host_faults import HOST_FAULTS
 from sim.promises.hosts import isolate
@@ -85,7 +85,7 @@ def local(
     """Start a cluster here, and put it through faults that are named or drawn from the seed."""
     if out.exists():
         raise click.UsageError(f"{out} exists")
-    load = _load(**given)
+    load = _load(min_age_seconds=MIN_AGE_SECONDS if given["press"] else 0, **given)
     if hosts:
         isolate()
     elif expire or HOST_FAULTS.keys() & {name.removeprefix(f"{MOVE}+") for name in faults}:

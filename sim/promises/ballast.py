@@ -25,7 +25,8 @@ class Ballast:
         self._porter = porter
         self._world = world
         self._token = token
-        self._rooms: list[str] = []
+        self._rooms: dict[str, list[float]] = {}
+        """When each of their messages was acknowledged."""
         self._lanes: dict[int, tuple[str, int]] = {}
         """The room that each is filling, and how many messages that has."""
 
@@ -55,6 +56,12 @@ class Ballast:
         world, rooms = self._world, list(self._rooms)
         return sum([len(await readers.chain_of(world, self._porter, room)) for room in rooms])
 
+    async def note_what_is_left(self) -> None:
+        for room, sent in self._rooms.items():
+            chain = await readers.chain_of(self._world, self._porter, room)
+            cut = chain[-1]["counts"]["events"] if chain else 0
+            self._world.note("ballast", room=room, sent=sent, cut=cut)
+
     async def _share_in_use(self) -> float:
         used, space = await self._measure()
         return used / space
@@ -70,12 +77,13 @@ class Ballast:
         room, sent = self._lanes.get(lane, ("", ROOM_MESSAGES))
         if sent + count > ROOM_MESSAGES:
             room, sent = (await world.ask(who, "POST", "/createRoom", {})).json["room_id"], 0
-            self._rooms.append(room)
+            self._rooms[room] = []
         self._lanes[lane] = (room, sent + count)
 
         async def send() -> None:
             text = base64.b64encode(world.rng.randbytes(_MESSAGE_BYTES)).decode()
             path = path_of("rooms", room, "send", "m.room.message", world.fresh_name())
             await world.ask(who, "PUT", path, {"msgtype": "m.text", "body": text})
+            self._rooms[room].append(now())
 
         await asyncio.gather(*(send() for _ in range(count)))

@@ -4,7 +4,7 @@ import asyncio
 import random
 import ssl
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -109,9 +109,11 @@ class Doors:
         allowed: Collection[int] = (200,),
         hasty: bool = False,
         url: str | None = None,
+        is_refusal_final: Callable[[], Awaitable[bool]] | None = None,
     ) -> Answer:
         """A `hasty` caller soon gives up on a silent node. Others wait, and so hear what a paused
-        node says when it wakes. `url` takes the first attempt."""
+        node says when it wakes. `url` takes the first attempt. A 429 is an answer only if
+        `is_refusal_final` says so."""
         began, attempts, status, body = now(), 0, 0, b""
         wait = _HASTY_SECONDS if hasty else _LONGEST_WAIT_SECONDS
         urls = self._in_turn(url)
@@ -126,6 +128,9 @@ class Doors:
                 self.retries[f"{response.status} {response.body[:100]!r}"] += 1
                 if response.status == 429 and b'"retry_after_ms"' not in response.body:
                     self._recorder.note("refused", request=f"{method} {path}")
+                if response.status == 429 and is_refusal_final and await is_refusal_final():
+                    status, body = response.status, response.body
+                    break
             except OSError as error:
                 self.retries[type(error).__name__] += 1
                 if isinstance(error, TimeoutError):

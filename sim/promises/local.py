@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from sim.promises import expiry
-from sim.promises.everyday import MIN_AGE_SECONDS, roaming
+from sim.promises.everyday import roaming
 from sim.promises.faults import FAULTS, UNDRAWN_FAULTS, Fault
 from sim.promises.host_faults import HOST_FAULTS
 from sim.promises.hosts import LOAD_ADDRESS, HostedCairn
@@ -31,7 +31,6 @@ SCHEDULE_NAMES = [*NAMED_FAULTS, MOVE, *(f"{MOVE}+{name}" for name in FAULTS | H
 _QUIET_SECONDS = 8.0
 _WORKERS = {"processes.fronts": "1", "processes.shard_workers": "1"}
 _BASE_PORT = 9000
-_UNDER_PRESSURE = {"history.min_age": f"{MIN_AGE_SECONDS}s"}
 
 
 @dataclass(frozen=True, slots=True)
@@ -111,7 +110,7 @@ class _Stage:
             budget=str(NODE_BUDGET_BYTES * trial.nodes),
             settings={
                 **_WORKERS,
-                **(_UNDER_PRESSURE if trial.load.press else {}),
+                "history.min_age": f"{trial.load.min_age_seconds}s",
                 **(expiry.SETTINGS if trial.expire else {}),
                 **trial.settings,
             },

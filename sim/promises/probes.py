@@ -13,6 +13,7 @@ from sim.promises.doors import WrongAnswerError, path_of
 from sim.promises.record import COMPACTED
 from sim.promises.registers import Register, RemoteReceipts, registers_of
 from sim.promises.traffic import Traffic
+from sim.promises.upload_share import UploadShare
 from sim.promises.world import Member, World
 from sim.remote.server import RemoteServer
 
@@ -24,7 +25,7 @@ _LARGE_MEDIA_BYTES = 3_000_000
 
 
 class Probes:
-    def __init__(self, world: World, traffic: Traffic) -> None:
+    def __init__(self, world: World, traffic: Traffic, token: Callable[[], str]) -> None:
         self.registers: list[Register] = []
         self.kept: list[Callable[[], Awaitable[None]]] = []
         """Each reads back something that was written once."""
@@ -33,6 +34,7 @@ class Probes:
         """Gets to-device messages, and first syncs in the audit."""
         self._world = world
         self._traffic = traffic
+        self._uploads = UploadShare(world, token)
         self._rng = world.rng
         self._own_rooms: list[tuple[Member, str]] = []
 
@@ -128,7 +130,8 @@ class Probes:
     async def upload(self, size: int | None = None) -> None:
         world, who = self._world, self._rng.choice(self._world.members)
         data = self._rng.randbytes(size or self._rng.choice(_MEDIA_BYTES))
-        uri = (await world.ask(who, "POST", "/_matrix/media/v3/upload", data)).json["content_uri"]
+        if not (uri := await self._uploads.upload(who, data)):
+            return
         path = f"/_matrix/client/v1/media/download/{uri.removeprefix('mxc://')}"
 
         async def download() -> bytes:

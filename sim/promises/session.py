@@ -11,6 +11,7 @@ from typing import Any, Protocol
 
 from sim.promises.audit import Audit
 from sim.promises.ballast import ROOM_MESSAGES, Ballast
+from sim.promises.canary import leave_canary
 from sim.promises.dead_servers import DeadServers
 from sim.promises.doors import ADMIN_API, Doors, WrongAnswerError, path_of
 from sim.promises.everyday import Crowd, Everyday, RoamingTarget
@@ -59,6 +60,8 @@ class Load:
     everyday: Everyday | None = None
     press: bool = False
     """Keep the disks full, so that the governor compacts too."""
+    min_age_seconds: int = 0
+    """The cluster's `history.min_age`."""
     write_off: bool = True
     """Keep a remote server away until it is written off. The run lasts at least that long."""
 
@@ -89,7 +92,7 @@ class Session:
         self._federation = Federation(site.identity, target, seed=load.seed, bind=site.bind)
         self._world = World(self.doors, self._federation, recorder, load.seed)
         self._traffic = Traffic(self._world)
-        self._probes = Probes(self._world, self._traffic)
+        self._probes = Probes(self._world, self._traffic, operator.token)
         self._is_loading = True
         self._recorder = recorder
         self._names = site.server_names()
@@ -114,6 +117,7 @@ class Session:
         """The load lasts until `faults` returns, which must leave the cluster able to serve."""
         world = self._world
         with self._federation, contextlib.closing(self.doors), contextlib.ExitStack() as ports:
+            await leave_canary(world, self._operator.token)
             await world.populate(self._load.rooms, [*itertools.islice(self._names, _PEERS)])
             await self._probes.prepare(await self._add_server())
             holes = Holes(world, await self._add_server())
@@ -227,6 +231,7 @@ class Session:
     async def _under_pressure(self, faults: Callable[[], Awaitable[object]]) -> None:
         """The faults begin once the governor has."""
         ballast = Ballast(self._world, await self._world.register(), self._operator.token)
+        self._world.last_looks.append(ballast.note_what_is_left)
         await ballast.load()
         (loading,) = self._start(ballast.keep_loading())
         try:

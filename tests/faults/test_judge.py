@@ -265,8 +265,40 @@ def expired_with(**fields):
     return doctor
 
 
+def cut_deeply(*, ballast_cut=None, min_age_seconds=0):
+    """No room has as many events as were to be kept. The ballast is older than them all."""
+
+    def doctor(record):
+        load = first(record, "load_began")
+        load.update(keep_newest=10**6, min_age_seconds=min_age_seconds)
+        if ballast_cut is not None:
+            record["ballast"].append({"sent": [load["at"] - 100] * 500, "cut": ballast_cut})
+
+    doctor.__name__ = f"cut deeply with {ballast_cut=} and {min_age_seconds=}"
+    return doctor
+
+
+def lose_an_event_behind_the_governors_cut(record):
+    cut_deeply(ballast_cut=500)(record)
+    lost = first(record, "looked_up", lambda e: e["compacted"] and e["id"] in ids_sent(record))
+    record["looked_up"] = [entry for entry in record["looked_up"] if entry["id"] != lost["id"]]
+
+
+def ids_sent(record):
+    return {entry["id"] for entry in record["sent"]}
+
+
+def fill_the_share_with_nothing(record):
+    record["uploads_full"].append({"capacity": 1000, "offered": 500})
+
+
 DOCTORINGS = {
     "saved": [
+        cut_deeply(),
+        cut_deeply(ballast_cut=0),
+        cut_deeply(ballast_cut=400),
+        cut_deeply(ballast_cut=500, min_age_seconds=3600),
+        lose_an_event_behind_the_governors_cut,
         hide_an_invite("saved"),
         expired_with(history=[]),
         acknowledge_a_ghost,
@@ -323,9 +355,13 @@ DOCTORINGS = {
     "one_time_keys": [hand_out_a_key_again],
     "delivery": [starve_a_peer, withhold_from("host"), altered("outage", lacks=["a ban"])],
     "push": [withhold_from("gateway")],
-    "answers": [refuse_with_no_time_to_retry, outlast_a_limit],
+    "answers": [refuse_with_no_time_to_retry, outlast_a_limit, fill_the_share_with_nothing],
     "bounded": [overspend, press_without_a_cut],
-    "isolated": [altered("flood", taken=10**9), hide_an_invite("isolated")],
+    "isolated": [
+        altered("flood", taken=10**9),
+        hide_an_invite("isolated"),
+        altered("canary", missing=["$oldest"]),
+    ],
     "everyday": [
         everyday_with(correct=False),
         everyday_with(complete=False),
@@ -338,6 +374,7 @@ def test_the_judge_passes_an_honest_record_and_no_doctored_one(honest):
     verdict = judge(honest)
     assert verdict["passed"], verdict["examples"]
     expired_with()(extended := copy.deepcopy(honest))
+    cut_deeply(ballast_cut=500)(extended)
     assert judge(extended)["passed"]
     for promise, doctorings in DOCTORINGS.items():
         for doctor in doctorings:

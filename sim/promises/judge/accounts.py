@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from sim.promises.judge.findings import Findings
 from sim.promises.judge.graph import by_field
 from sim.promises.record import Record
+from sim.promises.upload_share import FULL
 
 
 def judge_accounts(record: Record, findings: Findings) -> None:
@@ -18,6 +19,9 @@ def judge_accounts(record: Record, findings: Findings) -> None:
         findings.require(
             "saved", stored[entry["name"]] == entry["digest"], "lost or changed", entry
         )
+    for entry in record["uploads_full"]:
+        has_cause = entry["offered"] >= FULL * entry["capacity"]
+        findings.require("answers", has_cause, "too little was sent to fill the share", entry)
     for entry in record["joined"]:
         findings.require("fresh", entry["is_shown"], "a sync lacks a join", entry)
     for entry in record["barred"]:

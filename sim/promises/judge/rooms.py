@@ -7,6 +7,7 @@ from sim.matrix.events import is_authentic, is_intact, server_of
 from sim.matrix.signing import Json, decode_base64, is_signed_by
 from sim.promises.judge.checkpoints import Checkpoints
 from sim.promises.judge.findings import Findings
+from sim.promises.judge.governor import is_governors_cut
 from sim.promises.judge.graph import Graph, by_field
 from sim.promises.judge.removed_keys import last_values
 from sim.promises.record import Record
@@ -115,6 +116,9 @@ class RoomJudge:
                 self._require("compacted", marked, "history ends unmarked", graph.room, absent[:3])
                 # Hidden events count among the newest too.
                 enough = len(graph.entries) - len(absent) >= keep_newest
+                if not enough and entry["compacted"]:
+                    cut = (graph.entries[each] for each in absent)
+                    enough = is_governors_cut(self._record, cut, entry["compacted"]["checkpoint"])
                 self._require("saved", enough, "too much was compacted", graph.room, len(shown))
             self._statement(graph.room, entry["compacted"])
         for entry in self._record["backfill"]:

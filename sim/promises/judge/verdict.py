@@ -4,6 +4,7 @@ from sim.matrix.signing import Json
 from sim.promises.judge.accounts import judge_accounts
 from sim.promises.judge.federation import judge_federation
 from sim.promises.judge.findings import Findings
+from sim.promises.judge.governor import judge_governor
 from sim.promises.judge.graph import graphs_of
 from sim.promises.judge.outside import judge_outside
 from sim.promises.judge.rooms import RoomJudge
@@ -29,9 +30,7 @@ def judge(record: Record) -> Json:
     findings.require("compacted", has_compacted, "nothing was compacted, so nothing is shown")
     graphs = graphs_of(record)
     _judge_everyday(record, findings)
-    governed = sum(entry["cuts"] for entry in record["governed"])
-    if record["load_began"][0].get("press"):
-        findings.require("bounded", governed, "the governor cut nothing, so nothing is shown")
+    judge_governor(record, findings)
     RoomJudge(record, graphs, findings).judge()
     judge_timelines(record, graphs, findings)
     judge_accounts(record, findings)
@@ -46,7 +45,7 @@ def judge(record: Record) -> Json:
         "events": len(record["event"]),
         "rejected": sum(len(graph.oracle.rejected) for graph in graphs.values()),
         "compactions": sum(entry["finished"] for entry in record["compaction"]),
-        "governors_cuts": governed,
+        "governors_cuts": sum(entry["cuts"] for entry in record["governed"]),
         "peak_disk_share": round(
             max((e["used"] / e["budget"] for e in record["disk"]), default=0), 2
         ),
