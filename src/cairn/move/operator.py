@@ -149,9 +149,9 @@ class Operator:
                     problems.append(shortage)
         return _status(departure, progress, size, self._access.charter.shard_count, problems)
 
-    async def review(self) -> Status:
-        """The status, with a comparison of the clusters while that can still be acted on."""
-        status = await self.status()
+    async def review(self, status: Status | None = None) -> Status:
+        """This status or the current one, with a comparison of the clusters while it can help."""
+        status = status or await self.status()
         if status.phase == Phase.COPYING.value:
             with contextlib.suppress(Unavailable):
                 found = await self.compare()

@@ -82,8 +82,7 @@ def start(to: Path, rate: int, directory: Path, as_json: bool) -> None:
 
     async def work(operator: Operator) -> Status:
         await operator.start(invitation, rate)
-        await _await_copy(operator)
-        return await operator.review()
+        return await operator.review(await _await_copy(operator))
 
     _report(_operate(directory, work), as_json)
 
