@@ -7,6 +7,7 @@ import pytest
 from aiohttp import web
 
 from cairn.federation.outbound import transmitter
+from cairn.federation.outbound.blame import OwnFaults
 from cairn.federation.outbound.destination import Destination, Parcel
 from cairn.federation.outbound.pacing import Pacer
 from cairn.federation.outbound.transmitter import Equipment, Transmitter
@@ -33,7 +34,14 @@ def to(network, server):
     maker = TransactionMaker("home.test")
     made = Transmitter(
         server,
-        Equipment(lambda: network.key, maker, network.web, network.discovery, lambda seconds: None),
+        Equipment(
+            lambda: network.key,
+            maker,
+            network.web,
+            network.discovery,
+            lambda seconds: None,
+            OwnFaults(),
+        ),
     )
     network.callback(made.abandon)
     return made

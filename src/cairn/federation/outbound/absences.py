@@ -41,6 +41,11 @@ class Absence(msgspec.Struct, array_like=True, gc=False):
     last_parked: int = 0
     parked_bytes: int = 0
 
+    def wait_ms(self) -> int:
+        """Until the next try. More than a whole rest can only come of a clock that was wrong."""
+        left_ms = self.retry_at_ms - now_ms()
+        return left_ms if 0 < left_ms <= self.rest_ms else 0
+
 
 class Owed(msgspec.Struct, array_like=True, gc=False):
     rooms: dict[str, Pdu | None]
@@ -63,11 +68,13 @@ PARKED_BYTES = Records(133, "parked bytes", int, _PARKED)
 
 
 def _retry_times(shard: Shard, key: str) -> dict[str, int | None]:
-    return {parts_of(name, str)[0]: absence.retry_at_ms for name, absence in ABSENCES.under(shard)}
+    return {parts_of(name, str)[0]: absence.wait_ms() for name, absence in ABSENCES.under(shard)}
 
 
 RETRY_TIMES: Topic[dict[str, int | None]] = Topic("absences", dict[str, int | None], _retry_times)
-"""When to try each of a shard's absent servers again. None means that it is absent no longer."""
+"""How long to wait for each of a shard's absent servers, since a front's clock may differ.
+
+None means that it is absent no longer."""
 
 
 @command
@@ -121,8 +128,10 @@ def caught_up(shard: Shard, server: str, rooms: list[str], edus: list[int]) -> N
 @command
 def postpone(shard: Shard, server: str) -> None:
     absence = ABSENCES.get(shard, server) or Absence(now_ms())
-    if absence.retry_at_ms > now_ms():
-        return  # The caller's copy is old, or another sender has just done this.
+    if wait_ms := absence.wait_ms():
+        # The caller's copy is old, or another sender has just done this.
+        _publish(shard, server, wait_ms)
+        return
     absence.rest_ms = min(max(absence.rest_ms * 2, FIRST_REST_MS), LONGEST_REST_MS)
     absence.retry_at_ms = now_ms() + absence.rest_ms
     _save(shard, server, absence, is_news=True)
@@ -237,10 +246,8 @@ def _save(shard: Shard, server: str, absence: Absence, is_news: bool) -> None:
         charge(shard, OUTBOUND, server, ROW_BYTES)
     ABSENCES.put(shard, server, value=absence)
     if is_news:
-        _publish(shard, server, absence.retry_at_ms)
+        _publish(shard, server, absence.wait_ms())
 
 
-def _publish(shard: Shard, server: str, retry_at_ms: int | None) -> None:
-    RETRY_TIMES.publish(
-        shard, key_on_shard(shard.index, shard.host.shard_count), {server: retry_at_ms}
-    )
+def _publish(shard: Shard, server: str, wait_ms: int | None) -> None:
+    RETRY_TIMES.publish(shard, key_on_shard(shard.index, shard.host.shard_count), {server: wait_ms})

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Awaitable, Iterator
 from itertools import chain
 
 from msgspec import Struct
@@ -17,7 +17,7 @@ from cairn.federation.outbound.transmitter import Transmitter, rest_after
 from cairn.federation.settings import FederationSettings
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, Signal, how_many_fit, pack_signals
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu, SentRow
-from cairn.runtime.clock import monotonic_s, now_ms
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.tasks import Tasks
 
 logger = logging.getLogger(__name__)
@@ -68,7 +68,7 @@ class Destination:
         """The newest on each subject."""
         self._signals_sent: list[Parcel] = []
         self._signals_since = 0.0
-        self._retry_at_ms: int | None = None
+        self._retry_at: float | None = None
         """Set while the server is written off."""
         self._owed_rooms: set[str] = set()
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
@@ -88,7 +88,7 @@ class Destination:
 
     def add_signal(self, parcel: Parcel, subject: tuple[str, ...]) -> None:
         signals = self._signals
-        if self._retry_at_ms:
+        if self._retry_at:
             return
         if not signals:
             self._signals_since = parcel.arrived_at
@@ -100,13 +100,19 @@ class Destination:
     def parcels(self) -> Iterator[Parcel]:
         return chain(self.pdus, self._edus, self._signals_sent, self._signals.values())
 
-    def note_absence(self, retry_at_ms: int) -> None:
-        self._retry_at_ms = retry_at_ms
+    def note_absence(self, retry_at: float) -> None:
+        self._retry_at = retry_at
         self._wake()
 
     def write_off_soon(self, reason: str) -> None:
-        """For a queue that is too long, or that keeps a shard from trimming its log."""
-        if self.is_active and not self._must_write_off:
+        """For a queue that is too long, or that keeps a shard from trimming its log.
+
+        Nothing happens if the queue is our own fault. The shards then hold their sends instead.
+        """
+        waiting = len(self.pdus) + len(self._edus)
+        if self._must_write_off or not self.is_active:
+            return
+        if not self._transmitter.conduct.is_excused(waiting):
             logger.warning("%s is written off: %s", self.server, reason)
             self._must_write_off = True
             if self._is_sending:
@@ -151,7 +157,7 @@ class Destination:
             return False
         self.is_active = self._is_running = True
         self._task = self._context.tasks.spawn(self._run())
-        return not (self._retry_at_ms or self._transmitter.is_connected)
+        return not (self._retry_at or self._transmitter.is_connected)
 
     async def _run(self) -> None:
         """Whatever goes wrong, it ends only with the queue in someone's care."""
@@ -172,20 +178,20 @@ class Destination:
             await self._check_absence()
         elif self._must_write_off:
             await self._write_off()
-        elif self._retry_at_ms is None:
+        elif self._retry_at is None:
             await self._send_queued()
-            return self._is_checked and self._retry_at_ms is None and not self._must_write_off
-        elif self._retry_at_ms <= now_ms():
+            return self._is_checked and self._retry_at is None and not self._must_write_off
+        elif self._retry_at <= monotonic_s():
             await self._catch_up()
         else:
-            await self._wait_out_absence(self._retry_at_ms)
+            await self._wait_out_absence(self._retry_at)
         return False
 
     async def _check_absence(self) -> None:
         """Only the pushed copy is read. A reply could be older than a push that overtook it."""
         sightings = self._context.sightings
-        self._retry_at_ms = await sightings.retry_time(self.server, has_changed=self._has_begun)
-        if self._retry_at_ms is None:
+        self._retry_at = await sightings.retry_time(self.server, has_changed=self._has_begun)
+        if self._retry_at is None:
             self._owed_rooms.clear()  # Another sender has caught the server up.
         self._is_checked = self._has_begun = True
 
@@ -201,21 +207,24 @@ class Destination:
             edus += self._take_signals(MAX_EDUS - durable_count)
         if not (edus or pdus):
             return
-        self._is_sending = True
-        try:
-            is_delivered = await self._transmitter.deliver(edus, pdus, self._context.patience_s)
-        finally:
-            self._is_sending = False
-        if self._is_stopped:
-            # The cancellation was lost in a race with a failure, which is then not the server's.
-            raise asyncio.CancelledError
-        if is_delivered:
+        if await self._sending(self._transmitter.deliver(edus, pdus, self._context.patience_s)):
             del self.pdus[: len(pdus)], self._edus[:durable_count]
             self._signals_sent = []
         elif not self._must_write_off:
             logger.info("%s is written off: it does not answer", self.server)
             await self._write_off()
             await self._postpone()
+
+    async def _sending(self, delivery: Awaitable[bool]) -> bool:
+        self._is_sending = True
+        try:
+            is_delivered = await delivery
+        finally:
+            self._is_sending = False
+        if self._is_stopped:
+            # The cancellation was lost in a race with a failure, which is then not the server's.
+            raise asyncio.CancelledError
+        return is_delivered
 
     def _take_signals(self, most: int) -> list[bytes]:
         waiting = [*self._signals_sent, *self._signals.values()]
@@ -240,14 +249,14 @@ class Destination:
         await self._context.front.cluster.call(postpone, self.server)
         self._is_checked = False
 
-    async def _wait_out_absence(self, retry_at_ms: int) -> None:
+    async def _wait_out_absence(self, retry_at: float) -> None:
         if next(self.parcels(), None):
             await self._write_off()
             await asyncio.sleep(WRITE_OFF_INTERVAL_S)
             return
         loop = asyncio.get_running_loop()
         self._alarm = loop.create_future()
-        timer = loop.call_later((retry_at_ms - now_ms()) / 1000, self._wake)
+        timer = loop.call_later(retry_at - monotonic_s(), self._wake)
         try:
             await self._alarm
         finally:
@@ -257,11 +266,7 @@ class Destination:
     async def _catch_up(self) -> None:
         # From here on a new event is queued, since the tips that are about to be read may lack it.
         self._owed_rooms.clear()
-        self._is_sending = True
-        try:
-            has_answered = await catch_up(self._context.front, self._transmitter)
-        finally:
-            self._is_sending = False
+        has_answered = await self._sending(catch_up(self._context.front, self._transmitter))
         self._is_checked = False
         if not has_answered:
             await self._postpone()

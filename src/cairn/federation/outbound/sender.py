@@ -15,8 +15,9 @@ from msgspec import Raw
 from cairn.cluster.client import Moved
 from cairn.cluster.front import Front, standing
 from cairn.federation.outbound.backlogs import Backlog
+from cairn.federation.outbound.blame import OwnFaults
 from cairn.federation.outbound.destination import Context, Destination, Parcel
-from cairn.federation.outbound.sender_count import SenderCount
+from cairn.federation.outbound.sender_count import SHORT_SHARE, SenderCount
 from cairn.federation.outbound.transmitter import Equipment, Transmitter, rest_after
 from cairn.federation.outside import remote, web
 from cairn.federation.signer import Signer
@@ -30,6 +31,7 @@ from cairn.rooms.remote.outbound_rows import Cursor, Pdu, Progress, Push, RoomEd
 from cairn.rooms.remote.subscribers import OUTBOUND_PUSH, WINDOW_BYTES
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.load import load
 from cairn.runtime.tasks import Tasks
 
 ACKNOWLEDGE_INTERVAL_S = 2.0
@@ -52,9 +54,15 @@ class Sender:
         self._lanes_may_change = asyncio.Event()
         self._fronts: list[str] = []
         self.count = SenderCount(front, self._lanes_may_change.set)
+        self.faults = OwnFaults()
         signer, maker = front.service(Signer), TransactionMaker(front.server_name)
         self._equipment = Equipment(
-            lambda: signer.key, maker, web(front), remote(front).discovery, self.count.add_work
+            lambda: signer.key,
+            maker,
+            web(front),
+            remote(front).discovery,
+            self.count.add_work,
+            self.faults,
         )
         front.cluster.on_view.append(self._on_view)
         front.cluster.dialer.handlers[OUTBOUND_PUSH] = self._on_push
@@ -73,6 +81,7 @@ class Sender:
         self._transmitters.pop(server).abandon()
 
     def _on_view(self) -> None:
+        self.faults.note_in_touch()
         if self._front.cluster.view.fronts() != self._fronts:
             self._lanes_may_change.set()
 
@@ -144,8 +153,8 @@ class _Assignment:
         self._start_reading()
         context.tasks.repeat(self._report_progress, 0)
         context.sightings.on_absence = self._on_absence
-        for server, retry_at_ms in context.sightings.retry_at_ms.items():
-            self._on_absence(server, retry_at_ms)
+        for server, retry_at in context.sightings.retry_at.items():
+            self._on_absence(server, retry_at)
 
     def end(self) -> None:
         self._mask = 0
@@ -177,9 +186,9 @@ class _Assignment:
             for each in oldest
         ]
 
-    def _on_absence(self, server: str, retry_at_ms: int) -> None:
+    def _on_absence(self, server: str, retry_at: float) -> None:
         if self._mask >> lane_of(server) & 1:
-            (self._destinations.get(server) or self._add(server)).note_absence(retry_at_ms)
+            (self._destinations.get(server) or self._add(server)).note_absence(retry_at)
 
     def _add(self, server: str) -> Destination:
         added = Destination(self._context, self._sender.transmitter(server))
@@ -215,6 +224,7 @@ class _Assignment:
         await front.cluster.call(
             subscribe, stream.index, front.name, stream.subscription, lanes, stream.read
         )
+        self._sender.faults.note_backlog()
         self._has_news.set()
         while push := await pushes.get():
             await self._distribute(stream, push)
@@ -264,6 +274,8 @@ class _Assignment:
         """It sleeps while every shard knows that all is delivered."""
         await self._has_news.wait()
         await asyncio.sleep(ACKNOWLEDGE_INTERVAL_S)
+        if load.busy_share() > SHORT_SHARE:
+            self._sender.faults.note_backlog()
         # Reporting the last round's reading leaves out servers that only await their turn.
         cursors = [Cursor(stream.read_earlier) for stream in self._streams]
         for destination in self._destinations.values():
@@ -272,7 +284,9 @@ class _Assignment:
         self._has_news.clear()
         for stream, cursor in zip(self._streams, cursors, strict=True):
             stream.progress, stream.read_earlier = cursor, stream.read
-            if self._acknowledge_if_due(stream) or cursor != Cursor(stream.read):
+            # Only a reply says that the log is full, and other lanes' rows may have filled it.
+            is_reported = self._acknowledge_if_due(stream, wants_reply=bool(cursor.behind))
+            if is_reported or cursor != Cursor(stream.read):
                 self._has_news.set()
         self._sender.count.review()
         if len(self._destinations) > MAX_IDLE_DESTINATIONS:
@@ -280,11 +294,11 @@ class _Assignment:
                 del self._destinations[server]
                 self._sender.forget(server)
 
-    def _acknowledge_if_due(self, stream: _Stream) -> bool:
+    def _acknowledge_if_due(self, stream: _Stream, wants_reply: bool = False) -> bool:
         known = stream.acknowledged
         if known.subscription == stream.subscription:
             is_window_closing = stream.received_bytes - known.received_bytes >= WINDOW_BYTES // 2
-            is_due = is_window_closing or stream.progress != known.cursor
+            is_due = wants_reply or is_window_closing or stream.progress != known.cursor
         else:
             is_due = bool(stream.read or stream.received_bytes)
         if is_due and not stream.is_acknowledging:

@@ -16,9 +16,9 @@ FOLLOW_AGAIN_S = 0.5
 @standing
 class Sightings:
     def __init__(self, front: Front) -> None:
-        self.retry_at_ms: dict[str, int] = {}
-        """For each absent server. It may lag: see `retry_time`."""
-        self.on_absence: Callable[[str, int], None] = lambda server, retry_at_ms: None
+        self.retry_at: dict[str, float] = {}
+        """For each absent server: a monotonic time, or 0 if due. It may lag: see `retry_time`."""
+        self.on_absence: Callable[[str, float], None] = lambda server, retry_at: None
         self._front = front
         self._reported_at: dict[str, float] = {}
         """For absent servers only."""
@@ -29,19 +29,19 @@ class Sightings:
 
     def note(self, server: str) -> None:
         """Called for every request whose signature is good."""
-        if self.retry_at_ms.get(server):
+        if self.retry_at.get(server):
             now = monotonic_s()
             if self._reported_at.get(server, 0.0) < now - REPORT_INTERVAL_S:
                 self._reported_at[server] = now
                 self._front.tasks.spawn(self._front.cluster.call(seen, server))
 
-    async def retry_time(self, server: str, has_changed: bool) -> int | None:
+    async def retry_time(self, server: str, has_changed: bool) -> float | None:
         """None unless the server is absent. `has_changed` waits for pushes that are being held."""
         index = self._front.cluster.shard_of(server)
         await self.follow(index)
         if has_changed:
             await self._front.feeds.flush([index])
-        return self.retry_at_ms.get(server)
+        return self.retry_at.get(server)
 
     async def follow(self, index: int) -> asyncio.Future[None]:
         """The future is done when the shard has closed, or the link to it has broken."""
@@ -57,15 +57,15 @@ class Sightings:
         if lost := self._lost.pop(self._front.cluster.shard_of(key), None):
             lost.set_result(None)
 
-    def _update(self, key: str, times: dict[str, int | None], is_first: bool) -> None:
+    def _update(self, key: str, waits_ms: dict[str, int | None], is_first: bool) -> None:
         if is_first:
             shard_of = self._front.cluster.shard_of
-            kept = {s: at for s, at in self.retry_at_ms.items() if shard_of(s) != shard_of(key)}
-            self.retry_at_ms = kept
-        for server, retry_at_ms in times.items():
-            if retry_at_ms is None:
-                self.retry_at_ms.pop(server, None)
+            kept = {s: at for s, at in self.retry_at.items() if shard_of(s) != shard_of(key)}
+            self.retry_at = kept
+        for server, wait_ms in waits_ms.items():
+            if wait_ms is None:
+                self.retry_at.pop(server, None)
                 self._reported_at.pop(server, None)
             else:
-                self.retry_at_ms[server] = retry_at_ms
-                self.on_absence(server, retry_at_ms)
+                retry_at = self.retry_at[server] = wait_ms and monotonic_s() + wait_ms / 1000
+                self.on_absence(server, retry_at)

@@ -9,6 +9,7 @@ from itertools import count
 
 from cairn.federation.discovery import Discovery, Route
 from cairn.federation.errors import Unreachable
+from cairn.federation.outbound.blame import Conduct, OwnFaults
 from cairn.federation.outbound.connection import ClosedUnanswered, Connection
 from cairn.federation.request_signing import authorisation
 from cairn.federation.transactions import Transaction, TransactionMaker
@@ -45,11 +46,13 @@ class Equipment:
     discovery: Discovery
     add_work: Callable[[float], None]
     """Takes the seconds spent in signing and writing."""
+    faults: OwnFaults
 
 
 class Transmitter:
     def __init__(self, server: str, equipment: Equipment) -> None:
         self.server = server
+        self.conduct = Conduct(server, equipment.faults)
         self._equipment = equipment
         self._make = equipment.transactions.make
         self._connection: Connection | None = None
@@ -64,7 +67,11 @@ class Transmitter:
     ) -> bool:
         """Send what fits in one transaction. False if the server fails for longer than that."""
         self._is_abandoned = False
-        return await self._deliver(edus, pdus, monotonic_s() + patience_s)
+        self.conduct.begin(is_present=patience_s > 0)
+        try:
+            return await self._deliver(edus, pdus, patience_s)
+        finally:
+            self.conduct.end()
 
     def abandon(self) -> None:
         """Make the delivery under way fail soon, and close the connection."""
@@ -72,35 +79,39 @@ class Transmitter:
         if self._connection is not None:
             self._connection.close()
 
-    async def _deliver(self, edus: Sequence[bytes], pdus: Sequence[bytes], deadline: float) -> bool:
+    async def _deliver(
+        self, edus: Sequence[bytes], pdus: Sequence[bytes], patience_s: float
+    ) -> bool:
         """A 400 may come from a proxy that is having a bad minute. It is blamed on the content only
         while an empty transaction is accepted, and then the one part at fault is sought."""
         transaction, refusals = self._make(pdus, edus), 0
         for failures in count(1):
-            if (status := await self._attempt(transaction)) == 200:
+            if status := await self._attempt(transaction):
+                self.conduct.note_answer()
+            if status == 200:
                 return True
             if status in MALFORMED and await self._attempt(self._make((), ())) == 200:
                 refusals += 1
                 if refusals >= REFUSALS_TO_SPLIT and len(edus) + len(pdus) > 1:
-                    return await self._deliver_halves(edus, pdus, deadline)
+                    return await self._deliver_halves(edus, pdus, patience_s)
                 if refusals >= REFUSALS_TO_DROP:
                     kind = "an event" if pdus else "an EDU"
                     logger.warning("%s always answers %d to %s: dropped", self.server, status, kind)
                     return True
-            elif self._is_abandoned or monotonic_s() >= deadline:
+            elif self._is_abandoned or self.conduct.waited_s() >= patience_s:
                 break
             await RETRY.wait(failures)
         return False
 
     async def _deliver_halves(
-        self, edus: Sequence[bytes], pdus: Sequence[bytes], deadline: float
+        self, edus: Sequence[bytes], pdus: Sequence[bytes], patience_s: float
     ) -> bool:
         """EDUs go first, since room keys are among them."""
         half = (len(edus) + len(pdus)) // 2
         pdu_count = max(0, half - len(edus))
-        if not await self._deliver(edus[:half], pdus[:pdu_count], deadline):
+        if not await self._deliver(edus[:half], pdus[:pdu_count], patience_s):
             return False
-        return await self._deliver(edus[half:], pdus[pdu_count:], deadline)
+        return await self._deliver(edus[half:], pdus[pdu_count:], patience_s)
 
     async def _attempt(self, transaction: Transaction) -> int:
         """The answer's status, or 0 for none."""

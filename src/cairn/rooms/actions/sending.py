@@ -9,6 +9,7 @@ from cairn.rooms.actions import transactions
 from cairn.rooms.client.own_events import send_from
 from cairn.rooms.registry import open_room
 from cairn.rooms.relations.reading import check_relation
+from cairn.rooms.remote.outbound_log import OutboundLog
 from cairn.rooms.room import Room
 
 
@@ -25,6 +26,7 @@ def send_message(
 ) -> str:
     """`endpoint` is the rest of the path, within which a device's transaction IDs are unique."""
     room = room_of_member(shard, room_id)
+    shard.local(OutboundLog).require_room(room_id)
     transaction = transactions.fingerprint(room_id, sender, device_id, endpoint, txn_id)
     with room.writing():
         if (event_id := transactions.event_made_by(shard, transaction)) is not None:
@@ -41,6 +43,7 @@ def send_state(
     shard: Shard, room_id: str, sender: str, type: str, state_key: str, content: bytes
 ) -> str:
     room = room_of_member(shard, room_id)
+    shard.local(OutboundLog).require_room(room_id)
     with room.writing():
         return set_state(room, sender, type, state_key, decode_object(content))
 

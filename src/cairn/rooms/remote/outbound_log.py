@@ -41,6 +41,8 @@ from cairn.rooms.remote.servers import joined_servers
 from cairn.rooms.remote.subscribers import Item, Subscriber
 from cairn.runtime.batcher import gatherer
 from cairn.runtime.cache import Cache
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass
 
 logger = logging.getLogger(__name__)
@@ -48,6 +50,9 @@ logger = logging.getLogger(__name__)
 TRIMMED_PER_STEP = 1000
 KEY_BYTES, ITEM_BYTES = 9, 250
 """What a row takes beside its value, on disk and in memory."""
+REVIEW_INTERVAL_S = 2.0
+LONGEST_FULL_S = 10.0
+"""By then a server that is to blame has been written off, so what is left is our own fault."""
 
 ROWS: Records[StoredRow] = Records(
     141,
@@ -89,6 +94,9 @@ class OutboundLog:
         self._commit: _Commit | None = None
         self._unstored: list[Item] = []
         self._is_push_due = False
+        self._reviewed_at = monotonic_s()
+        self._full_since: tuple[float, int] | None = None
+        """When it was found full, and its last row then. Until it has room or that row has gone."""
         self._memory = LOGS.try_reserve(self, 0)
         shard.tasks.spawn(asyncio.Event().wait()).add_done_callback(self._release_memory)
         self._load()
@@ -107,6 +115,18 @@ class OutboundLog:
         return found
 
     # Writing.
+
+    def require_room(self, room_id: str | None = None) -> None:
+        """Hold a member's send while the log stays full, unless its room has no other server.
+
+        It pauses, so call it before any write.
+        """
+        if self._items and monotonic_s() - self._reviewed_at >= REVIEW_INTERVAL_S:
+            self._make_room()  # No sender may be left to ask for that.
+            self._shard.pause()
+        is_stuck = self._full_since and monotonic_s() - self._full_since[0] >= LONGEST_FULL_S
+        if is_stuck and (room_id is None or self.recipients(room_id).mask):
+            raise Unavailable("Too much is waiting to be sent to other servers")
 
     def add_pdu(self, pdu: Pdu) -> bool:
         """False if no server is to get it."""
@@ -157,7 +177,7 @@ class OutboundLog:
             self._make_room()
 
     def acknowledge(self, front: str, progress: Progress) -> int:
-        """Returns a row number. Servers that are behind it must be written off, to make room."""
+        """Returns a row number. To make room, servers behind it are written off, if to blame."""
         subscriber = self._subscribers.get(front)
         if subscriber is None or subscriber.subscription != progress.subscription:
             return 0
@@ -279,7 +299,7 @@ class OutboundLog:
 
     def _make_room(self) -> bool:
         """Trim the log, and count the rest. False if that is over its share of disk or memory."""
-        shard = self._shard
+        shard, self._reviewed_at = self._shard, monotonic_s()
         self._move_cursors()
         self._trim()
         charge(shard, OUTBOUND, EVERYONE, self._stored_bytes - held(shard, OUTBOUND, EVERYONE))
@@ -287,7 +307,12 @@ class OutboundLog:
         is_small = 4 * self._stored_bytes <= held(shard, OUTBOUND)
         self._memory = self._memory or LOGS.try_reserve(self, 0)
         fits_memory = self._memory is not None and self._memory.resize(self._memory_bytes)
-        return fits_memory and (is_small or not is_overdrawn(shard, OUTBOUND, EVERYONE))
+        fits = fits_memory and (is_small or not is_overdrawn(shard, OUTBOUND, EVERYONE))
+        if fits or not self._items:
+            self._full_since = None
+        elif self._full_since is None or self._full_since[1] < self._first:
+            self._full_since = monotonic_s(), self.head
+        return fits
 
     def _release_memory(self, _: object) -> None:
         if self._memory is not None:

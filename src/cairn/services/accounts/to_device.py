@@ -21,6 +21,7 @@ from cairn.protocol.errors import MatrixError, bad_json, invalid_param, too_larg
 from cairn.protocol.identifiers import fits_identifier, is_user_id, server_of
 from cairn.protocol.signing import encode_base64
 from cairn.rooms.remote.outbound import queue_edu
+from cairn.rooms.remote.outbound_log import OutboundLog
 from cairn.services.accounts.authenticator import Requester
 from cairn.services.federation.strangers import Strangers
 
@@ -73,6 +74,7 @@ async def send_to_devices(
 
 @operation
 def queue_messages(shard: Shard, sender: str, name: bytes, edus: list[tuple[str, bytes]]) -> None:
+    shard.local(OutboundLog).require_room()
     if not is_repeat(shard, name):
         for server, content in edus:
             queue_edu(shard, sender, [server], EDU_TYPE, msgspec.json.decode(content))

@@ -1,0 +1,114 @@
+"""Telling a server's faults from our own, so that it is written off only for its own.
+
+A delivery fails, and a queue grows, in the same way whichever end is at fault. So a sender notes
+when it was last at fault itself, and a server answers only for the time since then.
+"""
+
+from math import inf
+
+from cairn.cluster.ownership.viewing import FRONT_TIMEOUT_S
+from cairn.runtime.clock import monotonic_s
+
+PROMPT_S = 1.0
+"""A server that takes longer over a transaction owes the rest, and a quicker one pays that off."""
+MOST_OWED_S = 5.0
+RECOVERY_S = 60.0
+"""After a fault of ours, the time in which a prompt server must begin to gain on its queue."""
+GAIN = 0.1
+SILENT_SERVERS, SILENCE_S = 3, 5.0
+"""With so many newly asked, and none at all heard for so long, it is our network that is down."""
+
+
+class OwnFaults:
+    """Of one front. Times are those of the monotonic clock."""
+
+    def __init__(self) -> None:
+        self._in_touch_at = self._asked_at = monotonic_s()
+        self._stalled_at = self._cut_off_at = self._backlog_at = -inf
+        self._unanswered: set[str] = set()
+
+    def note_in_touch(self) -> None:
+        """The cluster has renewed this front's view, as it does several times a second."""
+        self._stalled_at, self._in_touch_at = self.stalled_at(), monotonic_s()
+
+    def note_backlog(self) -> None:
+        """Rows may have piled up with no server to blame, as while a shard had no sender."""
+        self._backlog_at = monotonic_s()
+
+    def note_asked(self, server: str) -> None:
+        if len(self._unanswered) < SILENT_SERVERS:
+            self._unanswered.add(server)
+            self._asked_at = monotonic_s()
+
+    def note_answer(self) -> None:
+        self._cut_off_at = self._silent_at()
+        self._unanswered.clear()
+
+    def stalled_at(self) -> float:
+        """When this process was last stopped, starved, or cut off from its cluster."""
+        now = monotonic_s()
+        return now if now - self._in_touch_at > FRONT_TIMEOUT_S else self._stalled_at
+
+    def unable_at(self) -> float:
+        """When even a healthy server could last not have been reached."""
+        return max(self.stalled_at(), self._silent_at())
+
+    def behind_at(self) -> float:
+        """When queues last grew through a fault of ours."""
+        return max(self.unable_at(), self._backlog_at)
+
+    def _silent_at(self) -> float:
+        now = monotonic_s()
+        is_silent = len(self._unanswered) >= SILENT_SERVERS and now - self._asked_at > SILENCE_S
+        return now if is_silent else self._cut_off_at
+
+
+class Conduct:
+    """How long one server has kept us waiting."""
+
+    def __init__(self, server: str, faults: OwnFaults) -> None:
+        self._server = server
+        self._faults = faults
+        self._began_at = inf
+        """Of the delivery under way."""
+        self._owed_s = 0.0
+        self._gained_at, self._waiting = -inf, 0
+        """When its queue was last seen to be our fault or shorter, and its length then."""
+
+    def begin(self, is_present: bool) -> None:
+        """The silence of a server that is written off says nothing about our network."""
+        self._began_at = monotonic_s()
+        if is_present:
+            self._faults.note_asked(self._server)
+
+    def note_answer(self) -> None:
+        self._faults.note_answer()
+
+    def end(self) -> None:
+        owed_s = self._owed_s + self.waited_s() - PROMPT_S
+        self._owed_s, self._began_at = min(max(0.0, owed_s), 2 * MOST_OWED_S), inf
+
+    def waited_s(self) -> float:
+        """For the delivery under way, since it could have succeeded."""
+        return self._since(self._faults.unable_at())
+
+    def is_excused(self, waiting: int) -> bool:
+        """Whether a queue of this length is ours to answer for, even if space is short.
+
+        A network that is down is no excuse here, or members could not talk to each other meanwhile.
+        """
+        if self._owed_s + self._since(self._faults.stalled_at()) > MOST_OWED_S:
+            return False
+        now, behind_at = monotonic_s(), self._faults.behind_at()
+        if behind_at > self._gained_at:
+            self._gained_at, self._waiting = behind_at, waiting
+        elif now - behind_at < RECOVERY_S:
+            self._waiting = max(self._waiting, waiting)  # The backlog may still be coming in.
+        if now - self._gained_at >= RECOVERY_S:
+            return False
+        if waiting < self._waiting * (1 - GAIN):
+            self._gained_at, self._waiting = now, waiting
+        return True
+
+    def _since(self, fault_at: float) -> float:
+        return max(0.0, monotonic_s() - max(self._began_at, fault_at))
