@@ -57,11 +57,12 @@ def test_at_the_least_budget_the_commits_between_snapshots_fit_one_write_ahead_f
     assert entries(50 * 10**9) == 1000
 
 
-def test_an_outage_costs_history_only_once_all_that_was_set_aside_is_spent():
+def test_an_outage_holds_sends_only_once_all_that_was_set_aside_is_spent():
     room = gauge(0).room()
-    assert gauge(room, reserved=SHARES, passing=OUTAGE).overrun() == 0
-    assert gauge(room, passing=SHARES + OUTAGE).overrun() == 0
-    assert gauge(room, reserved=SHARES, passing=2 * OUTAGE).overrun() > 0
+    assert gauge(room, reserved=SHARES, passing=OUTAGE).pace(COSTS, False)[1] > 0
+    assert gauge(room, passing=SHARES + OUTAGE).pace(COSTS, False)[1] > 0
+    spent = gauge(room, reserved=SHARES, passing=2 * OUTAGE)
+    assert (spent.pace(COSTS, False)[1], spent.excess()) == (0, 0)
 
 
 def test_a_cut_through_a_burst_takes_about_its_share():

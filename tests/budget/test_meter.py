@@ -143,23 +143,30 @@ async def test_shares_are_set_aside_only_on_a_reading_that_cannot_be_too_low(
         cluster.time.now_s += 3600
 
 
-async def test_an_outage_that_uses_up_its_space_costs_history_only_once_it_lasts(
-    cluster, monkeypatch
+@pytest.mark.parametrize("parts", [{"vault": 37}, {"vault": 12, "log": 25}], ids=str)
+async def test_an_outage_that_uses_up_its_space_holds_sends_and_never_costs_history(
+    cluster, monkeypatch, parts
 ):
     async def settle(_):
         pass
 
+    async def cut_history(front, disk, wanted):
+        cuts.append(wanted)
+
     monkeypatch.setattr(governor.Governor, "_settle", settle)
-    disk = meter.Meter.of(cluster.front)
-    deciding = governor_of(cluster, disk)
+    monkeypatch.setattr(governor, "cut_history", cut_history)
+    monkeypatch.setattr(governor.Governor, "_is_survey_due", lambda _: True)
+    cuts, disk = [], meter.Meter.of(cluster.front)
+    deciding, third = governor_of(cluster, disk), cluster.reports["n3"]
     await read(disk)
-    swollen = report(vault=37, engines=3)
-    cluster.reports.update(n1=swollen, n2=swollen, n3=None)
-    for elapsed_s, cuts in (60, False), (7200, True):
-        cluster.time.now_s = elapsed_s
+    swollen = report(engines=3, **parts)
+    cluster.reports.update(n1=swollen, n2=swollen)
+    for rest_s, state in (60, None), (7200, None), (30 * 86_400, None), (1, third):
+        cluster.time.now_s += rest_s
+        cluster.reports["n3"] = state
         gauge = await read(disk)
-        assert gauge.pace((1, 1, 1), False)[Lane.WRITES] == 0
-        assert bool(await deciding._lasting_overrun(gauge)) == cuts
+        await deciding._govern()
+        assert (gauge.pace((1, 1, 1), False)[Lane.WRITES], cuts) == (0, [])
 
 
 async def test_a_new_governor_counts_what_a_dead_node_held(cluster):

@@ -23,8 +23,6 @@ NOTICEABLE_SHARE = 0.005
 """Of the space. A smaller change on the disks is no reason to ask every shard what it holds."""
 LONGEST_REST = 20
 """Between surveys, in settling times."""
-LASTING_OUTAGE_S = 3600.0
-"""A shorter outage is passing. If it uses up its space, sends wait, and no history is cut."""
 
 
 class Throttle:
@@ -85,7 +83,7 @@ class Governor:
         # Apart, as a trickle of remote media must not put off a cut, nor stand in for one.
         if gauge.cache_excess():
             await evict_cache(self._front, gauge.cache_excess())
-        if not (wanted := gauge.excess() or await self._lasting_overrun(gauge)):
+        if not (wanted := gauge.excess()):
             self._throttle.is_shrinking = False
             return
         try:
@@ -101,22 +99,12 @@ class Governor:
             log = self._front.service(Site).access.log
             await log.commit([Change(put=[(directory.DIVIDED_KEY, b"1")])])
 
-    async def _lasting_overrun(self, gauge: Gauge) -> int:
-        """Measured twice, as snapshots and garbage come and go."""
-        if self._meter.outage_s() < LASTING_OUTAGE_S or not gauge.overrun():
-            return 0
-        await self._settle()
-        if wanted := min(gauge.overrun(), (await self._survey()).overrun()):
-            names = ", ".join(self._meter.silent_nodes())
-            logger.warning("The space for an outage is used up. Start or replace %s.", names)
-        return wanted
-
     def _is_survey_due(self) -> bool:
         """Often while the disks change, and seldom at rest."""
         now, before = self._meter.gauge(), self._surveyed
         rests = (clock.monotonic_s() - self._surveyed_at) / self._meter.settling_s()
         change = abs(now.data - before.data) + abs(now.space - before.space)
-        is_short = now.excess() or now.cache_excess() or now.overrun()
+        is_short = now.excess() or now.cache_excess()
         return rests > (
             1 / 3 if is_short or change > NOTICEABLE_SHARE * now.space else LONGEST_REST
         )

@@ -74,8 +74,6 @@ class Meter:
         self._engines, self._logs = SlidingMinimum(), SlidingMinimum()
         self._disturbed_at = -math.inf
         """When a node was last silent."""
-        self._whole_at = clock.monotonic_s()
-        """When none was, as far as this meter knows."""
 
     @classmethod
     def of(cls, front: Front) -> "Meter":
@@ -107,7 +105,7 @@ class Meter:
         What it saw in an earlier term is forgotten, or a dead node would count at that old size.
         """
         self._disks = {}
-        self._disturbed_at = self._whole_at = clock.monotonic_s()
+        self._disturbed_at = clock.monotonic_s()
         self._engines.add(0)
         self._logs.add(0)
 
@@ -158,10 +156,6 @@ class Meter:
 
     def silent_nodes(self) -> list[str]:
         return sorted(self._disks.keys() - self._up)
-
-    def outage_s(self) -> float:
-        """For how long some node has been silent."""
-        return clock.monotonic_s() - self._whole_at if self.silent_nodes() else 0.0
 
     def settling_s(self) -> float:
         return min(max(self.data() / SETTLING_BYTES_PER_S, MIN_SETTLING_S), MAX_SETTLING_S)
@@ -233,11 +227,10 @@ class Meter:
         self._logs.add(sum(self._log_sizes()))
         if self.silent_nodes():
             self._disturbed_at = clock.monotonic_s()
-        else:
-            self._whole_at = clock.monotonic_s()
         if self._cluster.view.is_settled():
             self._engines.forget(WINDOW * self.settling_s())
-            self._logs.forget(WINDOW * self.settling_s())
+            if self.is_calm():  # What an outage adds to the logs is passing, however long it is.
+                self._logs.forget(WINDOW * self.settling_s())
 
     def _engine_sizes(self) -> tuple[int, int]:
         """Their least in the window, and their normal size: the present one, unless disturbed."""

@@ -18,7 +18,6 @@ UNDIVIDED_FULL = 0.82
 """The use at which history is cut while nothing is set aside."""
 OUTAGE_WRITES = 0.04
 """Set aside for what is written, and cannot be deleted, while nodes are down."""
-OVERRUN_ABOVE, OVERRUN_DOWN_TO = 0.92, 0.89
 CUT_DOWN_TO = 0.97
 """Of the room for lasting data."""
 MARGIN_FOR_ONE_SNAPSHOT = 0.02
@@ -74,14 +73,6 @@ class Gauge:
         """How much history to cut now."""
         lasting, room = self.lasting(), self.room()
         return int(lasting - CUT_DOWN_TO * room) if lasting > room else 0
-
-    def overrun(self) -> int:
-        """How much to cut if an outage has lasted so long that new messages have no other room."""
-        use = self.data - self.cached
-        is_set_aside_spent = self.data - self.normal > self.outage > 0
-        if is_set_aside_spent and use > OVERRUN_ABOVE * self.space:
-            return int(use - OVERRUN_DOWN_TO * self.space)
-        return 0
 
     def cache_excess(self) -> int:
         """The cache lives in whatever the others leave unused."""
