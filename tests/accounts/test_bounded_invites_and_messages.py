@@ -1,6 +1,8 @@
 """What others can leave in a user's account is bounded, paid for, and goes again."""
 
 import json
+from functools import partial
+from itertools import count
 
 import pytest
 
@@ -13,6 +15,7 @@ from cairn.accounts.previews import MAX_PREVIEW_BYTES, preview_of
 from cairn.accounts.users import Account
 from cairn.cluster.budget import reservations
 from cairn.cluster.budget.classes import INVITES, STRANGERS, TO_DEVICE
+from cairn.cluster.budget.lending import LENDER, set_loans
 from cairn.cluster.budget.payers import Payer
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client import previews
@@ -183,6 +186,45 @@ async def test_a_full_class_refuses_heavy_senders_first_and_drops_nothing_new(lo
     advance(2)
     await post("far.test", 101, 9000)
     assert (await waiting())[-2:] == [100, 101]
+
+
+@pytest.mark.parametrize("is_lent_out", [False, True])
+async def test_senders_who_fill_the_class_do_not_shut_out_a_lighter_one(tmp_path, is_lent_out):
+    """The class has 4 MB. The honest server is no newcomer, and the others get ever lighter."""
+    devices, numbers = [f"D{number}" for number in range(16)], count()
+
+    def post(shard, server, size):
+        number = next(numbers)
+        messages, payer = {devices[number % 16]: bytes(size)}, Payer(TO_DEVICE.name, server)
+        to_device.deliver_messages(shard, ADA, b"%d" % number, messages, payer)
+        shard.pause()
+
+    def flood(shard, server):
+        with pytest.raises(MatrixError, match="no more space"):
+            while True:
+                post(shard, server, 4000)
+        return reservations.held(shard, TO_DEVICE, server)
+
+    def talk(shard, server, messages):
+        for _ in range(messages):
+            post(shard, server, 1000)
+
+    async with LocalCluster(tmp_path, shards=2, budget=800_000_000) as local:
+        run = partial(local.on_shard, ADA)
+        await local.call(create_account, ADA, Account(0), "Ada", NewDevice("A", b"A", None, ""))
+        for name in devices:
+            await local.call(sign_in, ADA, NewDevice(name, name.encode(), None, ""), None)
+        if is_lent_out:
+            await local.call(set_loans, LENDER, 99, {TO_DEVICE.name: 1 << 40})
+        await run(lambda shard: talk(shard, "honest.test", 60))
+        taken = [await run(partial(flood, server=f"hog{n}.test")) for n in range(3)]
+        assert min(taken) > 150_000
+        await run(lambda shard: talk(shard, "honest.test", 5))
+        for number in range(3, 12):
+            await run(partial(flood, server=f"hog{number}.test"))
+        await run(lambda shard: talk(shard, "new.test", 5))
+        waiting = await run(lambda shard: len(list(to_device.MESSAGES.under(shard))))
+        assert waiting == next(numbers) - 12
 
 
 async def test_an_unused_device_does_not_get_all_who_write_to_it_refused(local):

@@ -16,7 +16,7 @@ import msgspec
 from cairn.accounts.sessions import DEVICES, list_devices
 from cairn.accounts.stream import announce
 from cairn.cluster.budget import reservations
-from cairn.cluster.budget.classes import DAY_MS, EVERYONE, STRANGERS, TO_DEVICE, BudgetClass
+from cairn.cluster.budget.classes import DAY_MS, STRANGERS, TO_DEVICE, BudgetClass
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
@@ -32,8 +32,6 @@ MESSAGE_LIFETIME_MS = 90 * DAY_MS
 TRANSACTION_LIFETIME_MS = DAY_MS
 PROTECTED_MS = DAY_MS
 """A sender is refused, rather than have its own or others' messages dropped before this age."""
-LIGHT_SHARE, HEADROOM_SHARE = 1 / 16, 1 / 8
-"""Of a shard's own part. Senders who hold more than the first leave the second to the rest."""
 LEAST_HOARD_SHARE = 1 / 8
 """Of one owner's share. A smaller inbox is never thinned to make room."""
 MOST_LOSERS = 16
@@ -149,7 +147,7 @@ def _find_room(shard: Shard, user_id: str, messages: dict[str, bytes], payer: Pa
     # A stranger is told to retry even then, as it has more space once it shares a room.
     if budget_class is TO_DEVICE and size > most:
         raise too_large("The message is larger than one sender's share of this server's disk")
-    if _make_room(shard, budget_class, owner, size):
+    if reservations.make_room(shard, budget_class, owner, size):
         return
     if budget_class is TO_DEVICE:
         holders = reservations.holders(shard, budget_class)
@@ -162,11 +160,13 @@ def _find_room(shard: Shard, user_id: str, messages: dict[str, bytes], payer: Pa
             lacking -= _drop_sent_by(budget_class, shard, loser, now_ms() - PROTECTED_MS, lacking)
             if lacking <= 0:
                 return
+        before = reservations.held(shard, budget_class)
         # Or else one unused device would have the transactions of all who write to it refused.
         for device_id in messages if is_within_share else ():
             if _is_hoard(shard, stored := INBOX_SIZES.get(shard, user_id, device_id) or 0, most):
                 _thin_inbox(shard, user_id, device_id, stored - size)
-        if _make_room(shard, budget_class, owner, size):
+        is_made_up_for = before - reservations.held(shard, budget_class) >= lacking
+        if is_made_up_for or reservations.make_room(shard, budget_class, owner, size):
             return
     raise reservations.no_room(budget_class, owner)
 
@@ -181,17 +181,6 @@ def _is_hoard(shard: Shard, stored: int, most: int) -> bool:
         return False
     waiting = sum(size for _, size in INBOX_SIZES.under(shard))
     return stored > min(most, waiting * TO_DEVICE.owner_share)
-
-
-def _make_room(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:
-    own_part = reservations.own_part(shard, budget_class)
-    is_heavy = reservations.held(shard, budget_class, owner) > LIGHT_SHARE * own_part
-    if is_heavy and budget_class is TO_DEVICE:
-        most = reservations.most_for_one(shard, budget_class)
-        with_headroom = min(size + int(HEADROOM_SHARE * own_part), most)
-        if not reservations.make_room(shard, budget_class, EVERYONE, with_headroom):
-            return False
-    return reservations.make_room(shard, budget_class, owner, size)
 
 
 def _drop_sent_by(
