@@ -6,6 +6,8 @@ from types import SimpleNamespace
 import orjson
 import pytest
 
+from cairn.cluster.budget.classes import INBOX
+from cairn.cluster.budget.reservations import charge, held, most_for_one
 from cairn.federation.inbound.edu_barriers import SET_ASIDE, Escort
 from cairn.federation.inbound.edus import EDU_HANDLERS, EduHandler
 from cairn.federation.inbound.fetch_requests import attend
@@ -18,12 +20,28 @@ from cairn.runtime.errors import Unavailable
 from tests.federation.scenes import Scene as PeerScene
 from tests.federation.test_inbox_trays import Scene
 from tests.rigs.local import LocalCluster
+from tests.rooms.room_rig import Branch, new_room, receive
+
+
+class SharedScene(Scene):
+    """With a.test in the room."""
+
+    async def set(self, count):
+        def build(shard):
+            room = new_room(shard)
+            branch = Branch(room)
+            receive(room, branch.member("@bob:a.test"))
+            return room.room_id, [branch.say(body=str(number)) for number in range(count)]
+
+        self.room_id, events = await self.run(build)
+        await self.attend()
+        return events
 
 
 @pytest.fixture
 async def scene(tmp_path):
     async with LocalCluster(tmp_path) as local:
-        yield Scene(local)
+        yield SharedScene(local)
 
 
 def tips(scene):
@@ -54,6 +72,24 @@ async def test_events_set_aside_get_through_an_inbox_that_their_children_have_fi
     await scene.run(lambda shard: let_through(shard, 0, "e"))
     assert await scene.pull("a.test", withheld, withheld)
     await scene.reaches(child)
+
+
+async def test_what_is_set_aside_counts_against_its_origin(scene):
+    def add(name, event, origin="a.test", edus=bytes(20_000)):
+        return scene.run(lambda shard: set_aside(shard, 0, Escort(name, origin, edus), [event]))
+
+    def holding():
+        return scene.run(lambda shard: held(shard, INBOX, "a.test"))
+
+    first, second = await scene.set(2)
+    assert await add("e", first) and await add("e", first)
+    assert 20_000 + len(first.json) <= await holding() < 22_000
+    assert not await add("f", second, origin="outsider.test")
+    await scene.local.reopen(0)
+    await scene.run(lambda shard: let_through(shard, 0, "e"))
+    assert await holding() == 0
+    await scene.run(lambda s: charge(s, INBOX, "a.test", most_for_one(s, INBOX) - 10_000))
+    assert not await add("g", second)
 
 
 async def test_another_front_finishes_an_escort_after_a_crash(scene, monkeypatch):

@@ -7,9 +7,11 @@ them through. A copy of the EDUs is kept with them, for another front to finish 
 
 import msgspec
 
-from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.budget.classes import INBOX
+from cairn.cluster.budget.reservations import charge, release
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.federation.inbound.inbox import ROW_BYTES
 from cairn.protocol.events import Event
 from cairn.runtime.clock import monotonic_s
 
@@ -31,7 +33,7 @@ SET_ASIDE = Records(
     "inbox, awaiting EDUs",
     tuple[Escort, list[Event]],
     Retention(
-        Keep.QUEUE, "Until their transaction's EDUs are stored. Up to 8 MiB a shard.", (WORKING,)
+        Keep.QUEUE, "Until their transaction's EDUs are stored. Up to 8 MiB a shard.", (INBOX,)
     ),
 )
 
@@ -47,18 +49,20 @@ class Escorted:
             self._note(escort, events, due_at=0.0)
 
     def add(self, escort: Escort, events: list[Event]) -> bool:
-        """False if there is no space."""
+        """False if the shard has too many. The caller has seen to space in the origin's share."""
         if escort.name not in self._escorts:
-            if self._size + _size_of(escort, events) > MAX_BYTES:
+            if self._size + size_of(escort, events) > MAX_BYTES:
                 return False
             SET_ASIDE.put(self._shard, escort.name, value=(escort, events))
+            charge(self._shard, INBOX, escort.origin, size_of(escort, events))
             self._note(escort, events, monotonic_s() + OVERDUE_S)
         return True
 
     def remove(self, escort: Escort, events: list[Event]) -> None:
         if self._escorts.pop(escort.name, None) is not None:
             SET_ASIDE.delete(self._shard, escort.name)
-            self._size -= _size_of(escort, events)
+            release(self._shard, INBOX, escort.origin, size_of(escort, events))
+            self._size -= size_of(escort, events)
             for event in events:
                 if self.event_ids.get(event.event_id) == escort.name:
                     del self.event_ids[event.event_id]
@@ -72,9 +76,9 @@ class Escorted:
 
     def _note(self, escort: Escort, events: list[Event], due_at: float) -> None:
         self._escorts[escort.name] = escort, due_at
-        self._size += _size_of(escort, events)
+        self._size += size_of(escort, events)
         self.event_ids |= dict.fromkeys((event.event_id for event in events), escort.name)
 
 
-def _size_of(escort: Escort, events: list[Event]) -> int:
-    return len(escort.edus) + sum(len(event.json) for event in events)
+def size_of(escort: Escort, events: list[Event]) -> int:
+    return len(escort.edus) + sum(len(event.json) + ROW_BYTES for event in events)

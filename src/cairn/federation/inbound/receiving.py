@@ -6,7 +6,7 @@ from itertools import islice
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.federation.inbound.edu_barriers import SET_ASIDE, Escort, Escorted
+from cairn.federation.inbound.edu_barriers import SET_ASIDE, Escort, Escorted, size_of
 from cairn.federation.inbound.inbox import Inbox
 from cairn.federation.inbound.releasing import (
     absent_parents,
@@ -95,9 +95,9 @@ def set_aside(
         room = open_room(shard, room_id)
         if room is None or not room.is_joined or not is_allowed(room, escort.origin):
             return False
-        if not shard.local(Inbox).has_space(
-            room_id, escort.origin, sum(len(e.json) for e in events)
-        ):
+        if escort.origin not in room.joined_servers:
+            return False
+        if not shard.local(Inbox).has_space(room_id, escort.origin, size_of(escort, events)):
             return False
     if not shard.local(Escorted).add(escort, events):
         return False
@@ -111,8 +111,8 @@ def set_aside(
 def let_through(shard: Shard, index: int, name: str) -> None:
     """Call this once the escort's EDUs are stored.
 
-    A full inbox takes these events too, since it may be full of their descendants. There was space
-    when they were set aside, and they take no more of the disk there than here.
+    A full inbox takes these events too, since it may be full of their descendants. Their space in
+    its share was reserved when they were set aside.
     """
     if (row := SET_ASIDE.get(shard, name)) is not None:
         _receive_all(shard, row[0].origin, row[1], is_acknowledged=True)
