@@ -88,6 +88,7 @@ shows how the parts fit.
 | [closing-gaps](closing-gaps.md) | An inbox and a walk back, for events whose parents are missing |
 | [keys-of-dead-servers](keys-of-dead-servers.md) | Whose word is taken for a lost key, and what a room does without one |
 | [states-from-shared-pages](states-from-shared-pages.md) | Serving a whole state and its auth chain to many askers at different events |
+| [our-own-outages](our-own-outages.md) | Writing off a server only for its own faults, and holding sends for ours |
 | [inbox-quotas](inbox-quotas.md) | What outsiders and shut-out senders can make the server keep |
 | [gaps-side-by-side](gaps-side-by-side.md) | Fetching every missing parent at once, so that a busy room recovers |
 | [needless-gaps](needless-gaps.md) | Parents that were passed over because we were slow or cut off, and soft failure in backfill |

@@ -34,7 +34,8 @@ times. Refusals still follow the measured disks.
 
 An outage cannot be set aside for without limit, as each new byte costs 2.5 times as much with 5 of 12 down, counting the fragments that cannot be deleted. When the
 set-aside is spent, the choice is to refuse every send until the nodes are replaced, or to cut. At first we cut at once, so a reboot under heavy load could cost history.
-Now sends wait for the first hour, and after that we cut, and log it. Only the rule is tested, not a cluster in that state.
+Then sends waited for an hour before we cut. But an outage of any length passes, and a cut is for good, so now they wait until the operator starts or replaces the nodes, raises the budget or compacts by hand.
+Logs that swelled during an outage also came to count as lasting, and no longer do. Only the rule is tested, not a cluster in that state.
 
 ## Pace
 
@@ -70,11 +71,18 @@ refused, and with them their events, for a day. Such a device now loses its olde
 |---|---|
 | Drop the heaviest sender's oldest | The first choice. The heaviest sender may be an honest large server, and its oldest message a room key acknowledged a second ago |
 | Refuse everyone | Messages for abandoned devices wait 90 days, and a refused transaction also holds up that server's events |
-| Drop what has waited a day, and otherwise refuse | Chosen. Heavy senders leave an eighth of a shard's own part, so light ones still get in |
+| Drop what has waited a day, and otherwise refuse | Chosen. Heavy senders leave space for lighter ones |
 
 The exception above stays: a device that hoards loses new messages too. Refusing there would let one member who never syncs stop every peer that writes to them.
 Our first version hung `bounded` again. Dropping the heaviest sender's messages had hidden that a hoard was measured against a quarter of the whole class, which one shard hardly reaches.
-It is now a quarter of what waits on the shard. A peer can still be refused, with its events, for up to a day: at its own limit, or when many inboxes of like size fill the class.
+It is now a quarter of what waits on the shard.
+
+At first there were two grades: a sender with over a sixteenth of a shard's own part left an eighth of it free. So an honest server past that line was refused along with the flood, and a few light senders could take the rest.
+A test with 12 flooding servers shut out a newcomer. Now what a sender must leave free grows with the logarithm of what it holds, so each doubling has space that heavier senders cannot take.
+A limit in proportion to the free space was the alternative, but each flooding server then takes a fixed part of what is left, and two dozen leave nothing.
+
+A peer can still be refused, with its events, for up to a day, if it holds about as much as the last sender that was let in. Many small senders can bring that line down.
+Only dropping acknowledged messages would prevent it, and we prefer the delay.
 
 ## What a member can still spend
 

@@ -19,6 +19,21 @@ An honest event that cited a banned user's unstored message used to open a gap. 
 events are not soft-failed. Now such a parent opens no gap, unless something behind it is missing too, which may be honest history. Backfill now
 [soft-fails such a message too](needless-gaps.md#backfill-and-soft-failure).
 
-A soft-failed *state* event cannot be passed over, because the state after it contains it. It used to be dropped all the same when `strangers` was full, and
-never fetched again, so its descendants waited until a peer gave the state across the gap: for ever, if none would. Now it is stored if its origin is in the
-room. Such a server gains nothing by that, as the state that it names across a gap is already stored without charge. An outsider's is still dropped.
+## Soft-failed state events
+
+One cannot be passed over, because the state after it contains it. With no space in `strangers`:
+
+| Rule | Verdict |
+|---|---|
+| Drop it, and never fetch it again | The first. Its descendants waited until a peer gave the state across the gap: for ever, if none would |
+| Store it if its origin is in the room | The second. An outsider's was still lost, and a demoted moderator could grow the floor without limit |
+| Keep it in the inbox until something needs it | Reasoned only. Junk would fill an honest relay's share for 30 days, and a full inbox still needs another rule |
+| Store it once a member builds on it, whoever sent it | Chosen. Until then it is no extremity, so it is in nobody's state. It is fetched again if it was dropped before |
+
+The member must be joined, and the current state must allow their event. Otherwise each of a troll's events would keep the one before. What is stored in this way is not charged, like any state that a member causes.
+So a server with a member in good standing can still grow the floor, as it can by renaming that member, or by naming a state across a gap.
+
+## Events set aside
+
+Those that wait for their transaction's EDUs were checked against the inbox's share, but not counted in it, so each shard could hold 8 MiB beyond the budget's classes. They now count against their origin in `inbox`.
+A stranger's are not set aside, and take two commits in a row.

@@ -22,7 +22,7 @@ It was the fifth start of this run in a day, each on other code. One on 2e4a1e6 
 
 - Outside the move, no event took over 43 s to reach a member. During it the lag grew for two minutes, so the margin against compaction is thin: at 39d8cb0, members were overtaken at about this lag.
 - No healthy server of `everyday` was written off. Slow and hanging ones were, mostly because "the outbound log is full". That writes off whoever is behind the middle of the log,
-  which after a power loss could include a healthy server. So the earlier write-offs may have had that cause, which is still there.
+  which after a power loss could include a healthy server. So the earlier write-offs may have had that cause, which was [removed after this run](our-own-outages.md).
 - The cutover took 7 s.
 
 ### Twelve machines at 2afe131: failed `everyday` and `saved`

@@ -151,3 +151,24 @@ async def test_a_banned_member_cannot_go_on_adding_soft_failed_events(cairn, sce
     cairn.start()
     assert await bodies(scene.alice, scene.room.id) == ["heard"]
     await free(cairn, banned)
+
+
+async def test_soft_failed_state_is_kept_once_a_member_builds_on_it(cairn, scene, peers):
+    banned, outsiders = await peers.add_server(), [await silent_server(peers) for _ in range(6)]
+    await peers.link(banned).join(scene.room.id, troll := banned.user("troll"))
+    before, content = list(scene.room.tips.values()), {"membership": "join", "junk": junk()}
+    content["more"] = junk()
+    renaming = scene.room.build(banned.signer, troll, "m.room.member", content, state_key=troll)
+    await scene.alice.call("POST", "rooms", scene.room.id, "ban", body={"user_id": troll})
+    await eventually(lambda: before[0].id not in scene.room.tips)
+    for each in outsiders:
+        await bytes_taken(peers.link(each), lambda each=each: orphan(scene, each.signer))
+    assert renaming.id in await scene.link.send([renaming])
+    scene.room.publish(renaming)
+    scene.peer.refused |= {"state_ids", "state"}
+    cites_it = scene.say("heard")
+    assert await scene.link.send([cites_it]) == {}
+    await scene.alice.wait_for_event(scene.room.id, cites_it.id)
+    assert renaming.id in cites_it.pdu["prev_events"]
+    assert (await scene.link.read("event", renaming.id)).status == 200
+    await free(cairn, *outsiders)

@@ -314,29 +314,66 @@ async def behind_a_demotion(scene, monkeypatch):
     return branch
 
 
-@pytest.mark.parametrize("order", list(permutations(range(3))), ids=str)
-async def test_a_soft_failed_state_event_holds_up_no_child(scene, monkeypatch, order):
-    """It was once dropped for lack of space, and with it the state that its children needed."""
-    branch = await behind_a_demotion(scene, monkeypatch)
-    events = _, topic, child = [
-        branch.say(MODERATOR),
-        branch.event(MODERATOR, "m.room.topic", {"topic": "late"}, ""),
-        branch.say(MODERATOR),
-    ]
-    for index in order:
-        await scene.push("a.test", events[index])
-
-    def verdicts(shard):
-        found = map(require_room(shard, scene.room_id).events.find, ids)
+def verdicts(scene, *events):
+    def find(shard):
+        found = (require_room(shard, scene.room_id).events.find(e.event_id) for e in events)
         return [record and record.verdict for record in found]
 
-    ids = topic.event_id, child.event_id
-    await eventually(lambda: scene.run(lambda shard: not shard.local(Inbox).backlogs))
-    assert await scene.run(verdicts) == [Verdict.SOFT_FAILED, Verdict.ACCEPTED]
+    return scene.run(find)
 
 
-@pytest.mark.parametrize(("origin", "sender"), [("outsider.test", MODERATOR), ("a.test", NOBODY)])
-async def test_other_refused_state_events_still_need_space(scene, monkeypatch, origin, sender):
+def errors(scene, origin, *events):
+    return scene.run(lambda shard: receive_events(shard, 0, origin, list(events)))
+
+
+def is_drained(scene):
+    return scene.run(lambda shard: not shard.local(Inbox).backlogs)
+
+
+def topic_by(branch, sender=MODERATOR):
+    return branch.event(sender, "m.room.topic", {"topic": "late"}, "")
+
+
+@pytest.mark.parametrize("origin", ["a.test", "outsider.test"])
+@pytest.mark.parametrize("order", list(permutations(range(3))), ids=str)
+async def test_a_soft_failed_state_event_holds_up_no_child(scene, monkeypatch, order, origin):
+    """It was once dropped for lack of space, and with it the state that its children needed."""
     branch = await behind_a_demotion(scene, monkeypatch)
-    topic = branch.event(sender, "m.room.topic", {"topic": "late"}, "")
-    assert topic.event_id in await scene.run(lambda s: receive_events(s, 0, origin, [topic]))
+    events = _, topic, child = [branch.say(MODERATOR), topic_by(branch), branch.say(MODERATOR)]
+    for index in order:
+        is_refused = await errors(scene, origin if index == 1 else "a.test", events[index])
+        assert not is_refused or (index == 1 and order == (0, 1, 2))
+    if order[-1] == 2:  # Nothing built on it when it was judged, so it is fetched again.
+        assert await scene.pull(origin, topic, topic)
+    await eventually(lambda: is_drained(scene))
+    assert await verdicts(scene, topic, child) == [Verdict.SOFT_FAILED, Verdict.ACCEPTED]
+
+
+@pytest.mark.parametrize("is_inbox_full", [False, True])
+async def test_soft_failed_state_needs_space_until_an_allowed_event_builds_on_it(
+    scene, monkeypatch, is_inbox_full
+):
+    """Were each enough to keep the one before, a demoted moderator could go on for ever."""
+    branch = await behind_a_demotion(scene, monkeypatch)
+    topics, child = [topic_by(branch) for _ in range(4)], branch.say(MODERATOR)
+    assert topics[0].event_id in await errors(scene, "a.test", topics[0])
+    await scene.push("a.test", *topics[2:])
+    assert await scene.pull("a.test", topics[1], topics[1])
+    assert await scene.pull("a.test", topics[0], topics[0])
+    await eventually(lambda: scene.run(lambda s: topics[0].event_id in s.local(Inbox).refused))
+    assert await scene.offer("a.test", topics[0], topics[0]) is Stashed.USELESS
+    assert await verdicts(scene, *topics) == [None] * 4
+    await scene.push("a.test", child)
+    monkeypatch.setattr(inbox, "has_space", lambda *_: not is_inbox_full)
+    assert await scene.pull("a.test", topics[0], topics[0])
+    await eventually(lambda: is_drained(scene))
+    assert await verdicts(scene, *topics, child) == [*[Verdict.SOFT_FAILED] * 4, Verdict.ACCEPTED]
+
+
+async def test_a_rejected_state_event_needs_space_whatever_builds_on_it(scene, monkeypatch):
+    branch = await behind_a_demotion(scene, monkeypatch)
+    topic, child = topic_by(branch, NOBODY), branch.say(MODERATOR)
+    await scene.push("a.test", child)
+    assert topic.event_id in await errors(scene, "a.test", topic)
+    await eventually(lambda: is_drained(scene))
+    assert await verdicts(scene, topic, child) == [None, Verdict.ACCEPTED]

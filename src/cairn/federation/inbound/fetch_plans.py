@@ -7,10 +7,11 @@ import msgspec
 
 from cairn.federation.inbound.arrivals import arrival_in
 from cairn.federation.inbound.backlog import FIRST_STRIDE, Backlog, Hole, Waiter
+from cairn.federation.inbound.built_on import copy_of
 from cairn.federation.inbound.edu_barriers import Escorted
 from cairn.federation.inbound.gaps import Step, Survey, survey_of
 from cairn.federation.inbound.inbox import Inbox
-from cairn.federation.inbound.releasing import copy_of, release_later
+from cairn.federation.inbound.releasing import release_later
 from cairn.rooms.model import Missing
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room

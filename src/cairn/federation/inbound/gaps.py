@@ -8,6 +8,7 @@ import msgspec
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.inbound.arrivals import arrival_in
+from cairn.federation.inbound.built_on import is_built_on
 from cairn.federation.inbound.edu_barriers import Escorted
 from cairn.federation.inbound.inbox import ROW_BYTES, Inbox
 from cairn.federation.inbound.left_out_store import completed, note_omissions, remove_banned
@@ -66,7 +67,7 @@ def stash(
     """Take the wanted events, and their ancestors among `events`."""
     room, inbox = require_room(shard, room_id), shard.local(Inbox)
     aside = shard.local(Escorted).event_ids
-    offered = {event.event_id: event for event in events if event.event_id not in inbox.refused}
+    offered = {event.event_id: event for event in events if not _stays_refused(room, event)}
     if offered.keys().isdisjoint(wanted):
         return Stashed.USELESS
     needed = _needed(room, {k: event for k, event in offered.items() if k not in aside}, wanted)
@@ -74,7 +75,7 @@ def stash(
     has_space = not needed or inbox.has_space(room_id, origin, size, PULLED_SHARE)
     room.note_fetched(event for event, _ in needed)
     if not has_space:
-        if _judge_at_once(room, origin, [event for event, _ in needed]):
+        if _judge_at_once(room, origin, [event for event, _ in needed], wanted):
             return Stashed.TAKEN
         holes = inbox.backlogs[room_id].holes if room_id in inbox.backlogs else {}
         for hole in filter(None, map(holes.get, wanted)):
@@ -185,17 +186,21 @@ def add_history(
     return sum(bool(new.number) and not new.is_duplicate for new in stored), orphans
 
 
-def _judge_at_once(room: Room, origin: str, events: list[Event]) -> bool:
+def _stays_refused(room: Room, event: Event) -> bool:
+    is_final = room.shard.local(Inbox).refused.get(event.event_id)
+    return is_final is not None and (is_final or not is_built_on(room, [event.event_id]))
+
+
+def _judge_at_once(room: Room, origin: str, events: list[Event], wanted: list[str]) -> bool:
     """Those that lack nothing need no space in the inbox. Whether there were any."""
     has_judged = False
     for event in sorted(events, key=lambda event: event.depth):
         with room.writing():
             if absent_parents(room, event):
                 continue
-            if not isinstance(outcome := verdict_on(room, origin, event), Missing):
+            if not isinstance(outcome := verdict_on(room, origin, event, leads_to=wanted), Missing):
                 has_judged = True
-                if not outcome.number:
-                    room.shard.local(Inbox).refused[event.event_id] = True
+                room.shard.local(Inbox).note_verdict(event.event_id, outcome)
                 release_children(room, event.event_id)
     return has_judged
 

@@ -28,7 +28,7 @@ from cairn.federation.inbound.backlog import Backlog, Hole, Waiter
 from cairn.federation.inbound.quotas import class_for, has_space, is_quota_full
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
-from cairn.rooms.model import StateVersion
+from cairn.rooms.model import Received, StateVersion, Verdict
 from cairn.runtime import clock
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
@@ -93,7 +93,8 @@ class Inbox:
         self.backlogs: dict[str, Backlog] = {}
         """There is one for just as long as the room has a tray."""
         self.refused: Cache[str, bool] = Cache(REFUSED)
-        """Events that left the inbox without being stored. Fetching them again is no use."""
+        """Events that left the inbox without being stored, and whether that is final. If it is not,
+        they are worth fetching again once a member builds on them."""
         self.passed_over: Cache[tuple[str, str], tuple[StateVersion, bool]] = Cache(REFUSED)
         """By room and ID, refused events that were not stored: the state after each, and whether
         all its ancestors were known."""
@@ -188,6 +189,11 @@ class Inbox:
                 self.delete(room_id, origin, depth, event_id)
             backlog.remove(waiter)
         return backlog.fill(event_id)
+
+    def note_verdict(self, event_id: str, outcome: Received) -> None:
+        if not outcome.number:
+            is_state = outcome.verdict is Verdict.SOFT_FAILED and outcome.state_after is None
+            self.refused[event_id] = not is_state
 
     def add_unverified(self, room_id: str, origin: str, event_id: str, json: bytes) -> None:
         if UNVERIFIED.get(self._shard, key := key_of(room_id, origin, event_id)) is None:

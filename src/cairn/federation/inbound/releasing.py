@@ -2,12 +2,13 @@
 
 import logging
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.inbound.arrivals import arrival_in
 from cairn.federation.inbound.backlog import Waiter
+from cairn.federation.inbound.built_on import copy_of, is_built_on
 from cairn.federation.inbound.inbox import Inbox
 from cairn.federation.inbound.left_out_store import restore
 from cairn.protocol.errors import MatrixError
@@ -16,7 +17,6 @@ from cairn.rooms.model import Delivery, Missing, Received, StateVersion, Verdict
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.outsiders import spend
-from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import PLACED
 from cairn.runtime import clock
@@ -34,13 +34,17 @@ States = Mapping[str, StateVersion]
 
 
 def verdict_on(
-    room: Room, origin: str, event: Event, parent_states: States | None = None
+    room: Room,
+    origin: str,
+    event: Event,
+    parent_states: States | None = None,
+    leads_to: Sequence[str] = (),
 ) -> Received | Missing:
     """Like `room.receive`, but an event that is refused outright disturbs no other.
 
-    One that is rejected or soft-failed is stored only within its origin's quota. The exception is
-    a soft-failed state event from a server in the room. It is part of its children's state, so
-    they could never be judged without it.
+    One that is rejected or soft-failed is stored only within its origin's quota. But a soft-failed
+    state event that a member builds on is the room's state, whoever sent it, and is always stored.
+    `leads_to` names descendants that the inbox waits for.
     """
     shard, states = room.shard, parent_states or {}
     passed_over = shard.local(Inbox).passed_over
@@ -57,7 +61,7 @@ def verdict_on(
         # Once one is passed over, so are its refused descendants, which could open a gap to it.
         if not follows_unstored and spend(shard, origin, len(event.json)):
             return True
-        return not is_void and origin in room.joined_servers
+        return not is_void and is_built_on(room, [event.event_id, *leads_to])
 
     if room.head.has_left_out:
         restore(room, event.auth_events)
@@ -95,17 +99,6 @@ def first_needs(missing: Missing) -> list[str]:
     return missing.parents or missing.auth_events
 
 
-def copy_of(room: Room, waiter: Waiter) -> tuple[str, Event] | None:
-    """The event and who sent it, unless it has left or the ACL shuts out all who did."""
-    inbox = room.shard.local(Inbox)
-    for origin, depth in list(waiter.copies):
-        if is_allowed(room, origin) and (
-            event := inbox.get(room.room_id, origin, depth, waiter.event_id)
-        ):
-            return origin, event
-    return None
-
-
 def judge(room: Room, waiter: Waiter, states: States) -> list[Waiter]:
     """Give a waiter its verdict, or note what it still lacks. Gives those that this makes ready."""
     inbox = room.shard.local(Inbox)
@@ -115,8 +108,7 @@ def judge(room: Room, waiter: Waiter, states: States) -> list[Waiter]:
             if waiter.copies:
                 inbox.backlogs[room.room_id].note(waiter, first_needs(outcome), copy[0])
             return []
-        if not outcome.number:
-            inbox.refused[waiter.event_id] = True
+        inbox.note_verdict(waiter.event_id, outcome)
     return inbox.settle(room.room_id, waiter.event_id) if waiter.copies else []
 
 

@@ -1,0 +1,46 @@
+"""Whether the room needs an event that it has refused.
+
+A soft-failed state event changes nothing by itself. But it is part of its descendants' state, so
+once one of them is accepted, every server in the room resolves with it, and so must this one.
+"""
+
+from collections.abc import Iterable
+from itertools import islice
+
+from cairn.federation.inbound.backlog import Waiter
+from cairn.federation.inbound.inbox import Inbox
+from cairn.protocol.auth import check_against_state
+from cairn.protocol.events import Event
+from cairn.rooms.remote.servers import is_allowed
+from cairn.rooms.room import Room
+from cairn.rooms.write.arrival import authorities
+
+MOST_HEIRS = 500
+"""The nearest that are looked at. Past them, the room goes on as across any other gap."""
+
+
+def is_built_on(room: Room, event_ids: Iterable[str]) -> bool:
+    """By a waiting event from a joined member that the current state allows. Pauses."""
+    backlog = room.shard.local(Inbox).backlogs.get(room.room_id)
+    for heir in islice(backlog.heirs(event_ids), MOST_HEIRS) if backlog else ():
+        if (copy := copy_of(room, heir)) and _is_welcome(room, copy[1]):
+            return True
+        room.shard.pause()
+    return False
+
+
+def copy_of(room: Room, waiter: Waiter) -> tuple[str, Event] | None:
+    """The event and who sent it, unless it has left or the ACL shuts out all who did."""
+    inbox = room.shard.local(Inbox)
+    for origin, depth in list(waiter.copies):
+        if is_allowed(room, origin) and (
+            event := inbox.get(room.room_id, origin, depth, waiter.event_id)
+        ):
+            return origin, event
+    return None
+
+
+def _is_welcome(room: Room, event: Event) -> bool:
+    if room.membership(event.sender) != "join":
+        return False
+    return check_against_state(event, room.version, authorities(room, room.current)) is None
