@@ -141,6 +141,7 @@ class Compacted(Struct, tag=True):
     state_before: StateVersion | None
     """Decides who could have seen the event. None if it was an outlier."""
     state_after: StateVersion | None
+    number: int
 
 
 class Unknown(Struct, tag=True):

@@ -102,7 +102,7 @@ class StoredRoom:
         if (entry := self.events.entry(record.number)) is not None:
             return Found(entry)
         checkpoint = checkpoints.covering(self, self._first_slot(record))
-        return Compacted(event_id, checkpoint, record.verdict, *record.states)
+        return Compacted(event_id, checkpoint, record.verdict, *record.states, record.number)
 
     def sender_of(self, event_id: str) -> str | None:
         """Known for as long as the event has an anchor, even if its body has gone."""

@@ -16,7 +16,7 @@ from cairn.rooms.model import EMPTY_STATE, StateVersion
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import Parked, Tip
 from cairn.rooms.write import parking
-from cairn.rooms.write.amended_states import RESTORED, Restored
+from cairn.rooms.write.amended_states import Restored, note_restored
 from cairn.rooms.write.settling import settle
 
 Entries = Mapping[StateKey, int]
@@ -59,14 +59,11 @@ def _winners(room: Room, entries: Entries, point: Point) -> Entries:
 
 
 def _note(room: Room, entries: Entries, point: Point) -> None:
-    arrival, head = arrival_in(room), room.head
-    head.restored_through, head.restorations = head.last, head.restorations + 1
-    room.save_head()
+    arrival, last = arrival_in(room), room.last_number
     for key, number in entries.items():
         stand_in = _ours(room, key, point)
-        row = Restored(arrival.user_id, arrival.depth, point.last_number, stand_in, head.last)
-        RESTORED.put(room.shard, room.room_id, number, value=row)
-        room.shard.pause()
+        row = Restored(arrival.user_id, arrival.depth, point.last_number, stand_in, last)
+        note_restored(room, number, row)
     if point.ours is None:
         # A server that was away during our join is likely to go on from just before it.
         states = {p: _filled(room, old, entries) for p, old in arrival.parent_states.items()}

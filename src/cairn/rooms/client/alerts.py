@@ -16,6 +16,7 @@ from cairn.rooms.client.push_rules import (
 from cairn.rooms.client.updates import MAIN_THREAD, Alert, Line
 from cairn.rooms.model import Entry, Found
 from cairn.rooms.room import Room
+from cairn.rooms.write.past_states import levels_before
 
 MAX_MENTIONS = 200
 MENTIONS = b'"m.mentions":{"'
@@ -36,7 +37,7 @@ def alert_of(room: Room, entry: Entry) -> Alert:
     form = client_event(event)
     mentions = _object(form["content"], "m.mentions")
     if mentions.get("room") is True:
-        powers = room.power_levels(entry.state_before)
+        powers = levels_before(room, entry)
         alert.may_call_room = powers.user(event.sender) >= powers.needed_to_notify()
     if isinstance(user_ids := mentions.get("user_ids"), list):
         suffix = ":" + room.shard.server_name

@@ -13,6 +13,7 @@ from cairn.protocol.client_format import Gist, gist_of
 from cairn.protocol.names import MEMBER, StateKey
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
+from cairn.rooms.write.past_states import PastState
 from cairn.rooms.write.precautions import visibility_in
 
 MAX_GIST_BYTES = 2048
@@ -83,7 +84,9 @@ def note_arrival(room: Room, entry: Entry) -> Gist | None:
 def _find_replaced(room: Room, entry: Entry, row: _Row | None) -> Gist | None:
     if entry.state_before is None:
         return None
-    number = room.state_number(entry.event.key, entry.state_before)
+    number = PastState.at_event(room, entry.state_before, entry.number).number(
+        room, entry.event.key
+    )
     if row and row.number == number:
         return row.gist
     return gist_of(room.event(number)) if number else None
@@ -114,10 +117,10 @@ def _replaced_number(room: Room, key: StateKey, number: int) -> int:
         node = room.graph.node
         return next((cited for cited in node(number).auth if node(cited).key == key), 0)
     record = room.events.record(number)
-    if record is None or (before := record.states[0]) is None:
+    if record is None or (version := record.states[0]) is None:
         return 0
-    is_open = visibility_in(room, before) in OPEN_HISTORY
-    return room.state_number(key, before) if is_open else 0
+    before = PastState.at_event(room, version, number)
+    return before.number(room, key) if visibility_in(room, before) in OPEN_HISTORY else 0
 
 
 def keep_gist(room: Room, user_id: str, number: int, gist: Gist) -> None:

@@ -27,11 +27,11 @@ from cairn.rooms.model import (
     Found,
     Gap,
     Page,
-    StateVersion,
     Unknown,
 )
 from cairn.rooms.registry import open_room
 from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.rooms.write.past_states import PastState
 
 MAX_SCANNED = 10_000
 MAX_PAGE_BYTES = 8 << 20
@@ -168,8 +168,11 @@ def read_context(
         before.end += Trail(cursor_from(sight.room, after.reached)).suffix(moves, has_gone_on=True)
     last: Print | Entry = later[-1] if later else entry
     # A former member sees their own later invites, but not the room as it was by then.
-    is_too_late = readable != sight.room.current and last.position > sight.standing.left_position
-    state = readable if last.state_after is None or is_too_late else last.state_after
+    has_left, state = readable.version != sight.room.current, readable
+    if last.state_after is not None and not (
+        has_left and last.position > sight.standing.left_position
+    ):
+        state = PastState.at_event(sight.room, last.state_after, last.number)
     senders = {entry.event.sender, *(each.sender for each in (*earlier, *later))}
     return Context(sight.render(entry), before, after, _state(sight, state, wanted, senders)), None
 
@@ -294,8 +297,11 @@ def _finish(chunk: Chunk, shown: list[Print], end: Cursor) -> Chunk:
 
 def _members_of(sight: Sight, entries: list[Print]) -> list[bytes]:
     room = sight.room
-    states = {each.sender: each.state_after for each in reversed(entries)}
-    numbers = {user: room.state_number((names.MEMBER, user), at) for user, at in states.items()}
+    numbers = {}
+    for user, first in {each.sender: each for each in reversed(entries)}.items():
+        version = room.current if first.state_after is None else first.state_after
+        state = PastState.at_event(room, version, first.number)
+        numbers[user] = state.number(room, (names.MEMBER, user))
     members = (render_member(room, user, number) for user, number in numbers.items() if number)
     return _within_page(sight, members)
 
@@ -311,18 +317,19 @@ def _within_page(sight: Sight, state: Iterable[StateEvent]) -> list[bytes]:
     return events
 
 
-def _state(
-    sight: Sight, state: StateVersion, wanted: EventFilter, senders: set[str]
-) -> list[bytes]:
+def _state(sight: Sight, state: PastState, wanted: EventFilter, senders: set[str]) -> list[bytes]:
     """In a huge room, members are loaded lazily whether or not that was asked for."""
     room = sight.room
     is_lazy = wanted.lazy_load_members or sum(room.head.member_counts.values()) > MAX_CONTEXT_STATE
-    items = dict(islice(room.state_items(state, without_members=True), MAX_CONTEXT_STATE))
+    items = dict(islice(room.state_items(state.version, without_members=True), MAX_CONTEXT_STATE))
     keys = [(names.MEMBER, sender) for sender in senders]
-    needed = {key: number for key in keys if (number := room.state_number(key, state))}
-    for key, number in () if is_lazy else room.state_items(state, type=names.MEMBER):
+    needed = {key: number for key in keys if (number := state.number(room, key))}
+    for key, number in () if is_lazy else room.state_items(state.version, type=names.MEMBER):
         items[key] = number
         room.shard.pause()
+    for key, (_, number) in state.amendments(room).items():
+        if not (is_lazy and key[0] == names.MEMBER):
+            items[key] = number
     # The senders come first, and the rest as they are stored.
     rest = sorted((item for item in items.items() if item[0] not in needed), key=itemgetter(1))
     return _within_page(sight, _wanted_state(sight, [*needed.items(), *rest], wanted))

@@ -15,6 +15,7 @@ from cairn.rooms.client.sync_rules import is_wanted
 from cairn.rooms.model import Compacted, Entry, Found, StateVersion, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
+from cairn.rooms.write.past_states import PastState, levels_before
 from cairn.rooms.write.precautions import visibility_in
 
 FILLER = "org.matrix.dummy_event"
@@ -27,7 +28,7 @@ def not_in_room() -> MatrixError:
 
 
 def visibility_at(room: Room, state: StateVersion | None = None) -> str:
-    return visibility_in(room, state)
+    return visibility_in(room, None if state is None else PastState(state))
 
 
 def is_withheld(room: Room, entry: Entry) -> bool:
@@ -42,7 +43,7 @@ def is_withheld(room: Room, entry: Entry) -> bool:
         return not target.entry.redacted_by
     if (sender := room.sender_of(event.redacts)) and server_of(sender) == server_of(event.sender):
         return False
-    return not room.power_levels(entry.state_before).may(event.sender, "redact")
+    return not levels_before(room, entry).may(event.sender, "redact")
 
 
 class Sight:
@@ -51,27 +52,32 @@ class Sight:
         self.viewer = viewer
         self.standing = standing_of(room, viewer.user_id)
         self.is_joined = self.standing.membership == "join"
-        self._circumstances: dict[StateVersion, tuple[str, str | None]] = {}
+        self._circumstances: dict[PastState, tuple[str, str | None]] = {}
 
-    def readable_state(self) -> StateVersion | None:
+    def readable_state(self) -> PastState | None:
         """The current state, or that at which a former member left. None for an outsider."""
         if self.is_joined or visibility_at(self.room) == "world_readable":
-            return self.room.current
-        return self.standing.left_state if self.standing.left_position else None
+            return PastState(self.room.current)
+        return self.left_state() if self.standing.left_position else None
+
+    def left_state(self) -> PastState:
+        standing = self.standing
+        return PastState.at_position(self.room, standing.left_state, standing.left_position)
 
     def sees(self, entry: Entry) -> bool:
         if entry.verdict is not Verdict.ACCEPTED or is_withheld(self.room, entry):
             return False
         if entry.state_before is None:
             return self._sees_outlier(entry)
-        setting, membership = self._at(entry.state_before)
+        before = PastState.at_event(self.room, entry.state_before, entry.number)
+        setting, membership = self._at(before)
         if self.room.head.veils and membership != "join":
-            setting = visibility_in(self.room, entry.state_before, entry.number)
+            setting = visibility_in(self.room, before, entry.number)
         later = self.is_joined or entry.position <= self.standing.left_position
         user_id = self.viewer.user_id
         return user_may_see(entry.event, user_id, setting, membership, joined_later=later)
 
-    def sees_state(self, state: StateVersion) -> bool:
+    def sees_state(self, state: PastState) -> bool:
         """For a state from before the viewer left, if they have."""
         was_in = self.is_joined or self.standing.left_position > 0
         return visible(*self._at(state), joined_later=was_in)
@@ -81,7 +87,9 @@ class Sight:
             return False
         if gone.state_before is None:
             return self.is_joined and visible(visibility_at(self.room), None, joined_later=True)
-        setting, membership = self._at(gone.state_before)
+        setting, membership = self._at(
+            PastState.at_event(self.room, gone.state_before, gone.number)
+        )
         later = self.is_joined or self._left_after(gone)
         return visible(setting, membership, joined_later=later)
 
@@ -97,8 +105,12 @@ class Sight:
         event, viewer = entry.event, self.viewer
         if event.type == names.MEMBER and event.state_key == viewer.user_id:
             membership = event.membership
+        elif entry.state_before is None:
+            membership = None
         else:
-            membership = None if entry.state_before is None else self._at(entry.state_before)[1]
+            membership = self._at(PastState.at_event(self.room, entry.state_before, entry.number))[
+                1
+            ]
         unsigned: JsonObject = {"membership": membership or "leave"}
         if event.sender == viewer.user_id and (
             transaction_id := transaction_id_of(self.room, entry, viewer.device_id)
@@ -108,11 +120,11 @@ class Sight:
             observer(self.room, entry, viewer.user_id, unsigned)
         return render_entry(self.room, entry, unsigned, with_room_id=with_room_id)
 
-    def _at(self, state: StateVersion) -> tuple[str, str | None]:
+    def _at(self, state: PastState) -> tuple[str, str | None]:
         if state not in self._circumstances:
-            membership = self.room.membership(self.viewer.user_id, state)
+            membership = state.membership(self.room, self.viewer.user_id)
             # A member sees what happens whatever the setting, which may lie in a cold pack.
-            setting = "joined" if membership == "join" else visibility_at(self.room, state)
+            setting = "joined" if membership == "join" else visibility_in(self.room, state)
             self._circumstances[state] = (setting, membership)
         return self._circumstances[state]
 
@@ -130,11 +142,11 @@ class Sight:
         return (
             state is not None
             and entry.event.state_key is not None
-            and self.room.state_number(entry.event.key, state) == entry.number
+            and state.number(self.room, entry.event.key) == entry.number
         )
 
 
-def look_into(shard: Shard, room_id: str, viewer: Viewer) -> tuple[Sight, StateVersion]:
+def look_into(shard: Shard, room_id: str, viewer: Viewer) -> tuple[Sight, PastState]:
     """A room and its readable state, for a member, a former member or a public room; or a 403."""
     if room := open_room(shard, room_id):
         sight = Sight(room, viewer)

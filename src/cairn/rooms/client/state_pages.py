@@ -20,10 +20,11 @@ from cairn.rooms.client.listing import listed_events, listed_profiles
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.rendering import raw_content, render_state, with_room_id
 from cairn.rooms.client.sight import Sight, look_into, not_in_room
-from cairn.rooms.model import Checkpoint, StateVersion
+from cairn.rooms.model import Checkpoint, Cursor, StateVersion
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 from cairn.rooms.store.history import LAST_TRUNK_VERSION
+from cairn.rooms.write.past_states import PastState
 
 PAGE_EVENTS = 1280
 """Usually under 512 kB, above which every copy is mapped afresh and faulted in page by page."""
@@ -50,7 +51,7 @@ class Selection(msgspec.Struct, array_like=True):
         return self.membership is None
 
 
-Resume = tuple[StateVersion, StateKey]
+Resume = tuple[PastState, StateKey]
 
 
 class StatePage(msgspec.Struct, array_like=True):
@@ -75,12 +76,19 @@ def read_state(
     if state is None:
         return StatePage(cut=room.checkpoint)
     page = StatePage()
-    for numbers, last in _listing(room, state, selection, after):
+    for numbers, last in _listing(room, state.version, selection, after):
         page.numbers += numbers
         if len(page.numbers) >= LISTED_EVENTS and last is not None:
             page.resume = (state, last)
             break
         shard.pause()
+    if amendments := state.amendments(room):
+        wrong = {old for old, _ in amendments.values()}
+        page.numbers = [number for number in page.numbers if number not in wrong]
+        for key, (_, new) in () if resume else amendments.items():
+            is_listed = key[0] == names.MEMBER or not selection.only_members
+            if is_listed and selection.allows(room.history.membership(key, new)):
+                page.numbers.append(new)
     page.numbers.sort()
     if resume is None and len(page.numbers) <= PAGE_EVENTS:
         page.events = _render(room, selection, page.numbers)
@@ -103,7 +111,7 @@ def read_state_event(
 ) -> bytes | None:
     sight, state = look_into(shard, room_id, Viewer(user_id))
     room = sight.room
-    if not (number := room.state_number(key, state)):
+    if not (number := state.number(room, key)):
         return None
     if whole:
         return with_room_id(render_state(room, key[0], number).json, room_id)
@@ -155,25 +163,33 @@ def _render(room: Room, selection: Selection, numbers: list[int]) -> list[bytes]
     return parts
 
 
-def _state_at(sight: Sight, readable: StateVersion, token: str | None) -> StateVersion | None:
+def _state_at(sight: Sight, readable: PastState, token: str | None) -> PastState | None:
     room = sight.room
     if token is None:
         return readable
     cursor = cursor_from(room, token)
-    if readable != room.current and cursor >= room.cursor_at(sight.standing.left_position):
+    if readable.version != room.current and cursor >= room.cursor_at(sight.standing.left_position):
         return readable
     if cursor >= room.end:
-        return room.current
-    state: StateVersion | None = None
+        return PastState(room.current)
     if token.startswith("p"):
-        state = room.state_at(position_from(room, token))
-    elif entries := room.timeline(cursor, 1, backwards=True).entries:
-        state = entries[0].state_after
-    elif entries := room.timeline(cursor, 2, backwards=False).entries:
-        state = entries[0].state_before if cursor >= room.cut else None
-        if state is not None and entries[0].event.type == names.CREATE:
-            # To a client, a room begins with its creator in it.
-            state = entries[-1].state_after
+        version = room.state_at(position := position_from(room, token))
+        state = None if version is None else PastState.at_position(room, version, position)
+    else:
+        state = _state_at_cursor(room, cursor)
     if state is not None and not sight.sees_state(state):
         raise forbidden("You may not see the room as it was then")
     return state
+
+
+def _state_at_cursor(room: Room, cursor: Cursor) -> PastState | None:
+    if entries := room.timeline(cursor, 1, backwards=True).entries:
+        entry, version = entries[0], entries[0].state_after
+    elif cursor >= room.cut and (entries := room.timeline(cursor, 2, backwards=False).entries):
+        entry, version = entries[0], entries[0].state_before
+        if entry.event.type == names.CREATE:
+            # To a client, a room begins with its creator in it.
+            entry, version = entries[-1], entries[-1].state_after
+    else:
+        return None
+    return None if version is None else PastState.at_event(room, version, entry.number)

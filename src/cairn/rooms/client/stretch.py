@@ -30,6 +30,7 @@ from cairn.rooms.client.trails import Trail
 from cairn.rooms.client.updates import Summary
 from cairn.rooms.model import EMPTY_STATE, START, Cursor, Entry, StateVersion
 from cairn.rooms.store.event_store import FEW_EVENTS
+from cairn.rooms.write.past_states import PastState
 
 MAX_SCANNED = 5000
 MAX_LAZY_MEMBER_CHANGES = 5000
@@ -99,6 +100,7 @@ class Stretch:
         }
         changes = self._changes(old, in_timeline) if self._shows_state else {}
         if self._farewell:
+            self._amend_left_state(changes)
             changes[self._own_key] = self._farewell
         changes_summary = old is None or bool(self._crowd) or self._skips_members
         changes_summary = changes_summary or any(kind in SUMMARY_TYPES for kind, _ in changes)
@@ -240,8 +242,17 @@ class Stretch:
     def _unknown_before(self, old: StateVersion | None, key: StateKey, first: Entry) -> int:
         if not self._shows_state or self._is_after_leaving(first):
             return 0
-        before = self._room.state_number(key, first.state_before)
-        return 0 if old is not None and before == self._room.state_number(key, old) else before
+        room = self._room
+        version = room.current if first.state_before is None else first.state_before
+        before = PastState.at_event(room, version, first.number).number(room, key)
+        return 0 if old is not None and before == room.state_number(key, old) else before
+
+    def _amend_left_state(self, changes: dict[StateKey, int]) -> None:
+        """A member is sent a late-verified event as a change, but one who has left gets none."""
+        amendments = self._sight.left_state().amendments(self._room) if self._shows_state else {}
+        for key, (wrong, number) in amendments.items():
+            self._crowd.discard(wrong)
+            changes[key] = number
 
     def _add_crowd(self) -> None:
         view = self._view

@@ -8,10 +8,11 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import forbidden
 from cairn.rooms.compaction.digest import digest_of
-from cairn.rooms.model import Found, Unknown
 from cairn.rooms.registry import in_storage_order, open_room, peek_head, require_room, room_ids
 from cairn.rooms.remote.servers import shared_room
+from cairn.rooms.store.record import PLACED
 from cairn.rooms.store.schema import RECORDS
+from cairn.rooms.write.past_states import PastState
 
 
 class StateBefore(Struct):
@@ -40,11 +41,10 @@ def states_at_cut(shard: Shard, room_id: str, server: str) -> list[StateBefore] 
         return None
     states = []
     for event_id in room.checkpoint.extremities if room.checkpoint else room.extremities:
-        found = room.lookup(event_id)
-        if not isinstance(found, Unknown):
-            state = found.entry.state_before if isinstance(found, Found) else found.state_before
-            if state is not None:
-                states.append(StateBefore(event_id, *digest_of(room, state)))
+        if (record := room.events.find(event_id)) is not None and record.flags & PLACED:
+            state = PastState.at_event(room, record.before, record.number)
+            amended = {key: new for key, (_, new) in state.amendments(room).items()}
+            states.append(StateBefore(event_id, *digest_of(room, state.version, amended)))
     return states
 
 

@@ -5,10 +5,12 @@ It needs nothing but the IDs, so any server's `/state_ids` can be compared with 
 
 from array import array
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from hashlib import sha256
+from itertools import chain
 
 from cairn.protocol.events import compute_event_id
+from cairn.protocol.names import StateKey
 from cairn.protocol.signing import encode_base64
 from cairn.rooms.model import StateVersion
 from cairn.rooms.room import Room
@@ -42,11 +44,14 @@ class StateDigest:
         return encode_base64(total.digest())
 
 
-def digest_of(room: Room, state: StateVersion) -> tuple[str, int]:
+def digest_of(
+    room: Room, state: StateVersion, amended: Mapping[StateKey, int] | None = None
+) -> tuple[str, int]:
     """A state's digest and size. Each ID is hashed again from the stored body, past all caches."""
-    digest = StateDigest()
+    digest, amended = StateDigest(), amended or {}
     with room.shard.in_background():
-        for number in in_storage_order(room, (number for _, number in room.state_items(state))):
+        stored = (number for key, number in room.state_items(state) if key not in amended)
+        for number in in_storage_order(room, chain(stored, amended.values())):
             digest.add(stored_id(room, number))
             room.shard.pause()
         return digest.finish(room.shard.pause), digest.count

@@ -25,6 +25,7 @@ from cairn.rooms.remote.servers import is_allowed, may_ask_about, shared_room
 from cairn.rooms.remote.state_reads import WholeState, whole_state_before
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import PLACED
+from cairn.rooms.write.past_states import PastState
 from cairn.rooms.write.precautions import visibility_in
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
@@ -60,13 +61,10 @@ class Viewer:
     def __init__(self, room: Room, server: str) -> None:
         self._room = room
         self._server = server
-        self._verdicts: dict[StateVersion, bool] = {}
+        self._verdicts: dict[PastState, bool] = {}
 
     def show(self, entry: Entry) -> Event:
-        if entry.state_before is None:
-            is_seen = self._sees_outlier(entry)
-        else:
-            is_seen = self.may_see(entry.state_before, entry.state_after)
+        is_seen = self._sees_outlier(entry) if entry.state_before is None else self.may_see(entry)
         return entry.event if is_seen else redact_event(entry.event, self._room.version)
 
     def notice(self, event_id: str, lookup: Lookup) -> JsonObject | None:
@@ -74,16 +72,16 @@ class Viewer:
         room_id = self._room.room_id
         if isinstance(lookup, Found):
             return None
-        if isinstance(lookup, Compacted) and not self.may_see(
-            lookup.state_before, lookup.state_after
-        ):
+        if isinstance(lookup, Compacted) and not self.may_see(lookup):
             return compacted_answer(room_id, None, lookup.checkpoint)
         return compacted_answer(room_id, event_id, lookup)
 
-    def may_see(self, before: StateVersion | None, after: StateVersion | None) -> bool:
+    def may_see(self, event: Entry | Compacted) -> bool:
+        before, after = event.state_before, event.state_after
         if before is None or after is None:
             return self._is_history_shared()
-        return self._sees(before) or self._sees(after)
+        states = (PastState.at_event(self._room, each, event.number) for each in (before, after))
+        return any(map(self._sees, states))
 
     def _sees_outlier(self, entry: Entry) -> bool:
         """With no state known around it, it is whole only for what a server needs it for.
@@ -105,10 +103,12 @@ class Viewer:
     def _is_history_shared(self) -> bool:
         return server_may_see(visibility_in(self._room, None), ())
 
-    def _sees(self, state: StateVersion) -> bool:
+    def _sees(self, state: PastState) -> bool:
         if state not in self._verdicts:
             visibility = visibility_in(self._room, state)
-            memberships = (self._room.membership(user, state) for user in self._users(state))
+            memberships = (
+                state.membership(self._room, user) for user in self._users(state.version)
+            )
             self._verdicts[state] = server_may_see(visibility, memberships)
         return self._verdicts[state]
 

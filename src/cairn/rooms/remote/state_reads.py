@@ -17,7 +17,7 @@ from cairn.rooms.model import StateVersion
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import Record
-from cairn.rooms.write.amended_states import lacking
+from cairn.rooms.write.past_states import PastState
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
@@ -36,7 +36,7 @@ class Turnover(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 class WholeState(msgspec.Struct, array_like=True, frozen=True):
-    """A stored state, and what has to be changed in it. See `cairn.rooms.write.amended_states`."""
+    """A stored state, and what has to be changed in it. See `cairn.rooms.write.past_states`."""
 
     version: StateVersion
     amendment: Turnover | None = None
@@ -61,7 +61,7 @@ _id_pages: Cache[tuple[int, int, int], bytes] = Cache(_PAGES)
 
 
 def whole_state_before(room: Room, record: Record) -> WholeState:
-    changes = lacking(room, record, record.before).values()
+    changes = PastState.at_event(room, record.before, record.number).amendments(room).values()
     removed, added = [old for old, _ in changes if old], [new for _, new in changes]
     return WholeState(record.before, Turnover(_pack(removed), _pack(added)) if added else None)
 

@@ -1,8 +1,8 @@
 """State events that were left out of a peer's state, and verified later.
 
 The states in between were stored without them, and are not rewritten. They are amended whenever
-an event is built on one, or a peer asks for one. Otherwise a fork would contest the event, and
-resolution would judge it by powers that its sender may have lost since.
+an event is built on one. Otherwise a fork would contest the event, and resolution would judge it
+by powers that its sender may have lost since. Readers go through `past_states`.
 """
 
 import msgspec
@@ -26,6 +26,8 @@ class Restored(msgspec.Struct, array_like=True):
     """The event that then held its key."""
     through: int = 0
     """The last event that was stored without it. Zero before format 4."""
+    slot: int = 0
+    """If only fetched history lacks it, where that lies in the timeline."""
 
 
 RESTORED = Records(
@@ -46,26 +48,35 @@ def amended_after(room: StoredRoom, record: Record) -> StateVersion:
         return record.after
     key = room.history.owner + record.number, room.head.restorations
     if (state := _amended.get(key)) is None:
-        changes = {k: new for k, (_, new) in lacking(room, record, record.after).items()}
-        state = _amended[key] = room.history.derive(record.after, changes)
+        state = _amended[key] = room.history.derive(record.after, _lacking_after(room, record))
     return state
 
 
-def lacking(
-    room: StoredRoom, record: Record, state: StateVersion
-) -> dict[StateKey, tuple[int, int]]:
-    """For the state before or after an event: under each key, what it has and should have."""
-    found: dict[StateKey, tuple[int, int]] = {}
-    if record.number > room.head.restored_through:
-        return found
-    for row_key, restored in RESTORED.under(room.shard, room.room_id):
-        room.shard.pause()
-        if _was_stored_without(room, record, restored):
-            key = room.graph.node(number := parts_of(row_key, int)[0]).key
-            held = room.state_number(key, state)
-            if held in (0, restored.stand_in) and _is_earlier(room, number, record):
-                found[key] = held, number
-    return found
+def note_restored(room: StoredRoom, number: int, restored: Restored) -> None:
+    """Needs `writing()`, and pauses."""
+    RESTORED.put(room.shard, room.room_id, number, value=restored)
+    room.head.restored_through = max(room.head.restored_through, restored.through)
+    room.head.restorations += 1
+    room.save_head()
+    room.shard.pause()
+
+
+def was_stored_without(room: StoredRoom, record: Record, number: int, restored: Restored) -> bool:
+    """Whether an event came after the state from which the restored one was left out."""
+    if restored.last_number and record.flags & DISPLACED:
+        return False
+    return follows(room, record.number, record.after, restored) and _is_earlier(
+        room, number, record
+    )
+
+
+def follows(room: StoredRoom, number: int, state: StateVersion, restored: Restored) -> bool:
+    """Whether a state, reached with this event, dates from while the restored one was missing."""
+    if number > restored.through:
+        return False
+    if restored.last_number:
+        return number > restored.last_number
+    return has_our_join(room, state, restored)
 
 
 def has_our_join(room: StoredRoom, state: StateVersion, restored: Restored) -> bool:
@@ -74,12 +85,15 @@ def has_our_join(room: StoredRoom, state: StateVersion, restored: Restored) -> b
     return member is not None and member.sender == user_id and member.depth >= restored.depth
 
 
-def _was_stored_without(room: StoredRoom, record: Record, restored: Restored) -> bool:
-    if record.number > restored.through:
-        return False
-    if restored.last_number:
-        return record.number > restored.last_number and not record.flags & DISPLACED
-    return has_our_join(room, record.after, restored)
+def _lacking_after(room: StoredRoom, record: Record) -> dict[StateKey, int]:
+    found = {}
+    for row_key, restored in RESTORED.under(room.shard, room.room_id):
+        room.shard.pause()
+        if was_stored_without(room, record, number := parts_of(row_key, int)[0], restored):
+            key = room.graph.node(number).key
+            if room.state_number(key, record.after) in (0, restored.stand_in):
+                found[key] = number
+    return found
 
 
 def _is_earlier(room: StoredRoom, number: int, record: Record) -> bool:

@@ -30,6 +30,7 @@ from cairn.rooms.write.arrival import (
     find_parents,
     identify,
 )
+from cairn.rooms.write.passed_over import note_passed_over
 from cairn.rooms.write.placing import admit, admit_outlier
 from cairn.rooms.write.restored import reconsider
 from cairn.rooms.write.settling import settle
@@ -80,6 +81,8 @@ def receive(
     record = admit(room, arrival, True, is_own)
     if room.head.precautions and arrival.verdict is ACCEPTED:
         precautions.note_accepted(room, event)
+    if arrival.children:
+        note_passed_over(room, record, arrival.children)
     return Received(arrival.verdict, record.number, arrival.reason)
 
 
@@ -105,8 +108,9 @@ def backfill(
             if not (room.head.horizon and _has_expired(room, arrival)):
                 _check_latecomer(room, arrival, places[event.event_id], depth)
                 _take_place(room, arrival, filler, places[event.event_id])
-            number = admit(room, arrival, moves_tips=False).number
-            results[event.event_id] = Received(arrival.verdict, number, arrival.reason)
+            record = admit(room, arrival, moves_tips=False)
+            note_passed_over(room, record, arrival.children)
+            results[event.event_id] = Received(arrival.verdict, record.number, arrival.reason)
         else:
             results[event.event_id] = arrival
             _pass_over(room, event, states)

@@ -19,6 +19,7 @@ from cairn.rooms.model import EMPTY_STATE, StateVersion
 from cairn.rooms.store.head import Veil
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.arrival import authorities
+from cairn.rooms.write.past_states import PastState
 
 ENCRYPTION_KEY: Final[StateKey] = ("m.room.encryption", "")
 SUBJECTS: Final = {
@@ -128,16 +129,20 @@ def allows_server(room: StoredRoom, server: str) -> bool:
     return held is None or server_allowed(held.event, server)
 
 
-def visibility_in(room: StoredRoom, state: StateVersion | None, event_number: int = 0) -> str:
-    """A state that was stored without a visibility event is bound by it for good.
+def visibility_in(room: StoredRoom, state: PastState | None = None, event_number: int = 0) -> str:
+    """A state that lacks an unverified visibility event is bound by it, and by its own.
 
     That state may also be the one before some earlier events, which only their numbers tell.
     """
-    setting = visibility_of(room.state_event(names.HISTORY_VISIBILITY_KEY, state))
+    key = names.HISTORY_VISIBILITY_KEY
+    if state is None and not room.head.veils:
+        return visibility_of(room.state_event(key))
+    state = state or PastState(room.current)
+    number = state.number(room, key)
+    setting = visibility_of(room.event(number) if number else None)
     if not room.head.veils:
         return setting
-    number = room.state_number(names.HISTORY_VISIBILITY_KEY, state)
-    base = room.current if state is None else room.history.ancestry(state)[0]
+    base = room.history.ancestry(state.version)[0]
     veils = [veil for veil in room.head.veils if veil.stand_in == number and veil.since <= base]
     return strictest(setting, *(v.setting for v in veils if not 0 < event_number <= v.last_number))
 
