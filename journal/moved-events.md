@@ -28,12 +28,29 @@ give it out of order, or leave it out and say `limited`. We do the second. A sto
 | **Record only syncs that show an event which may move** | Once | Right | Such events are served by the shard, with one row for each device and room |
 
 **Choice.** The last (`rooms/client/handed.py`). We had rejected a record as a write for each sync. But only an event that is
-shallower than an open gap's child can move, and live traffic is deeper. A false depth brings back the repeat and loses nothing.
+older than an open gap's child can move, and live traffic is newer. Under a filter each such event is recorded alone, so that a page still gives what the filter left out.
 A sync from an older token takes the record back. Fresh walks and `/context` neither write it nor lose events to it, since
 we cannot assume that a client merges those with its timeline.
 
 matrix-js-sdk drops a repeat by its ID, as far as we know its code, so A's screen is as before. The gain for people is the `limited`
 sync: a reader who had already paged across the gap used to miss `first` until a reload.
+
+## Which events may move
+
+At first depth alone decided. Any server on the way to the gap could then have an honest server's message repeated, by understating a depth. So could a gap before a rejected event
+over 10,000 ahead, whose claim is capped so that it cannot make all later traffic suspect. Now the date counts too: whatever a child lacks was made before that child reached us.
+That takes our own clock and the event's own date, and no third server's word. It adds the events that were under way when the gap opened, and those from slow clocks.
+
+**What is left cannot be told from live traffic.** Take an event X that is deeper than the gap's child C, is dated after C came, and does not descend from C.
+In one run X is a new message from a server that has not seen C. In another its clock is fast, and the missing parent cites X under a false depth. The runs are the same, byte for byte,
+until that parent comes, which is after the sync that showed X. By the second argument above, serving both readers takes a record of that sync. So it takes one in the first run too.
+
+| Option | Why not |
+|---|---|
+| Record every event that does not descend from C (reasoned) | Exact. But nothing descends from a refused C, and gaps can stay open for ever. One such event would take a room off the fronts for good, at a write for each device and sync |
+| Leave X out of every page from an older token (reasoned) | Reader B loses it, and a liar can hide any message that is dated a little ahead |
+| Leave X where it is, or refuse the link (reasoned) | X follows a known descendant, or an acknowledged event is never shown |
+| **Repeat it** | Chosen. Nothing is lost, and a client can drop a repeat by its ID |
 
 ## Slow readers
 

@@ -18,7 +18,8 @@ event of the generated rooms (`tests/rooms/test_room_extremities.py`).
 No bound on *different* states can be exact, since the specification resolves them all. Past 32, the parked ones are taken to have the current
 state, which is what a server has that sent one event citing them. The current state does not change at that moment, and the state at every
 event stays exact. Later resolutions can differ from those of a server that neither merged nor folded, because resolution is not associative.
-They agree again once real events cover the parked ones.
+They agree again once real events cover the parked ones. For example, Ben's topic beats Ada's on another fork, both are folded, and a third fork demotes Ben.
+The specification now gives Ada's topic. We give none until an event cites her fork, which a test checks. It takes over 64 extremities with over 32 states that no server merges.
 
 | One run each, on a busy machine | 0.3.1 | Now |
 |---|---|---|
@@ -60,7 +61,11 @@ has been here, or was overtaken by messages that have gone. It counts as compact
 
 The two figures are taken at each cut, which reads every record and one body for each server: 1.7 us a message, beside 47 to take it in (40,000 messages
 of 500 members on 20 servers, cold cache). Paging through the records as through any table took 27 us. Keeping the figures on the write path was not built: it costs a row
-for each event, or loses them in a failover. A server all of whose messages were cut by 0.3.1 has no figures.
+for each event, or loses them in a failover.
+
+A server all of whose messages were cut by 0.3.1 has no figures, and could at first replay them. Now the date of the room's last such cut stands in. The price is
+a message that we never had, is dated before that cut, and comes after the horizon has passed its parents: it counts as compacted.
 
 **Redacting an expired message.** Its sender is no longer known, nor for one that 0.3.1 compacted, and other servers would obey any member of ours.
-So we ask up to five of them for their copy, which has our signature. Where nobody has one, only a moderator can redact it.
+So we ask up to five of them for their copy, which has our signature. Where nobody has one, only a moderator can redact it, and the 403 says so.
+An ID is a hash and does not give away its sender. Taking the member's word would let anyone erase anyone's messages from devices, and keeping each sender is keeping the anchors.

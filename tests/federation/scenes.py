@@ -69,10 +69,12 @@ class Scene:
         link, bob = peers.link(peer), peer.user("bob")
         return cls(alice, peer, link, await link.join(room_id, bob), bob)
 
-    def say(self, body, parents=None):
+    def say(self, body, parents=None, timestamp_ms=None):
         """Bob's next message, which is not sent."""
         signer, content = self.peer.signer, text(body)
-        event = self.room.build(signer, self.bob, "m.room.message", content, parents=parents)
+        event = self.room.build(
+            signer, self.bob, "m.room.message", content, parents=parents, timestamp_ms=timestamp_ms
+        )
         self.room.publish(event)
         return event
 

@@ -1,12 +1,14 @@
 """What a reader or a slow peer is given around history that is missing, late or compacted."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 
 import pytest
 
 from cairn.federation.inbound.gap_filler import HEAD_START_S
 from cairn.federation.outbound.sender import ACKNOWLEDGE_INTERVAL_S
+from cairn.rooms.store.timeline import MAX_DEPTH_AHEAD
 from sim.remote.history import HISTORY_ENDPOINTS
 from sim.wire.client import Response
 from tests.federation.scenes import COMPACTED, Scene, bodies, text
@@ -126,9 +128,10 @@ async def test_a_reader_who_has_passed_a_gap_is_told_when_its_event_comes(cairn,
 async def test_paging_on_from_a_sync_repeats_nothing_that_it_showed(scene, is_pushed):
     """`first` looks unrelated to `last`, and moves ahead of it when `withheld` comes.
 
-    It is pushed to the fronts only if the depths deny that it could move.
+    It is pushed to the fronts only if both the depths and its date deny that it could move.
     """
-    first, withheld = scene.say("first"), scene.say("withheld")
+    postdated = time.time_ns() // 1_000_000 + 3_600_000 if is_pushed else None
+    first, withheld = scene.say("first", timestamp_ms=postdated), scene.say("withheld")
     understated = SimpleNamespace(id=withheld.id, depth=first.depth - 1)
     last = scene.say("last", [understated if is_pushed else withheld])
     forget(scene, withheld, last, knows_state=True)
@@ -188,6 +191,38 @@ async def test_an_event_that_a_filter_left_out_is_still_paged_after_it_moves(sce
     assert len(reply["rooms"]["join"][scene.room.id]["timeline"]["events"]) == 1
     await scene.link.send([withheld])
     assert await said_before(scene, token) == ["withheld", "first"]
+    pages = [page async for page in scene.alice.pages(scene.room.id, token)]
+    assert other.id not in [event["event_id"] for page in pages for event in page["chunk"]]
+
+
+@pytest.mark.parametrize("depth", ["understated", "far ahead, before a rejected event"])
+async def test_nor_does_depth_decide_whether_it_comes_twice(scene, depth):
+    def as_if_at(event, depth):
+        return [SimpleNamespace(id=event.id, depth=depth)]
+
+    if depth == "understated":
+        first, withheld = scene.say("first"), scene.say("withheld")
+        child = scene.say("last", as_if_at(withheld, first.depth - 2))
+    else:
+        (tip,) = scene.room.tips.values()
+        first = scene.say("first", as_if_at(tip, 2 * MAX_DEPTH_AHEAD))
+        withheld, stranger = scene.say("withheld"), scene.peer.user("stranger")
+        child = scene.room.add(scene.peer.signer, stranger, "m.room.message", text("rejected"))
+    forget(scene, withheld, child, knows_state=True)
+    await scene.alice.sync(0)
+    await scene.link.send([child])
+
+    async def limited_timeline():
+        joined = (await scene.alice.sync(1000)).get("rooms", {}).get("join", {})
+        timeline = joined.get(scene.room.id, {}).get("timeline", {})
+        return timeline.get("limited") and timeline
+
+    token = (await eventually(limited_timeline))["prev_batch"]
+    await scene.link.send([first])
+    await next_timeline(scene, first.id)
+    await scene.link.send([withheld])
+    assert await said_before(scene, token) == ["withheld"]
+    assert (await bodies(scene.alice, scene.room.id))[:2] == ["first", "withheld"]
 
 
 async def test_ancestors_of_a_compacted_event_go_behind_the_cut(cairn, scene):

@@ -4,7 +4,8 @@ import pytest
 
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
-from cairn.rooms.model import Compacted, Missing, Unknown, Verdict
+from cairn.rooms.model import Compacted, Delivery, Missing, Unknown, Verdict
+from cairn.rooms.write import last_heard
 from cairn.runtime.clock import now_ms
 from cairn.services.rooms.redaction import note_sender, plan_sender_search
 from tests.rooms.room_rig import (
@@ -57,6 +58,36 @@ def test_expired_messages_that_are_fetched_again_stay_compacted(on_shard, way):
             assert all(outcome.is_duplicate for outcome in receive(room, *old))
             assert verify_room(shard, room.room_id).problems == []
             compact_room(shard, room.room_id, 0)
+
+    on_shard(check)
+
+
+@pytest.mark.parametrize("cuts_since", [0, 2])
+@pytest.mark.parametrize("first_cut_by", ["format 3", "format 4"])
+def test_a_server_with_no_figures_cannot_replay(on_shard, monkeypatch, first_cut_by, cuts_since):
+    """Format 3 kept none. Under format 4, a server has none only if it had no message cut."""
+
+    def check(shard):
+        room = new_room(shard)
+        branch, sender = Branch(room), "@bob:far.test"
+        branch.clock -= 60_000
+        receive(room, branch.member(sender))
+        old, was_here = branch.say(sender, "old"), first_cut_by == "format 3"
+        if was_here:
+            receive(room, old)
+            monkeypatch.setattr(last_heard, "note_cut", lambda room, cut: None)
+        for _ in range(1 + cuts_since):
+            for n in range(80):
+                say(room, f"new {n}")
+            compact_room(shard, room.room_id, 3)
+            monkeypatch.undo()
+        expire_anchors(shard, room.room_id, now_ms() + 1)
+        assert isinstance(room.lookup(old.event_id), Unknown)
+        with room.writing():
+            room.receive_in_turn(old, delivery=Delivery("far.test", lambda _: True))
+        assert ("old" in bodies(room)) == (not was_here)
+        assert isinstance(room.lookup(old.event_id), Compacted) == was_here
+        assert verify_room(shard, room.room_id).problems == []
 
     on_shard(check)
 

@@ -12,6 +12,7 @@ from cairn.rooms.store.schema import PARKED
 from cairn.rooms.write import parking
 from tests.rooms.room_rig import (
     ADA,
+    BEN,
     Branch,
     distinct_graphs,
     events_of,
@@ -90,6 +91,29 @@ def test_a_flood_of_extremities_is_bounded_and_can_still_be_merged(on_shard, mon
         assert verify_room(shard, room.room_id).problems == []
 
     on_shard(flood, go_on)
+
+
+def test_a_value_that_lost_in_a_fold_counts_again_once_its_fork_is_cited(on_shard, monkeypatch):
+    """Ben's topic beats Ada's, until a third fork takes away his power to set it."""
+    monkeypatch.setattr(upkeep, "MAX_SENDERS_TRIED", 0)
+
+    def check(shard):
+        room = new_room(shard)
+        with room.writing():
+            room.send(BEN, "m.room.member", {"membership": "join"}, BEN)
+            start = room.send(ADA, "m.room.power_levels", {"users": {BEN: 50}}, "")
+        receive(room, Branch(room, start).say())  # The first heir of our own event is never parked.
+        adas, bens = Branch(room, start), Branch(room, start)
+        bens.clock += 1000
+        topic = adas.event(ADA, "m.room.topic", {"topic": "Ada's"}, "")
+        receive(room, topic, bens.event(BEN, "m.room.topic", {"topic": "Ben's"}, ""))
+        for n in range(2 * parking.MAX_TIPS):
+            receive(room, Branch(room, start).event(ADA, "x", {}, str(n)))
+        receive(room, Branch(room, start).event(ADA, "m.room.power_levels", {"users": {}}, ""))
+        receive(room, adas.say())
+        assert state_ids(room)["m.room.topic", ""] == topic.event_id
+
+    on_shard(check)
 
 
 def test_a_checkpoint_names_a_bounded_number_of_extremities(on_shard):

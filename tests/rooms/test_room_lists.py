@@ -20,6 +20,7 @@ from cairn.rooms.packs.unpacking import Unpacker
 from cairn.rooms.remote import reading, state_reads
 from cairn.rooms.store import event_store
 from cairn.rooms.store.schema import AUTH_EVENTS
+from cairn.rooms.write.past_states import PastState
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
 from tests.rooms.whole_state import state_and_chain
 
@@ -87,9 +88,9 @@ def one_by_one(room, state):
 
 
 def listed(room, selection, state):
-    numbers, resume = [], (state, ("m.room.a", "") if not selection.only_members else (MEMBER, ""))
-    resume = None if selection.as_profiles else resume
-    parts = []
+    after = (MEMBER, "") if selection.only_members else ("m.room.a", "")
+    resume = None if selection.as_profiles else (PastState(state), after)
+    numbers, parts = [], []
     while True:
         page = read_state(room.shard, room.room_id, ADA, selection, resume)
         parts, numbers = parts + page.events, sorted(numbers + page.numbers)

@@ -5,19 +5,19 @@ holds it, and one that has not can only get it by paging. Their tokens are the s
 must remember which is which. Most rooms never have such an event, and then nothing is written.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 import msgspec
 
 from cairn.cluster.shard.tables import Keep, Retention, Table, key_of
-from cairn.rooms.client.filters import EventFilter
+from cairn.rooms.client.filters import MAX_LIMIT, EventFilter
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.model import Checkpoint, Cursor
 from cairn.rooms.room import Room
 from cairn.storage.engine import prefix_end
 
-MAX_STRETCHES = 64
-"""Forgetting one can repeat an event, and never hides one."""
+MAX_STRETCHES = MAX_LIMIT
+"""Enough for any one reply. Forgetting one can repeat an event, and never hides one."""
 MAX_EXAMINED_BY_CUT = 2048
 
 HANDED = Table(
@@ -37,18 +37,20 @@ _decode = msgspec.msgpack.Decoder(list[Handed]).decode
 
 def handed_to(room: Room, viewer: Viewer) -> list[Handed]:
     """In the order of the timeline."""
-    row = HANDED.get(room.shard, _key(room, viewer)) if room.head.gap_depth else None
+    has_had_gap = room.head.gap_depth or room.head.gap_opened_ms
+    row = HANDED.get(room.shard, _key(room, viewer)) if has_had_gap else None
     return _decode(row) if row else []
 
 
 def note_handed(
-    room: Room, viewer: Viewer, wanted: EventFilter, stretch: Handed, depths: Iterable[int]
+    room: Room, viewer: Viewer, wanted: EventFilter, stretch: Handed, movable: Sequence[Cursor]
 ) -> None:
-    """Under a filter nothing is noted, as that would hide from later pages what it left out."""
-    if not wanted.allows_all or not any(map(room.order.may_move, depths)):
+    """Under a filter each event is noted alone, so that later pages give what it left out."""
+    if not movable:
         return
+    alone = (Handed(cursor, cursor + b"\0", stretch.moves) for cursor in movable)
     joined: list[Handed] = []
-    for each in sorted([*handed_to(room, viewer), stretch]):
+    for each in sorted([*handed_to(room, viewer), *([stretch] if wanted.allows_all else alone)]):
         if joined and joined[-1].moves == each.moves and joined[-1].high >= each.low:
             joined[-1] = Handed(joined[-1].low, max(joined[-1].high, each.high), each.moves)
         else:

@@ -129,7 +129,7 @@ def _is_plain(room: Room, entry: Entry) -> bool:
     head = room.head
     if head.gaps and (
         GAPS.get(room.shard, room.prefix + (entry.cursor or b"")) is not None
-        or room.order.may_move(entry.event.depth)
+        or room.order.may_move(entry.event)
     ):
         return False
     return is_seen_alike(room, entry, head.current)

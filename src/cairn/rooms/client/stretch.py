@@ -87,8 +87,8 @@ class Stretch:
         self._news.prev_batch = cursor_token(low) + Trail(self._end).suffix(moves, has_gone_on=True)
         if stop is not None:
             take_back(room, viewer, stop)
-            stretch, depths = Handed(low, self._end, moves), (e.event.depth for e in entries)
-            note_handed(room, viewer, self._view.timeline, stretch, depths)
+            movable = [e.cursor for e in entries if e.cursor and room.order.may_move(e.event)]
+            note_handed(room, viewer, self._view.timeline, Handed(low, self._end, moves), movable)
 
     def add_state(self, *, full: bool) -> bool:
         """Returns whether the room's summary may have changed."""

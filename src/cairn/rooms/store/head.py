@@ -128,6 +128,8 @@ class Head(Struct, array_like=True):
     """Events up to this one may have been stored with states that need amending."""
     restorations: int = 0
     """How often events have been restored. See `write.amended_states`."""
+    gap_opened_ms: int = 0
+    """When an event last joined the end without a parent. All that it lacks was made by then."""
 
     def tip_states(self) -> set[StateVersion]:
         """The states whose resolution is the current one."""

@@ -6,6 +6,7 @@ later goes into the slot of its earliest child, ahead of that child, under a lon
 
 from bisect import bisect_left, insort
 from collections.abc import Iterable, Sequence
+from typing import Protocol
 
 import msgspec
 
@@ -27,6 +28,7 @@ from cairn.rooms.store.schema import (
     unpack_numbers,
 )
 from cairn.rooms.store.slots import Slots
+from cairn.runtime.clock import now_ms
 
 MAX_PAGE = 1000
 MAX_DEPTH_AHEAD = 10_000
@@ -36,6 +38,15 @@ _DIGIT = 4
 _LONG_AGO = bytes(NUMBER_BYTES) + LIVE
 _decode_moves = msgspec.msgpack.Decoder(list[tuple[int, bytes]]).decode
 _decode_ids = msgspec.msgpack.Decoder(list[str]).decode
+
+
+class Dated(Protocol):
+    """An event's own two claims about its age."""
+
+    @property
+    def depth(self) -> int: ...
+    @property
+    def origin_server_ts(self) -> int: ...
 
 
 def between(low: bytes, high: bytes) -> bytes:
@@ -137,9 +148,15 @@ class Timeline:
         rows = GAPS.scan(self._shard, self._prefix + low, self._prefix + high, limit)
         return [Gap(key[len(self._prefix) :], _decode_ids(ids)) for key, ids in rows]
 
-    def may_move(self, depth: int) -> bool:
-        """Whether an event so deep could prove to lie before a gap, if its depth is honest."""
-        return self._head.gaps > 0 and depth < self._head.gap_depth
+    def may_move(self, event: Dated) -> bool:
+        """Whether it could prove to lie before a gap, by its depth or by its date.
+
+        Any server on the way to the gap can falsify the depths, but only its own the date.
+        """
+        head = self._head
+        return head.gaps > 0 and (
+            event.depth < head.gap_depth or event.origin_server_ts < head.gap_opened_ms
+        )
 
     def has_left(self, vacated: Cursor, low: Cursor) -> bool:
         """Whether the event that was there may have moved below `low`."""
@@ -195,6 +212,8 @@ class Timeline:
     def open_gap(self, number: int, depth: int, cursor: Cursor, missing: Sequence[str]) -> None:
         deepest = max((tip.depth for tip in self._head.tips), default=0)
         self._head.gap_depth = max(self._head.gap_depth, min(depth, deepest + MAX_DEPTH_AHEAD))
+        if cursor[NUMBER_BYTES:] == LIVE:
+            self._head.gap_opened_ms = max(self._head.gap_opened_ms, now_ms())
         for event_id in missing:
             fingerprint = self._events.fingerprint(event_id)
             children = self.waiting_children(fingerprint)

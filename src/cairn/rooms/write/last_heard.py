@@ -2,6 +2,9 @@
 
 A server sends its events in order. So one that is neither deeper nor newer than its last
 compacted message has either been here before, or was overtaken by messages that are gone.
+
+Cuts before format 4 kept no figures. For a server that has none, the date of the last such cut
+stands in.
 """
 
 from collections.abc import Iterator
@@ -11,12 +14,15 @@ from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import ACCEPTED, SOFT_FAILED
+from cairn.rooms.store import checkpoints
 from cairn.rooms.store.record import MESSAGE, PLACED, REDACTED, author_in
 from cairn.rooms.store.schema import RECORDS
 from cairn.rooms.stored_room import StoredRoom
 
 _LIVE_MESSAGES = {MESSAGE | PLACED | r | v for r in (0, REDACTED) for v in (ACCEPTED, SOFT_FAILED)}
 """The flags of those that joined the end of the timeline."""
+_BEFORE_FORMAT_4 = ""
+"""Stands for a server, in the row that has the date of the last cut that kept no figures."""
 
 
 class Reach(NamedTuple):
@@ -34,15 +40,16 @@ LAST_HEARD = Records(
 
 def is_covered(room: StoredRoom, event: Event) -> bool:
     reach = LAST_HEARD.get(room.shard, room.room_id, server_of(event.sender))
-    return (
-        reach is not None
-        and event.depth <= reach.depth
-        and event.origin_server_ts <= reach.origin_server_ts
-    )
+    if reach is None:
+        return event.origin_server_ts < _last_cut_without_figures(room).origin_server_ts
+    return event.depth <= reach.depth and event.origin_server_ts <= reach.origin_server_ts
 
 
 def note_cut(room: StoredRoom, cut: int) -> None:
     """Before the cut is made. It reads every record, but only one body of each server. Pauses."""
+    LAST_HEARD.put(
+        room.shard, room.room_id, _BEFORE_FORMAT_4, value=_last_cut_without_figures(room)
+    )
     newest: dict[str, int] = {}
     for author, number in _newest_by_author(room, cut):
         if author:
@@ -58,6 +65,13 @@ def note_cut(room: StoredRoom, cut: int) -> None:
         if entry := room.entry(number):
             _extend(room, entry.event)
         room.shard.pause()
+
+
+def _last_cut_without_figures(room: StoredRoom) -> Reach:
+    if (row := LAST_HEARD.get(room.shard, room.room_id, _BEFORE_FORMAT_4)) is not None:
+        return row
+    last = checkpoints.latest(room)
+    return Reach(0, last.created_ts if last else 0)
 
 
 def _newest_by_author(room: StoredRoom, cut: int) -> Iterator[tuple[int, int]]:

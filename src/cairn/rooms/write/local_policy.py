@@ -25,4 +25,7 @@ def _check_redaction(room: StoredRoom, sender: str, target_id: str) -> None:
     if target_id == room.head.create_id:
         raise forbidden("The create event cannot be redacted")
     if not room.power_levels().may(sender, "redact") and room.sender_of(target_id) != sender:
-        raise forbidden("You may redact only events that this server knows to be your own")
+        raise forbidden(
+            "You may redact only events that this server knows to be your own. "
+            "Ask a moderator to redact it"
+        )
