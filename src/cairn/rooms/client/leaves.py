@@ -22,7 +22,7 @@ from cairn.rooms.relations.index import bundle_of, on_bundle_change
 from cairn.rooms.room import Room
 from cairn.rooms.store.cache import new_owner
 from cairn.rooms.store.schema import NUMBER_BYTES
-from cairn.rooms.write.past_states import restored_keys
+from cairn.rooms.write.past_states import PastState, restored_keys
 from cairn.runtime.cache import GenerationalCache
 from cairn.runtime.memory import MIB, MemoryClass
 
@@ -160,7 +160,8 @@ def _fill(room: Room, leaf: _Leaf, index: int) -> None:
     if (varying := room.history.keys_varying(states, MAX_LEAF_CHANGES)) is None:
         return
     varying.update(e.event.key for e in page.entries if e.event.state_key is not None)
-    varying.update(restored_keys(room))
+    if any(PastState.at_event(room, EMPTY_STATE, each.number).event for each in page.entries):
+        varying.update(restored_keys(room))
     ours = ":" + room.shard.server_name
     leaf.exceptions = {user for kind, user in varying if kind == MEMBER and user.endswith(ours)}
     leaf.state = min(states)
