@@ -24,6 +24,7 @@ from cairn.node.assignment import (
 )
 from cairn.node.directories import NodeDirectory
 from cairn.node.garbage import collect_garbage
+from cairn.node.huge_pages import keep_heap_on_huge_pages
 from cairn.node.ports import bind_address
 from cairn.node.settings import ProcessSettings
 from cairn.runtime.tasks import Tasks
@@ -71,6 +72,7 @@ async def serve(assignment: Assignment) -> None:
         tasks.repeat(lambda: _heed_link(worker, access), ROUND_S)
     tasks.spawn(_stop_if_condemned(path, stopping))
     tasks.spawn(collect_garbage())
+    tasks.spawn(keep_heap_on_huge_pages())
     announce_serving()
 
     await stopping.is_requested.wait()
