@@ -188,7 +188,7 @@ class Lags:
 
     def _follows_alone(self, key: StateKey, old: int, origin_server_ts: int) -> bool:
         graph = self._graph
-        is_younger = not old or graph.node(old).origin_server_ts < origin_server_ts
+        is_younger = not old or graph.is_before(old, origin_server_ts)
         return is_younger and not graph.is_cited_across(key)
 
     def _recognise(self, state: StateVersion) -> Lag:
