@@ -26,6 +26,8 @@ from cairn.runtime.memory import MIB, MemoryClass
 
 SMALL_ROOM_MEMBERS = 16
 CACHED = MemoryClass("rooms shared with users", 48 * MIB)
+_ID_BYTES = 320
+"""The most that a user's or a room's ID takes in memory."""
 PRESENT = ("join", "invite")
 
 _RETENTION = Retention(Keep.FLOOR, "A row for each member of an encrypted or small room.")
@@ -58,7 +60,8 @@ def shared_rooms(shard: Shard, user_id: str) -> list[str]:
     """The rooms through which we hear of a user's devices. With none, forget those devices."""
     cache = shard.local(_Cache).rooms
     if (rooms := cache.get(user_id)) is None:
-        rooms = cache[user_id] = [parts_of(key, str)[0] for key, _ in SHARED.under(shard, user_id)]
+        rooms = [parts_of(key, str)[0] for key, _ in SHARED.under(shard, user_id)]
+        cache.put(user_id, rooms, _ID_BYTES * (1 + len(rooms)))
     return rooms
 
 
@@ -130,13 +133,16 @@ LISTENERS.append(_spread)
 def track_members(room: Room, changes: list[StateChange]) -> None:
     shard = room.shard
     outgrown = shard.local(_Cache).outgrown
-    if room.room_id in outgrown or OUTGROWN.get(shard, room.room_id) is not None:
-        outgrown[room.room_id] = True
-        if any(change.key == ENCRYPTION_KEY for change in changes):
-            outgrown.pop(room.room_id)
-            OUTGROWN.delete(shard, room.room_id)
-            ENROLLING.put(shard, room.room_id, value=True)
-            shard.tasks.spawn(_enrol_soon(shard))
+    is_outgrown = outgrown.get(room.room_id)
+    if not is_outgrown and OUTGROWN.get(shard, room.room_id) is not None:
+        is_outgrown = outgrown[room.room_id] = True
+    if is_outgrown:
+        for change in changes:
+            if change.key == ENCRYPTION_KEY:
+                outgrown.pop(room.room_id)
+                OUTGROWN.delete(shard, room.room_id)
+                ENROLLING.put(shard, room.room_id, value=True)
+                shard.tasks.spawn(_enrol_soon(shard))
         return
     if room.member_count("join") > SMALL_ROOM_MEMBERS and not room.state_number(ENCRYPTION_KEY):
         _outgrow(room)

@@ -13,10 +13,12 @@ from cairn.cluster.budget.classes import DAY_MS, INBOX, STRANGERS, BudgetClass
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.updates import Receipt
+from cairn.runtime.cache import Cache
 from cairn.runtime.clock import now_ms
+from cairn.runtime.memory import MIB, MemoryClass
 
 LIFETIME_MS = 7 * DAY_MS
 MAX_THREADS = 20
@@ -42,6 +44,13 @@ WAITING = Records(
     Retention(Keep.QUEUE, "Until the reader joins, for up to a week.", _CLASSES),
 )
 """By room and reader."""
+_KNOWN = MemoryClass("rooms with early receipts", 4 * MIB)
+
+
+class _Rooms:
+    def __init__(self, shard: Shard) -> None:
+        self.may_have_rows: Cache[str, bool] = Cache(_KNOWN)
+        """Every join asks, and most rooms never have any."""
 
 
 def hold(shard: Shard, room_id: str, receipt: Receipt, is_server_in_room: bool) -> None:
@@ -53,11 +62,16 @@ def hold(shard: Shard, room_id: str, receipt: Receipt, is_server_in_room: bool) 
     size = waiting.size(room_id)
     if not reservations.is_overdrawn(shard, payer.budget_class, payer.owner, size):
         WAITING.put(shard, room_id, user_id, value=waiting)
+        shard.local(_Rooms).may_have_rows[room_id] = True
         payer.charge(shard, size)
 
 
 def take(shard: Shard, room_id: str, user_id: str) -> list[Receipt]:
-    if (waiting := WAITING.get(shard, room_id, user_id)) is None:
+    known = shard.local(_Rooms).may_have_rows
+    if (may_have_rows := known.get(room_id)) is None:
+        rows = WAITING.table.under(shard, key_of(room_id), page_rows=1)
+        may_have_rows = known[room_id] = any(rows)
+    if not may_have_rows or (waiting := WAITING.get(shard, room_id, user_id)) is None:
         return []
     WAITING.delete(shard, room_id, user_id)
     waiting.payer.charge(shard, -waiting.size(room_id))

@@ -15,6 +15,8 @@ from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
 from cairn.rooms.write.past_states import PastState
 from cairn.rooms.write.precautions import visibility_in
+from cairn.runtime.cache import FixedCache, fixed_cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 MAX_GIST_BYTES = 2048
 OPEN_HISTORY = ("shared", "world_readable")
@@ -39,6 +41,11 @@ class _Row(msgspec.Struct, array_like=True, gc=False):
 
 
 _AS_SHOWN = 3
+_AT_HAND_BYTES = 600
+_at_hand: "FixedCache[tuple[int, str], bytes]" = fixed_cache(
+    MemoryClass("member gists", 16 * MIB), _AT_HAND_BYTES + 150
+)
+"""The rows that were written last. Most members speak or leave soon after they join, if ever."""
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -71,9 +78,12 @@ def note_arrival(room: Room, entry: Entry) -> Gist | None:
     event = entry.event
     if event.type != MEMBER or event.state_key is None:
         return replaced_by(room, entry)
-    old = _stored(room, event.state_key)
+    newest = room.history.newest(event.key)
+    is_current = newest.number == entry.number
+    is_newcomer = is_current and not newest.previous_since
+    old = None if is_newcomer else _stored(room, event.state_key)
     replaced = _find_replaced(room, entry, old)
-    if room.history.newest(event.key).number == entry.number:
+    if is_current:
         earlier = (old.number, old.replaced) if old and old.version == _AS_SHOWN else None
         _keep(
             room, event.state_key, _Row(entry.number, gist_of(event), replaced, _AS_SHOWN, earlier)
@@ -130,7 +140,10 @@ def keep_gist(room: Room, user_id: str, number: int, gist: Gist) -> None:
 
 def _keep(room: Room, user_id: str, row: _Row) -> None:
     if len(row.gist.content) + len(row.replaced.content if row.replaced else b"") <= MAX_GIST_BYTES:
-        GISTS.put(room.shard, room.prefix + user_id.encode(), _encode(row))
+        GISTS.put(room.shard, room.prefix + user_id.encode(), stored := _encode(row))
+        _at_hand.pop(place := (room.history.owner, user_id), None)
+        if len(stored) + len(user_id) <= _AT_HAND_BYTES:
+            _at_hand[place] = stored
 
 
 def _row(room: Room, user_id: str, number: int) -> _Row | None:
@@ -138,10 +151,12 @@ def _row(room: Room, user_id: str, number: int) -> _Row | None:
 
 
 def _stored(room: Room, user_id: str) -> _Row | None:
-    stored = GISTS.get(room.shard, room.prefix + user_id.encode())
+    stored = _at_hand.get((room.history.owner, user_id))
+    stored = stored or GISTS.get(room.shard, room.prefix + user_id.encode())
     return _decode(stored) if stored else None
 
 
 def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
     if target.event.type == MEMBER and (user_id := target.event.state_key) is not None:
         GISTS.delete(room.shard, room.prefix + user_id.encode())
+        _at_hand.pop((room.history.owner, user_id), None)

@@ -53,7 +53,7 @@ def note_cut(room: StoredRoom, cut: int) -> None:
     newest: dict[str, int] = {}
     for author, number in _newest_by_author(room, cut):
         if author:
-            server = server_of(room.graph.node(author).key[1])
+            server = room.graph.server_of_member(author)
         elif entry := room.entry(number):
             server = server_of(entry.event.sender)
         else:
