@@ -24,10 +24,11 @@ _PLAIN_LEVELS = {"m.room.message": NOTIFY, "m.room.encrypted": NOTIFY, names.MEM
 _NOBODY = "@"
 
 
-def alert_of(room: Room, entry: Entry) -> Alert:
+def alert_of(room: Room, entry: Entry, rendered: bytes = b"") -> Alert:
+    """The client form, if it is at hand, is a third as much to search."""
     event = entry.event
     alert = Alert(entry.position, entry.number, event.sender, SILENT, room.member_count("join"))
-    json, level = event.json, _PLAIN_LEVELS.get(event.type)
+    json, level = rendered or event.json, _PLAIN_LEVELS.get(event.type)
     # Most events need no parsing: canonical JSON can spell these names in only one way.
     if level is not None and (
         json.find(MENTIONS) == json.find(b'"rel_type"') == json.find(b'"m.notice"') == -1

@@ -9,6 +9,7 @@ from copy import copy
 
 from cairn.protocol import names
 from cairn.protocol.names import StateKey
+from cairn.protocol.visibility import visibility_of
 from cairn.rooms.client.alerts import MENTIONS, alert_of, may_highlight
 from cairn.rooms.client.cards import card_of
 from cairn.rooms.client.gists import OPEN_HISTORY, note_arrival
@@ -27,7 +28,9 @@ from cairn.rooms.client.updates import ANYWHERE, ROOM, Alert, Correction, Line, 
 from cairn.rooms.model import ACCEPTED, Entry, StateChange, StateVersion
 from cairn.rooms.relations.index import on_bundle_change
 from cairn.rooms.room import Room
+from cairn.rooms.store.ground import Ground
 from cairn.rooms.store.indexing import PASSING_FAULTS
+from cairn.rooms.store.record import DISPLACED, PLACED, VERDICT
 from cairn.rooms.store.schema import GAPS
 from cairn.runtime.clock import now_ms
 
@@ -74,6 +77,9 @@ def _publish_bundle(room: Room, event_id: str) -> None:
 
 
 def _has_just_arrived(room: Room, number: int) -> bool:
+    record = room.events.record(number)
+    if record is not None and record.flags & (PLACED | DISPLACED | VERDICT) == PLACED:
+        return record.position == room.head.position
     entry = room.entry(number)
     return (
         entry is not None
@@ -112,12 +118,15 @@ def _publish_event(room: Room, entry: Entry) -> None:
     transaction = claim_transaction(room, entry)
     if not ROOM.is_followed(shard, room.room_id) and event.json.find(MENTIONS) < 0:
         return
-    if may_highlight(alert := alert_of(room, entry)):
+    is_plain, json = _is_plain(room, entry), b""
+    if is_plain and not is_withheld(room, entry):
+        replaced = None if event.state_key is None else note_arrival(room, entry)
+        json = render_for_members(room, entry, replaced)
+    if may_highlight(alert := alert_of(room, entry, json)):
         remember_mentions(room, alert)
-    if not _is_plain(room, entry):
+    if not is_plain:
         publish_start(room)
-    elif not is_withheld(room, entry):
-        json = render_for_members(room, entry, note_arrival(room, entry))
+    elif json:
         ROOM.add(shard, room.room_id, line_of(room, entry, json, transaction, alert))
         if event.state_key is None:
             return
@@ -132,7 +141,14 @@ def _is_plain(room: Room, entry: Entry) -> bool:
         or room.order.may_move(entry.event)
     ):
         return False
+    has_present_settings = entry.position == head.position and room.tips_only_lag
+    if has_present_settings and not head.veils and room.ground.derived(_has_open_history):
+        return True
     return is_seen_alike(room, entry, head.current)
+
+
+def _has_open_history(ground: Ground) -> bool:
+    return visibility_of(ground[names.HISTORY_VISIBILITY_KEY].event) in OPEN_HISTORY
 
 
 def is_seen_alike(room: Room, entry: Entry, current: StateVersion) -> bool:
@@ -167,7 +183,7 @@ def line_of(
         event.sender,
         event.state_key,
         now_ms(),
-        has_url(event),
+        has_url(event, json),
         event.redacts,
         member.event_id if member else "",
         member.json if member else b"",

@@ -136,5 +136,7 @@ def raw_content(event: Event) -> msgspec.Raw:
     return _decode_content(event.json).content
 
 
-def has_url(event: Event) -> bool:
-    return event.json.find(b'"url":') >= 0 and isinstance(event.content.get("url"), str)
+def has_url(event: Event, rendered: bytes = b"") -> bool:
+    """The client form, if it is at hand, is a third as much to search."""
+    is_named = (rendered or event.json).find(b'"url":') >= 0
+    return is_named and isinstance(event.content.get("url"), str)

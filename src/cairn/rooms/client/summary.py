@@ -3,8 +3,10 @@
 from itertools import chain, islice
 
 from cairn.protocol import names
+from cairn.protocol.events import Event
 from cairn.rooms.client.updates import Summary
 from cairn.rooms.room import Room
+from cairn.rooms.store.ground import Ground
 
 MAX_HEROES = 5
 NAME, AVATAR, CANONICAL_ALIAS = "m.room.name", "m.room.avatar", "m.room.canonical_alias"
@@ -12,9 +14,8 @@ SUMMARY_TYPES = frozenset({names.MEMBER, NAME, AVATAR, CANONICAL_ALIAS})
 
 
 def summary_of(room: Room) -> Summary:
-    name, avatar = setting(room, NAME, "name"), setting(room, AVATAR, "url")
-    is_named = name or setting(room, CANONICAL_ALIAS, "alias")
-    heroes = None if is_named else {user: _profile(room, n) for user, n in _candidates(room)}
+    name, avatar, alias = room.ground.derived(_names)
+    heroes = None if name or alias else {user: _profile(room, n) for user, n in _candidates(room)}
     return Summary(room.member_count("join"), room.member_count("invite"), heroes, name, avatar)
 
 
@@ -24,7 +25,15 @@ def heroes_for(summary: Summary, user_id: str) -> list[str]:
 
 def setting(room: Room, kind: str, field: str) -> str | None:
     """A text field of a current state event."""
-    event = room.state_event((kind, ""))
+    return _text(room.state_event((kind, "")), field)
+
+
+def _names(ground: Ground) -> list[str | None]:
+    fields = (NAME, "name"), (AVATAR, "url"), (CANONICAL_ALIAS, "alias")
+    return [_text(ground[kind, ""].event, field) for kind, field in fields]
+
+
+def _text(event: Event | None, field: str) -> str | None:
     value = None if event is None else event.content.get(field)
     return value if isinstance(value, str) else None
 

@@ -1,7 +1,7 @@
 """The few current state events that every event in a room is judged and shown by."""
 
-from collections.abc import Container
-from typing import Final
+from collections.abc import Callable, Container
+from typing import Any, Final, TypeVar
 
 from msgspec import Struct
 
@@ -11,6 +11,8 @@ from cairn.protocol.names import StateKey
 from cairn.rooms.store.cache import new_owner
 from cairn.rooms.store.event_store import EventStore
 from cairn.rooms.store.history import StateHistory
+
+T = TypeVar("T")
 
 GROUND_KEYS: Final = frozenset(
     {
@@ -37,6 +39,8 @@ class Ground(dict[StateKey, Held]):
     Whatever changes one of those keys, or redacts an event, calls `forget` in the same step.
     """
 
+    __slots__ = ("_derived", "_events", "_history", "era", "named")
+
     def __init__(self, events: EventStore, history: StateHistory) -> None:
         self._events = events
         self._history = history
@@ -44,9 +48,19 @@ class Ground(dict[StateKey, Held]):
         """Stands for these events, as they are now, in the process's caches."""
         self.named: Container[object] | None = None
         """The users whom these events single out. Kept by `write.precedents`."""
+        self._derived: dict[object, Any] = {}
+
+    def derived(self, derive: Callable[["Ground"], T]) -> T:
+        """A function of these events alone, worked out once. It must not give None."""
+        value: T | None
+        while (value := self._derived.get(derive)) is None:
+            era, value = self.era, derive(self)
+            if era == self.era:
+                self._derived[derive] = value
+        return value
 
     def forget(self) -> None:
-        self.era, self.named = new_owner(), None
+        self.era, self.named, self._derived = new_owner(), None, {}
         self._events.held.clear()
         self.clear()
 
