@@ -1,7 +1,7 @@
 """What a room gives to the operations that use it."""
 
 import enum
-from collections.abc import Callable, Collection
+from typing import Protocol
 
 from msgspec import Struct
 
@@ -72,15 +72,16 @@ class Received(Struct, gc=False):
     """Of one that was judged but not stored, if it leaves the state as it was."""
 
 
-class Delivery(Struct, frozen=True):
+class Delivery(Protocol):
     """What the inbox knows of an event that another server has given us."""
 
     origin: str
-    keeps_refused: Callable[[bool], bool]
-    """Asked before a rejected or soft-failed event is stored, and told whether it leaves the state
-    as it was."""
-    hidden_parents: Collection[str] = ()
+    hidden_parents: tuple[str, ...]
     """Those that were judged but not stored, and behind which nothing else is missing."""
+
+    def keeps_refused(self, is_void: bool) -> bool:
+        """Asked before a rejected or soft-failed event is stored, and told whether it leaves the
+        state as it was."""
 
 
 class Missing(Struct, gc=False):

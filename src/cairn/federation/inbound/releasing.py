@@ -5,6 +5,8 @@ from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 
+from msgspec import Struct
+
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.inbound.arrivals import arrival_in
 from cairn.federation.inbound.backlog import Waiter
@@ -13,7 +15,7 @@ from cairn.federation.inbound.inbox import Inbox
 from cairn.federation.inbound.left_out_store import restore
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
-from cairn.rooms.model import Delivery, Missing, Received, StateVersion, Verdict
+from cairn.rooms.model import Missing, Received, StateVersion, Verdict
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.outsiders import spend
@@ -33,6 +35,21 @@ AFTER_FAULT = Backoff(1.0, 60.0)
 States = Mapping[str, StateVersion]
 
 
+class _Delivery(Struct, gc=False):
+    room: Room
+    origin: str
+    event: Event
+    leads_to: Sequence[str]
+    hidden_parents: tuple[str, ...] = ()
+    follows_unstored: bool = False
+
+    def keeps_refused(self, is_void: bool) -> bool:
+        # Once one is passed over, so are its refused descendants, which could open a gap to it.
+        if not self.follows_unstored and spend(self.room.shard, self.origin, len(self.event.json)):
+            return True
+        return not is_void and is_built_on(self.room, [self.event.event_id, *self.leads_to])
+
+
 def verdict_on(
     room: Room,
     origin: str,
@@ -46,33 +63,25 @@ def verdict_on(
     state event that a member builds on is the room's state, whoever sent it, and is always stored.
     `leads_to` names descendants that the inbox waits for.
     """
-    shard, states = room.shard, parent_states or {}
-    passed_over = shard.local(Inbox).passed_over
-    hidden: list[str] = []
-    follows_unstored = False
-    for parent in absent_parents(room, event) if passed_over else ():
-        if known := passed_over.get((room.room_id, parent)):
-            state, is_whole = known
-            states, follows_unstored = {**states, parent: state}, True
-            if is_whole:
-                hidden.append(parent)
-
-    def keeps_refused(is_void: bool) -> bool:
-        # Once one is passed over, so are its refused descendants, which could open a gap to it.
-        if not follows_unstored and spend(shard, origin, len(event.json)):
-            return True
-        return not is_void and is_built_on(room, [event.event_id, *leads_to])
-
+    states, delivery = parent_states or {}, _Delivery(room, origin, event, leads_to)
+    passed_over = room.shard.local(Inbox).passed_over
+    if passed_over.used_bytes:
+        for parent in absent_parents(room, event):
+            if known := passed_over.get((room.room_id, parent)):
+                state, is_whole = known
+                states, delivery.follows_unstored = {**states, parent: state}, True
+                if is_whole:
+                    delivery.hidden_parents += (parent,)
     if room.head.has_left_out:
         restore(room, event.auth_events)
     try:
-        outcome = room.receive_in_turn(event, states, Delivery(origin, keeps_refused, hidden))
+        outcome = room.receive_in_turn(event, states, delivery)
     except MatrixError as refusal:
         if is_passing(refusal):
             raise
         return Received(Verdict.REJECTED, 0, refusal.message)
     if isinstance(outcome, Received) and outcome.state_after is not None:
-        is_whole = set(absent_parents(room, event)).issubset(hidden)
+        is_whole = set(absent_parents(room, event)).issubset(delivery.hidden_parents)
         passed_over[room.room_id, event.event_id] = outcome.state_after, is_whole
     if room.head.has_left_out:
         restore(room, [event.event_id])

@@ -127,6 +127,7 @@ class Stale(_Update, tag=7):
 
 
 Update = Start | Line | Typing | Receipt | DeviceChange | Presence | Correction | Stale
+_LINES = Line, Correction
 
 
 class Chunk(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
@@ -151,12 +152,12 @@ class Chunk(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 def merge(shard: Shard, updates: list[Update]) -> Chunk:
     chunk, positions = Chunk(), []
     for update in updates:
-        if isinstance(update, Receipt):
+        if isinstance(update, _LINES):
+            _add_line(chunk, update, shard.server_name)
+        elif isinstance(update, Receipt):
             chunk.receipts.append(update)
         elif isinstance(update, Typing):
             chunk.typing = update
-        elif isinstance(update, Line | Correction):
-            _add_line(chunk, update, shard.server_name)
         elif isinstance(update, Presence):
             chunk.presence.append(update)
             chunk.memory_bytes += len(update.status or "")

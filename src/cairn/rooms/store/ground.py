@@ -52,12 +52,12 @@ class Ground(dict[StateKey, Held]):
 
     def derived(self, derive: Callable[["Ground"], T]) -> T:
         """A function of these events alone, worked out once. It must not give None."""
-        value: T | None
         while (value := self._derived.get(derive)) is None:
             era, value = self.era, derive(self)
             if era == self.era:
                 self._derived[derive] = value
-        return value
+        found: T = value
+        return found
 
     def forget(self) -> None:
         self.era, self.named, self._derived = new_owner(), None, {}

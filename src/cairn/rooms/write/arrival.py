@@ -105,15 +105,24 @@ def check_auth_events(room: StoredRoom, arrival: Arrival) -> Sequence[str]:
         member = room.history.newest(key := (MEMBER, event.sender))
         kind = precedents.kind_of(room, event, member, arrival.is_plain)
         if kind is not None and (precedent := precedents.allowed.get(kind)) is not None:
-            others = set(event.auth_events) ^ precedent.event_ids
-            wanted = {member.event_id} if member.number else set()
-            if others == wanted and len(event.auth_events) == len(precedent.numbers) + len(wanted):
+            wanted = precedent.event_ids
+            if member.number:
+                wanted += (member.event_id,)
+            if _has_just(event.auth_events, wanted):
                 arrival.cites_current, arrival.auth = True, precedent.numbers
                 if member.number:
                     arrival.auth = precedent.numbers | {key: member.number}
                     arrival.cited_since = member.since
                 return ()
     return _check_afresh(room, arrival, kind)
+
+
+def _has_just(cited: tuple[str, ...], distinct: tuple[str, ...]) -> bool:
+    """Comparing so few IDs costs less than hashing them."""
+    for event_id in distinct:
+        if event_id not in cited:
+            return False
+    return len(cited) == len(distinct)
 
 
 def _check_afresh(room: StoredRoom, arrival: Arrival, kind: precedents.Kind | None) -> list[str]:

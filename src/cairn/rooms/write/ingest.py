@@ -1,7 +1,7 @@
 """Taking in other servers' events: live ones, ancestors for gaps, and outliers."""
 
 import heapq
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.building import MAX_PREV_EVENTS, TOO_MANY_PARENTS
@@ -73,9 +73,9 @@ def receive(
         if is_own or (delivery and not delivery.keeps_refused(is_void)):
             after = arrival.before if is_void else None
             return Received(arrival.verdict, 0, arrival.reason, state_after=after)
-    if delivery and (hidden := delivery.hidden_parents):
+    if delivery and delivery.hidden_parents:
         # They would leave a gap, and a reader's backfill would then show what had been refused.
-        arrival.absent_parents = [each for each in arrival.absent_parents if each not in hidden]
+        arrival.absent_parents = _without(arrival.absent_parents, delivery.hidden_parents)
     if arrival.children:
         _take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
     record = admit(room, arrival, True, is_own)
@@ -181,9 +181,7 @@ def _judge(
     states = find_parents(room, arrival, supplied)
     missing_auth = check_auth_events(room, arrival)
     if states is None or missing_auth:
-        return Missing(
-            [each for each in arrival.absent_parents if each not in supplied], list(missing_auth)
-        )
+        return Missing(_without(arrival.absent_parents, supplied), list(missing_auth))
     if len(states) == 1:
         (before,) = states
         arrival.before = before
@@ -198,6 +196,10 @@ def _judge(
     if room.head.gaps:
         arrival.children = room.order.waiting_children(arrival.fingerprint)
     return arrival
+
+
+def _without(event_ids: Sequence[str], others: Container[str]) -> list[str]:
+    return [each for each in event_ids if each not in others]
 
 
 def _resolve_parents(room: StoredRoom, arrival: Arrival, states: set[StateVersion]) -> Lag | None:

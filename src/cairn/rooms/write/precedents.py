@@ -19,7 +19,7 @@ from cairn.runtime.memory import MIB, MemoryClass
 class Precedent(Struct, gc=False):
     """The settings that such an event cites, beside its sender's member event."""
 
-    event_ids: frozenset[str]
+    event_ids: tuple[str, ...]
     numbers: dict[StateKey, int]
 
 
@@ -48,5 +48,5 @@ def kind_of(room: StoredRoom, event: Event, member: Newest, is_plain: bool) -> K
 def remember(kind: Kind, cited: dict[StateKey, Event], numbers: dict[StateKey, int]) -> None:
     """For an event that cites just the current state, and that it allows."""
     settings = [key for key in cited if key[0] != MEMBER]
-    event_ids = frozenset(cited[key].event_id for key in settings)
+    event_ids = tuple(cited[key].event_id for key in settings)
     allowed[kind] = Precedent(event_ids, {key: numbers[key] for key in settings})
