@@ -19,6 +19,9 @@ T = TypeVar("T")
 SHORTEST_SLICE_S, LONGEST_SLICE_S = 0.0007, 0.004
 SHARE_OF_THE_REST = 0.25
 """A slice grows with the time that other work has just had, so a busy loop starves nobody."""
+MAX_OWED_S = 0.3
+"""Up to this much of that share is put off while the loop is full. A burst of live work then drains
+first, and upkeep catches up in the lull that follows."""
 QUIET_TURN_S, QUIET_TURNS = 0.00005, 3
 """Waking a task can take a turn or two in which next to nothing happens."""
 
@@ -31,10 +34,13 @@ class BackgroundQueue:
         self._waiting: deque[Turn] = deque()
         self._free_since = self._looked_at = 0.0
         self._quiet_turns = 0
+        self._owed_s = 0.0
 
     def join(self, turn: Turn) -> None:
         self._waiting.append(turn)
         if len(self._waiting) == 1:
+            unwanted_s = (monotonic_s() - self._free_since) * SHARE_OF_THE_REST
+            self._owed_s = max(0.0, self._owed_s - unwanted_s)
             self._give_way()
 
     async def run(self, work: Callable[[], T]) -> T:
@@ -61,15 +67,16 @@ class BackgroundQueue:
         is_quiet = now - self._looked_at < QUIET_TURN_S and not scheduler(loop).has_backlog
         self._quiet_turns = self._quiet_turns + 1 if is_quiet else 0
         earned_s = (now - self._free_since) * SHARE_OF_THE_REST
-        if earned_s >= LONGEST_SLICE_S:
-            self._run_until(now + LONGEST_SLICE_S)
-        elif self._quiet_turns >= QUIET_TURNS:
-            self._run_until(now + SHORTEST_SLICE_S)
+        if earned_s >= LONGEST_SLICE_S or self._quiet_turns >= QUIET_TURNS:
+            self._owed_s += earned_s
+            is_overdue = earned_s >= LONGEST_SLICE_S and self._owed_s > MAX_OWED_S
+            self._run_slice(now, LONGEST_SLICE_S if is_overdue else SHORTEST_SLICE_S)
         else:
             self._looked_at = now
             loop.call_soon(self._look)
 
-    def _run_until(self, end: float) -> None:
+    def _run_slice(self, start: float, slice_s: float) -> None:
+        end = start + slice_s
         try:
             left_s = max(0.0, end - monotonic_s())
             while self._waiting and left_s >= 0:
@@ -79,6 +86,8 @@ class BackgroundQueue:
                     self._waiting.popleft()
                 left_s = end - monotonic_s()
         finally:
+            self._free_since = monotonic_s()
+            self._owed_s = min(max(0.0, self._owed_s - (self._free_since - start)), MAX_OWED_S)
             if self._waiting:
                 self._give_way()
 
