@@ -135,6 +135,18 @@ def test_a_gist_that_is_out_of_date_is_replaced(on_shard, lines, bodies_read, mo
     assert bodies_read.count(GUEST) == 1
 
 
+def test_a_gist_at_hand_does_not_outlive_a_redaction(on_shard, lines):
+    def redact(shard):
+        room = new_room(shard)
+        with room.writing():
+            named = room.send(BEN, "m.room.member", {"membership": "join", "displayname": "X"}, BEN)
+            room.send(ADA, "m.room.redaction", {"redacts": named.event.event_id})
+        say(room, sender=BEN)
+
+    on_shard(redact)
+    assert json.loads(lines[-1].member)["content"] == {"membership": "join"}
+
+
 def test_a_redacted_name_leaves_the_gists(on_shard, lines):
     def redact(shard):
         room = new_room(shard)
