@@ -113,7 +113,6 @@ class EventStore:
         self._owner = new_owner()
         self._put_anchor = schema.ANCHORS.tree(shard).put
         self._put_record = schema.RECORDS.tree(shard).put
-        self._put_message = schema.MESSAGES.tree(shard).put
         self._version_number = int(head.version)
 
     def key(self, number: int) -> bytes:
@@ -305,13 +304,12 @@ class EventStore:
         if not keeps_body:
             return record
         key = self._prefix + number.to_bytes(8)
+        _BODIES[flags & KIND].put(self._shard, key, self._body(event))
+        _events.put(self._owner + number, event, size + _EVENT_BYTES)
         if is_kept:
-            _BODIES[flags & KIND].put(self._shard, key, self._body(event))
             head.state_bytes += size
         else:
-            self._put_message(key, self._body(event))
             head.message_bytes += size
-        _events.put(self._owner + number, event, size + _EVENT_BYTES)
         return record
 
     def new_record(self, flags: int) -> Record:

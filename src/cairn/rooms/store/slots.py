@@ -14,8 +14,7 @@ BLOCK_SLOTS = 64
 MAX_TIP_BYTES = 1024
 """In a block, which each commit writes again. Events past this get rows of their own."""
 _DISTANCE_BYTES = 2
-_MAX_TIPS = 255
-_OTHERS = [struct.Struct(f">BB{count}H").pack for count in range(_MAX_TIPS)]
+_FARTHEST = (1 << 8 * _DISTANCE_BYTES) - 1
 _TAKEN = struct.Struct(">Q")
 
 
@@ -33,14 +32,15 @@ class Slots:
                 row = _TAKEN.pack(block.taken) + block.tips
                 SLOTS.put(self._shard, self._key(block.index), row)
             block = self._head.slots = SlotBlock(slot // BLOCK_SLOTS, 0, b"")
-        if (count := len(tips)) > 1:
-            if len(block.tips) + _DISTANCE_BYTES * count > MAX_TIP_BYTES or count > _MAX_TIPS:
+        if len(tips) > 1:
+            if len(block.tips) + _DISTANCE_BYTES * len(tips) > MAX_TIP_BYTES or len(tips) > 255:
                 return False
-            distances = [slot - tip.number for tip in tips[:-1]]
-            try:
-                block.tips += _OTHERS[count - 1](slot % BLOCK_SLOTS, count - 1, *distances)
-            except struct.error:  # One is too far back.
-                return False
+            others = bytes((slot % BLOCK_SLOTS, len(tips) - 1))
+            for tip in tips[:-1]:
+                if slot - tip.number > _FARTHEST:
+                    return False
+                others += (slot - tip.number).to_bytes(_DISTANCE_BYTES)
+            block.tips += others
         block.taken |= 1 << slot % BLOCK_SLOTS
         return True
 

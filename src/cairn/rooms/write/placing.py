@@ -26,11 +26,10 @@ def admit(
             covered.update(unpack_numbers(COVERED.get(room.shard, room.events.key(parent.number))))
     outcome = Outcome(arrival.before, covered, is_own)
     if moves_tips and arrival.verdict is ACCEPTED:
-        tips = head.tips
-        if len(covered) == 1 and tips and tips[-1].number in covered:
-            outcome.tips = staying = tips[:-1]
-        else:
-            outcome.tips = staying = [tip for tip in tips if tip.number not in covered]
+        outcome.tips = staying = []
+        for tip in head.tips:
+            if tip.number not in covered:
+                staying.append(tip)
         if head.parked:
             outcome.parked = parking.states_without(room, covered)
         outcome.is_tip = not (staying and arrival.children and _has_heir(room, arrival))
