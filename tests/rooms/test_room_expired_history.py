@@ -1,10 +1,12 @@
 """A late event from behind the anchor horizon brings no compacted message back."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
-from cairn.rooms.model import Compacted, Delivery, Missing, Unknown, Verdict
+from cairn.rooms.model import Compacted, Missing, Unknown, Verdict
 from cairn.rooms.write import last_heard
 from cairn.runtime.clock import now_ms
 from cairn.services.rooms.redaction import note_sender, plan_sender_search
@@ -84,7 +86,10 @@ def test_a_server_with_no_figures_cannot_replay(on_shard, monkeypatch, first_cut
         expire_anchors(shard, room.room_id, now_ms() + 1)
         assert isinstance(room.lookup(old.event_id), Unknown)
         with room.writing():
-            room.receive_in_turn(old, delivery=Delivery("far.test", lambda _: True))
+            sent = SimpleNamespace(
+                origin="far.test", hidden_parents=(), keeps_refused=lambda _: True
+            )
+            room.receive_in_turn(old, delivery=sent)
         assert ("old" in bodies(room)) == (not was_here)
         assert isinstance(room.lookup(old.event_id), Compacted) == was_here
         assert verify_room(shard, room.room_id).problems == []
