@@ -16,9 +16,10 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from cairn.runtime.load import FULL_SHARE, load
+from cairn.runtime.load import load
 
 INTERVAL_S = 2.0
+LEAST_BUSY_SHARE = 0.3
 HUGE_BYTES = 2 << 20
 LEAST_RESIDENT_SHARE = 7 / 8
 MAX_PAGES_AT_ONCE = 16
@@ -41,7 +42,7 @@ async def keep_heap_on_huge_pages() -> None:
         heap = Heap()
         while True:
             await asyncio.sleep(INTERVAL_S)
-            if load.busy_share() >= FULL_SHARE:
+            if load.busy_share() >= LEAST_BUSY_SHARE:
                 await asyncio.to_thread(heap.collapse_some)
 
 
