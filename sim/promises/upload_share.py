@@ -43,7 +43,11 @@ class UploadShare:
         """The judge holds the server's figure against what was offered."""
         if now() > self._looked_at + _LOOK_SECONDS:
             self._looked_at = now()
-            report = await self._world.doors.client(self._token(), "GET", f"{ADMIN_API}/budget")
+            doors, path = self._world.doors, f"{ADMIN_API}/budget"
+            report = await doors.client(self._token(), "GET", path, allowed=(200, 401))
+            if report.status == 401:  # Around a move, the token may be that of the other cluster.
+                self._is_full = False
+                return False
             share = report.json["classes"]["uploads"]
             capacity = share["capacity_bytes"]
             self._is_full = share["held_bytes"] >= FULL * capacity

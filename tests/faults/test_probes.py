@@ -1,9 +1,12 @@
-"""What counts as a leak to a banned user."""
+"""What counts as a leak to a banned user, and as a full share for uploads."""
+
+from types import SimpleNamespace
 
 import pytest
 
 from sim.promises.probes import reveals
 from sim.promises.record import COMPACTED
+from sim.promises.upload_share import UploadShare
 
 
 @pytest.mark.parametrize(
@@ -19,3 +22,22 @@ from sim.promises.record import COMPACTED
 def test_only_a_checkpoint_may_name_a_later_event(section, timeline, is_leak):
     sync = {"rooms": {section: {"!room": {"timeline": timeline}}}}
     assert reveals(sync, "!room", ["$secret", "its text"]) == is_leak
+
+
+@pytest.mark.parametrize(
+    ("status", "held", "is_full"), [(200, 900, True), (200, 899, False), (401, 1000, False)]
+)
+async def test_only_a_full_share_makes_a_refused_upload_final(status, held, is_full):
+    """Around a move, the operator's token may be that of the other cluster."""
+
+    async def client(token, method, path, allowed):
+        assert status in allowed
+        classes = {"uploads": {"held_bytes": held, "capacity_bytes": 1000}}
+        return SimpleNamespace(status=status, json={"classes": classes})
+
+    noted = []
+    world = SimpleNamespace(
+        doors=SimpleNamespace(client=client), note=lambda kind, **_: noted.append(kind)
+    )
+    assert await UploadShare(world, lambda: "token")._has_filled() == is_full
+    assert noted == ["uploads_full"] * is_full
