@@ -8,6 +8,11 @@ import time
 
 import pytest
 
+from cairn.cluster.commit.ensembles import read_ensembles
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home
+from cairn.cluster.ownership.directory import COPYING_KEY
+from cairn.storage.log import read_key
 from sim.clients import Client
 from sim.moving.chatter import same_device
 from sim.target import Target
@@ -20,6 +25,7 @@ from tests.move.moving_rig import (
     target_of,
     tracebacks,
 )
+from tests.rigs.waiting import eventually
 
 SHAPES = {
     "1 to 3": ({"nodes": 1, "engine": "sqlite"}, {"nodes": 3, "engine": "rocksdb"}),
@@ -62,6 +68,22 @@ async def test_no_request_fails_and_the_old_cluster_can_be_erased(start_cairn, o
             while not chatter.federation.commons.requests["query"]:
                 await asyncio.sleep(0.1)
     assert tracebacks(old, new) == []
+
+
+async def test_the_old_cluster_commits_to_its_ledgers_until_the_cutover(start_cairn):
+    old, new = await start_pair(start_cairn, {"nodes": 3, "shards": 3})
+    async with chatting(old) as chatter:
+        access = Access(Home(old.data))
+        try:
+            await eventually(lambda: read_ensembles(access.log))
+            assert (await move(old, "start", "--to", new.data))["is_caught_up"]
+            assert await read_key(access.log, COPYING_KEY) is None
+            await eventually(lambda: read_ensembles(access.log))
+        finally:
+            await access.close()
+        assert (await move(old, "cutover"))["is_active"]
+        await chatter.stop()
+        assert await chatter.faults(target_of(new, old)) == []
 
 
 async def test_moving_on_from_a_copy_of_the_directory_in_which_no_node_ran(start_cairn, tmp_path):

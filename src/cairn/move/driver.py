@@ -9,6 +9,7 @@ from cairn.cluster.ownership.directory import ROTATIONS_KEY
 from cairn.move import custody, cutover, target
 from cairn.move.channel import Peer
 from cairn.move.cutover import Phase, Reply
+from cairn.move.source import Source
 from cairn.move.state import HURRIED_POLL_S, Watch, carry_out, read_sighting
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.tasks import Tasks
@@ -28,6 +29,7 @@ class Driver:
         self._access = access
         self._watch = watch
         self._peer = peer
+        self._source = Source(access, front.cluster)
         self.tasks = Tasks()
         self.tasks.repeat(self._advance, HURRIED_POLL_S)
         # On its own, so that no wait for the other cluster can prolong a seal.
@@ -51,6 +53,9 @@ class Driver:
             await asyncio.sleep(HELPER_REST_S)
         sighting = await read_sighting(log, front.cluster.shard_count)
         is_readying = sighting.departure.phase is Phase.READYING
+        if is_readying:
+            # The seal is refused until every owner has left its ledgers.
+            await self._source.keep_records_in_log()
         rotations = await read_key(log, ROTATIONS_KEY) if is_readying else None
         try:
             heir = sighting.departure.target

@@ -84,6 +84,18 @@ async def digest_pages(inspector: Inspector, index: int, start: bytes) -> list[P
 
 
 @remote
+async def read_tail(
+    inspector: Inspector, index: int, after: int
+) -> tuple[bytes | None, list[bytes]]:
+    """The head and the next committed records, which the log lacks while they are in ledgers.
+
+    There are none if the first of them has left the owner's memory, for the log or the vault.
+    """
+    holding = inspector.owned(index)[0]
+    return holding.head, holding.recent.after(after) or []
+
+
+@remote
 async def take_inventory(inspector: Inspector, index: int) -> Inventory:
     holding, archiver = inspector.owned(index)
     staged = holding.shard.local(Staging).names
@@ -96,3 +108,6 @@ async def measure_shard(inspector: Inspector, index: int) -> Size:
     manifest, catalogue = archiver.manifest, await read_catalogue(holding.replica)
     archived = manifest.snapshot_bytes + manifest.segment_bytes()
     return Size(archived, sum(catalogue.values()), held_by_class(holding.shard))
+
+
+OFFERED = (digest_pages, read_tail, take_inventory, measure_shard)

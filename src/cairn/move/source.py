@@ -37,7 +37,10 @@ class Source:
     _asked_at: float = -inf
 
     async def keep_records_in_log(self) -> None:
-        """Call before each look at the log's heads, which are behind while ledgers are in use."""
+        """Call before each look at all the log's heads, which are behind while ledgers are in use.
+
+        Commits are slower meanwhile, so it is only for an instant: a seal, or a backup's.
+        """
         if monotonic_s() > self._asked_at + COPYING_S / 4:
             self._asked_at = monotonic_s()
             try:
@@ -48,7 +51,7 @@ class Source:
 
 
 class Excerpt(msgspec.Struct, frozen=True):
-    """One shard's part of the log at one instant."""
+    """One shard's committed records. The head is no older than the manifest."""
 
     head: directory.Head
     manifest: Manifest
@@ -67,8 +70,7 @@ def owner_address(cluster: Cluster, index: int) -> str:
 async def read_log(source: Source, index: int, after: int, may_use_vault: bool = False) -> Excerpt:
     """A busy shard may trim its log more often than a copy can fetch a segment and ask again.
     With `may_use_vault`, a copy that is only a little behind is given those records too."""
-    await source.keep_records_in_log()
-    ensemble, head, stored, rows = await source.access.log.read(
+    ensemble, logged_head, stored, rows = await source.access.log.read(
         [
             single(directory.ensemble_key(index)),
             single(directory.head_key(index)),
@@ -76,12 +78,15 @@ async def read_log(source: Source, index: int, after: int, may_use_vault: bool =
             directory.records_after(index, after, RECORDS_PER_READ),
         ]
     )
-    if ensemble:
-        raise Unavailable(f"The newest records of shard {index} are not in the log yet")
     manifest = directory.parse_manifest(stored)
     found = await _recently_trimmed(source, manifest, after) if may_use_vault and after else []
     if after + len(found) >= manifest.trimmed:
         found += [record for _, record in rows]
+    head = logged_head[0][1] if logged_head else None
+    if ensemble:
+        address, known = owner_address(source.cluster, index), after + len(found)
+        head, newest = await source.cluster.dialer.call(address, inspection.read_tail, index, known)
+        found += newest
     records: list[bytes] = []
     size = 0
     for record in found[:CHUNK_RECORDS]:
@@ -89,7 +94,7 @@ async def read_log(source: Source, index: int, after: int, may_use_vault: bool =
         if records and size > EXCERPT_BYTES:
             break
         records.append(record)
-    return Excerpt(parse_head(head[0][1] if head else None), manifest, records)
+    return Excerpt(parse_head(head), manifest, records)
 
 
 async def _recently_trimmed(source: Source, manifest: Manifest, after: int) -> list[bytes]:
