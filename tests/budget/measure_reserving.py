@@ -26,7 +26,8 @@ async def least_us(batch):
 
 
 async def on_front():
-    front = SimpleNamespace(cluster=SimpleNamespace(view=View(pace=(1 << 40,) * 3)), tasks=None)
+    cluster = SimpleNamespace(view=View(pace=(1 << 40,) * 3))
+    front = SimpleNamespace(name="front", cluster=cluster, tasks=None)
     front.service = {Pacing: Pacing(front)}.get
     path = "/_matrix/client/v3/rooms/!room:example.org/send/m.room.message/1"
     request = SimpleNamespace(

@@ -5,13 +5,13 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from cairn.api.http import Request
-from cairn.cluster.budget.pacing import Lane, Pacing
+from cairn.cluster.budget.pacing import LARGE_BYTES, Lane, Pacing
 
 T = TypeVar("T")
 
 ROWS_BYTES = 1000
 """What even an empty write stores: an event's envelope and its indexes."""
-MOST_IN_ADVANCE = 64 << 10
+MOST_IN_ADVANCE = LARGE_BYTES
 """A length is only a claim until the request has succeeded, and then the rest is charged."""
 
 _EXCEPTIONS = re.compile(
@@ -38,10 +38,10 @@ async def admitted(request: Request, lane: Lane, handle: Callable[[], Awaitable[
     bucket, length = request.front.service(Pacing).lanes[lane], request.header("content-length")
     size = ROWS_BYTES + (int(length) if length and length.isdigit() else MOST_IN_ADVANCE)
     advance = min(size, MOST_IN_ADVANCE)
-    if not bucket.try_take(advance):
+    if not bucket.try_take(size, advance):
         # A token, or the start of a server's signature, which names it.
         sender = (request.header("authorization") or "").partition(",")[0]
-        await bucket.take(sender[:300], advance)
+        await bucket.take(sender[:300], size, advance)
     try:
         reply = await handle()
     except BaseException:

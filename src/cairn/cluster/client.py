@@ -40,6 +40,8 @@ class Cluster:
         self.heard_at = 0.0
         """When the view was last renewed."""
         self.on_view: list[Callable[[], None]] = []
+        self.demand: Callable[[], list[int]] = list
+        """A front's recent requests in each lane of the budget, once it has paced any."""
         self._successor: Sender | None = None
         self._addresses = [""] * shard_count
         self._failed_at = -math.inf

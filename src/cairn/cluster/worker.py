@@ -252,6 +252,7 @@ class Worker:
             warm=[controller.index for controller in self.controllers if controller.is_warm],
             serving={holding.shard.index: holding.sequence for holding in self._holdings()},
             fronts=self._viewpoint.recent_fronts(),
+            demands=self._viewpoint.demands(),
             is_beside_leader=self.log.is_led_here(),
             load=self._meter.report,
             is_settling=self._is_settling(),

@@ -8,7 +8,10 @@ beyond any machine, and nothing waits. With none it is zero, and the lane is clo
 import asyncio
 import enum
 import heapq
+from contextlib import suppress
 from itertools import count
+from math import exp
+from typing import NamedTuple
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.front import Front
@@ -19,6 +22,9 @@ from cairn.runtime.tasks import Tasks
 
 POLL_S = 0.1
 BURST_S = 0.5
+LARGE_BYTES = 64 << 10
+"""No request waits for more tokens of its own than this, the size of the largest event."""
+DEMAND_S = 2.0
 HOLD_S = 20.0
 """Compaction usually makes room within this. Clients give up at 30 s, and peers soon after."""
 RETRY_AFTER_MS = 30_000
@@ -37,43 +43,71 @@ class Lane(enum.IntEnum):
 
 class Pacing:
     def __init__(self, front: Front) -> None:
-        self.lanes = [Bucket(front.cluster, front.tasks, lane) for lane in Lane]
+        self.lanes = [Bucket(front.name, front.cluster, front.tasks, lane) for lane in Lane]
+        front.cluster.demand = lambda: [bucket.demand() for bucket in self.lanes]
+
+
+class _Waiter(NamedTuple):
+    """`end` and `start` are places in a weighted fair queue, counted in each owner's bytes."""
+
+    end: int
+    arrival: int
+    start: int
+    size: int
+    charge: int
+    admitted: asyncio.Future[None]
 
 
 class Bucket:
-    """A token bucket in bytes. Those who wait for it are served fairly by owner."""
+    """A token bucket in bytes. Those who wait for it are served fairly by owner.
 
-    def __init__(self, cluster: Cluster, tasks: Tasks, lane: Lane) -> None:
+    A request waits until its tokens are there, and a lighter sender's may take them first. So none
+    waits for what a heavier one has written. Only a large request overdraws, and that debt is paid
+    before the next large one, or from tokens that nobody wanted.
+    """
+
+    def __init__(self, front: str, cluster: Cluster, tasks: Tasks, lane: Lane) -> None:
+        self._front = front
         self._cluster = cluster
         self._tasks = tasks
         self._lane = lane
         self._view: View | None = None
         self._rate: float | None = None
-        self._tokens = 0.0
-        self._filled_at = 0.0
-        self._waiting: list[tuple[int, int, int, asyncio.Future[None]]] = []
+        self._tokens = self._debt = 0.0
+        self._filled_at = self._counted_at = 0.0
+        self._requests = 0.0
+        self._waiting: list[_Waiter] = []
+        self._has_new_head = asyncio.Event()
         self._arrivals = count()
         self._turns: dict[str, int] = {}
-        """Weighted fair queueing: where each waiting owner's last request ends, in bytes."""
+        """Where each waiting owner's last request ends."""
         self._turn = 0
+        """The latest start of a request that has been served."""
 
-    def try_take(self, size: int) -> bool:
-        if self._waiting or self._wait_s():
+    def try_take(self, size: int, charge: int) -> bool:
+        """`charge` is less than `size` if that is only a claim. Settle with `give_back`."""
+        if self._waiting or self._wait_s(size):
             return False
-        self._tokens -= size
+        self._requests += 1
+        self._charge(charge)
         return True
 
-    async def take(self, owner: str, size: int) -> None:
+    async def take(self, owner: str, size: int, charge: int) -> None:
         """Raises a 429 if there is still no room after a while."""
-        if self.try_take(size):
+        if self.try_take(size, charge):
             return
         if len(self._waiting) >= MAX_HELD:
             raise _full()
         if not self._waiting:
             self._tasks.spawn(self._serve())
-        turn = self._turns[owner] = max(self._turn, self._turns.get(owner, 0)) + size
+        self._requests += 1
+        start = max(self._turn, self._turns.get(owner, 0))
+        self._turns[owner] = start + charge
         admitted = asyncio.get_running_loop().create_future()
-        heapq.heappush(self._waiting, (turn, next(self._arrivals), size, admitted))
+        waiter = _Waiter(start + size, next(self._arrivals), start, size, charge, admitted)
+        heapq.heappush(self._waiting, waiter)
+        if self._waiting[0] is waiter:
+            self._has_new_head.set()
         try:
             await asyncio.wait_for(admitted, HOLD_S)
         except TimeoutError:
@@ -81,41 +115,80 @@ class Bucket:
 
     def give_back(self, size: int) -> None:
         """For a write that did not happen. Negative for one that was larger than was taken."""
-        self._tokens += size
+        repaid = min(size, self._debt)
+        self._debt -= repaid
+        self._tokens += size - repaid
+
+    def demand(self) -> int:
+        """About the requests of the last `DEMAND_S`. Bytes would reward the heaviest sender."""
+        now, requests = clock.monotonic_s(), self._requests
+        self._requests *= exp((self._counted_at - now) / DEMAND_S)
+        self._counted_at = now
+        return round(requests)
+
+    def _charge(self, size: int) -> None:
+        self._tokens -= min(size, LARGE_BYTES)
+        self._debt += max(0, size - LARGE_BYTES)
 
     async def _serve(self) -> None:
+        tidied_at = clock.monotonic_s()
         while self._waiting:
-            if wait_s := self._wait_s():
-                await asyncio.sleep(min(wait_s, POLL_S))
-                self._forget_those_gone()
-                continue
-            self._turn, _, size, admitted = heapq.heappop(self._waiting)
-            if not admitted.done():
-                self._tokens -= size
-                admitted.set_result(None)
+            head = self._waiting[0]
+            if head.admitted.done():
+                heapq.heappop(self._waiting)
+            elif wait_s := self._wait_s(head.size):
+                self._has_new_head.clear()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(min(wait_s, POLL_S)):
+                        await self._has_new_head.wait()
+                if (now := clock.monotonic_s()) >= tidied_at + POLL_S:
+                    tidied_at = now
+                    self._forget_those_gone()
+            else:
+                self._turn = max(self._turn, head.start)
+                self._charge(head.charge)
+                head.admitted.set_result(None)
         self._turns.clear()
 
     def _forget_those_gone(self) -> None:
-        self._waiting = [each for each in self._waiting if not each[3].done()]
+        self._waiting = [each for each in self._waiting if not each.admitted.done()]
         heapq.heapify(self._waiting)
-        last = max((each[0] for each in self._waiting), default=0)
+        last = max((each.end for each in self._waiting), default=0)
         self._turns = {o: min(turn, last) for o, turn in self._turns.items() if turn > self._turn}
         if len(self._turns) > MAX_HELD:
             self._turns.clear()
 
-    def _wait_s(self) -> float:
+    def _wait_s(self, size: int) -> float:
         if not (rate := self._bytes_per_s()):
             return 0.0 if rate is None else POLL_S
-        now = clock.monotonic_s()
-        self._tokens = min(self._tokens + (now - self._filled_at) * rate, BURST_S * rate)
-        self._filled_at = now
-        return max(0.0, -self._tokens / rate)
+        now, depth = clock.monotonic_s(), max(BURST_S * rate, LARGE_BYTES)
+        tokens, self._filled_at = self._tokens + (now - self._filled_at) * rate, now
+        is_large = size > LARGE_BYTES
+        repaid = min(self._debt, max(0.0, tokens if is_large else tokens - depth))
+        self._tokens, self._debt = min(tokens - repaid, depth), self._debt - repaid
+        needed = LARGE_BYTES + self._debt if is_large else size
+        return max(0.0, (needed - self._tokens) / rate)
 
     def _bytes_per_s(self) -> float | None:
         if self._view is not (view := self._cluster.view):
-            self._view, sharers = view, len(view.fronts()) or 1
-            self._rate = None if view.pace is None else view.pace[self._lane] / sharers
+            self._view, share = view, share_of(view, self._front, self._lane)
+            self._rate = None if view.pace is None else view.pace[self._lane] * share
         return self._rate
+
+
+def share_of(view: View, front: str, lane: Lane) -> float:
+    """Of a lane's rate. The shares that one view gives its fronts add up to one.
+
+    A dead node's clients may all turn to the same front, so half is divided by demand. The rest is
+    divided evenly, as a quiet front's demand shows only a second later.
+    """
+    demands = {
+        name: demand[lane]
+        for worker in view.workers.values()
+        for name, demand in worker.demands.items()
+    }
+    even, total = 1 / (len(view.fronts()) or 1), sum(demands.values())
+    return (even + demands.get(front, 0) / total) / 2 if total else even
 
 
 def _full() -> MatrixError:

@@ -81,6 +81,8 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     load: LoadReport = msgspec.field(default_factory=LoadReport)
     is_settling: bool = False
     """It has just opened a shard, and may still have that shard's backlog."""
+    demands: dict[str, list[int]] = {}
+    """Those fronts' recent requests, by `Lane`. One with none is left out."""
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):

@@ -21,20 +21,24 @@ class Viewpoint:
     def __init__(self, cluster: Cluster, has_lease: Callable[[], bool]) -> None:
         self.cluster = cluster
         self.has_lease = has_lease
-        self.last_heard: dict[str, float] = {}
+        self.last_heard: dict[str, tuple[float, list[int]]] = {}
+        """When each front last asked, and its demand then."""
 
     def recent_fronts(self) -> list[str]:
         cutoff = monotonic_s() - FRONT_TIMEOUT_S
-        self.last_heard = {name: at for name, at in self.last_heard.items() if at > cutoff}
+        self.last_heard = {name: each for name, each in self.last_heard.items() if each[0] > cutoff}
         return sorted(self.last_heard)
+
+    def demands(self) -> dict[str, list[int]]:
+        return {name: demand for name, (_, demand) in self.last_heard.items() if any(demand)}
 
 
 @remote
-async def current_view(viewpoint: Viewpoint, front: str) -> View:
+async def current_view(viewpoint: Viewpoint, front: str, demand: list[int]) -> View:
     if not viewpoint.has_lease():
         raise Unavailable("This worker is out of touch with the log")
     if front:
-        viewpoint.last_heard[front] = monotonic_s()
+        viewpoint.last_heard[front] = monotonic_s(), demand
     return viewpoint.cluster.view
 
 
@@ -66,8 +70,10 @@ class ViewFollower:
             await self.refresh()
 
     async def _ask(self, address: str) -> str:
+        cluster = self._cluster
         async with asyncio.timeout(ANSWER_TIMEOUT_S):
-            self._cluster.adopt(await self._cluster.dialer.call(address, current_view, self._name))
+            asking = cluster.dialer.call(address, current_view, self._name, cluster.demand())
+            cluster.adopt(await asking)
         return address
 
     async def _find_home(self, addresses: list[str]) -> None:

@@ -48,7 +48,7 @@ async def store(
 
     async def write(chunk: bytes, is_last: bool) -> File | None:
         bucket, cost = front.service(Pacing).lanes[Lane.MEDIA], charge_for(len(chunk))
-        await bucket.take(file.uploader, cost)
+        await bucket.take(file.uploader, cost, cost)
         try:
             return await front.cluster.call(
                 write_chunk, medium.shard, draft, number, chunk, is_last
