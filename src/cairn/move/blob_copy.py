@@ -13,6 +13,8 @@ from cairn.storage.vault import Vault
 
 COPIES_PER_LANE = 4
 THROTTLE_POLL_S = 0.05
+MOST_SLOWING = 5
+"""How many times slower a first copy goes from a front that has no CPU to spare. It still ends."""
 REST_WHEN_FULL_S = 1.0
 """A blob's size is known only once it has been fetched, so a refusal wastes bandwidth."""
 
@@ -40,15 +42,16 @@ class Pipe:
         self._bytes_per_s = bytes_per_s
         self._paid_until = 0.0
 
-    async def carry(self, name: str) -> int:
+    async def carry(self, name: str, gives_way: bool) -> int:
         pieces: list[bytes] = []
         if monotonic_s() < self.space.refused_at + REST_WHEN_FULL_S:
             raise Unavailable(FULL)
         address = await self.peer.reach(name)
         while not pieces or len(pieces[-1]) == PIECE_BYTES:
             offset = len(pieces) * PIECE_BYTES
-            pieces.append(await self.peer.dialer.call(address, read_piece, name, offset))
-            await self._pay(len(pieces[-1]))
+            piece, pressure = await self.peer.dialer.call(address, read_piece, name, offset)
+            pieces.append(piece)
+            await self._pay(len(piece), 1 + (MOST_SLOWING - 1) * pressure if gives_way else 1)
         data = b"".join(pieces)
         async with self.space.claiming(blob_bytes=len(data)):
             await self.vault.put(name, data)
@@ -56,9 +59,9 @@ class Pipe:
             raise RuntimeError(f"Blob {name} reads back differently")
         return len(data)
 
-    async def _pay(self, size: int) -> None:
+    async def _pay(self, size: int, slowing: float) -> None:
         if not self.is_hurried():
-            rate = self._bytes_per_s()
+            rate = self._bytes_per_s() / slowing
             due = self._paid_until = max(self._paid_until, monotonic_s()) + size / rate
             while not self.is_hurried() and (left_s := due - monotonic_s()) > 0:
                 await asyncio.sleep(min(left_s, THROTTLE_POLL_S))
@@ -72,6 +75,8 @@ class Shelf:
         self.sizes: dict[str, int] = {}
         """Zero for a blob that an earlier process copied."""
         self.folder = folder_of(index)
+        self.gives_way = True
+        """To live traffic, until it has caught up. From then on it must keep pace with that."""
         self._pipe = pipe
         self._copying: dict[str, asyncio.Lock] = {}
 
@@ -114,6 +119,6 @@ class Shelf:
         try:
             async with self._copying.setdefault(name, asyncio.Lock()):
                 if name not in self.sizes:
-                    self.sizes[name] = await self._pipe.carry(name)
+                    self.sizes[name] = await self._pipe.carry(name, self.gives_way)
         finally:
             self._copying.pop(name, None)

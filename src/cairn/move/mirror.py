@@ -198,7 +198,7 @@ class Mirror:
         applied_at, names = self._applied_at, set(self._owed)
         await self._shelf.fetch(names, self._pipe.needed_lane)
         self._owed -= names
-        self._whole_at = applied_at
+        self._whole_at, self._shelf.gives_way = applied_at, applied_at is None
 
     async def _prefetch(self) -> None:
         """Copy blobs as they are written, so that a large merge is here before it is published."""

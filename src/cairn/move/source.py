@@ -22,6 +22,7 @@ from cairn.move.state import parse_head
 from cairn.net.rpc.peers import remote
 from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.load import load
 from cairn.storage.log import MAX_COMMIT_BYTES, Change, single
 from cairn.storage.vault import BlobMissing
 
@@ -111,9 +112,10 @@ async def _recently_trimmed(source: Source, manifest: Manifest, after: int) -> l
 
 
 @remote
-async def read_piece(source: Source, name: str, offset: int) -> bytes:
+async def read_piece(source: Source, name: str, offset: int) -> tuple[bytes, float]:
+    """With how short of CPU this front is, from 0 to 1. A standby on its machine raises that."""
     try:
-        return await source.access.vault.read(name, offset, PIECE_BYTES)
+        return await source.access.vault.read(name, offset, PIECE_BYTES), load.hold_s(1.0)
     except BlobMissing as error:
         raise Unavailable(f"Blob {name} is gone, or not yet written") from error
 
