@@ -53,6 +53,7 @@ shows how the parts fit.
 | [rewriting-what-was-about-to-die](rewriting-what-was-about-to-die.md) | Why repeated compaction packed each row three times over |
 | [budget-governor](budget-governor.md) | Measuring the disks, and not cutting too much |
 | [classes-of-the-budget](classes-of-the-budget.md) | Shares, loans to shards, and cutting history only for what lasts |
+| [pacing-near-the-line](pacing-near-the-line.md) | Why bystanders were late in an outage near the budget, and why it was not the copy |
 
 ## Rooms and compaction
 

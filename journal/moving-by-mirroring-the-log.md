@@ -57,3 +57,22 @@ That is from reading the code: the cutover came before we could look at the head
 | **The old cluster reads up to 4 MB of trimmed records back from its segments** | Built. The copy takes them as any others |
 
 Four seeds whose cutovers had timed out on starved machines got through their first cutover with and without the change, so they show no gain.
+
+## What the copy costs a commit
+
+A copy used to turn the old cluster's ledgers off for as long as it ran, though only the seal needs every head in the log. It now reads the newest records from each shard's owner,
+who has them in memory for its standby. Owners leave their ledgers when a cutover is asked for, inside the 1.5 s that it already waits. The seal's guard is as it was, so the cutover's search still holds.
+
+A first copy also gives way. Each piece of a blob comes with the load of the old front that read it, which counts waiting for a core, and so sees a standby on the same machine. At full load a byte costs five times as much of `--rate`.
+Once a shard has caught up it is not slowed, as it would then lag by too much for a cutover.
+
+These are from [the traced runs of `abuse`](pacing-near-the-line.md), with five of twelve nodes dead and both clusters on one machine.
+
+| A commit round, median / p99, in ms | Before the copy | Its first 7 s | Following | The copy took |
+|---|---|---|---|---|
+| Ledgers off | 8 / 33 | 28 / 112 | 16 / 47 | 14 s |
+| Ledgers on | The same run | 18 / 79 | 9 / 30 | 12 s |
+| And giving way, in another run | 11 / 57 | 18 / 63 | | 44 s |
+
+**The gain of giving way is not proved.** It cut the copy from 70 MB/s to 20, and a round's p99 rose by a tenth where it had more than doubled, but those are different runs. With five nodes a side on 8 shared cores, taking turns,
+the reply's p99 was 726 and 606 ms with it, and 960 and 511 without. We kept it because live traffic outranks a copy, and `--rate` can make up for it.

@@ -56,4 +56,4 @@ At 02ba832 `abuse` passed with both clusters on one machine of 32 cores: 6,316 m
 The runs in [the manual](../docs/developers/scenarios.md#results) had the code of 4a1eb9f and 1b4fbfd, before d98dfd8 corrected the count of a dead node.
 
 At b271cf7 `abuse` ran once more with both clusters on one machine of 32 cores. No answer was wrong and no sample over, and it kept 6,275 messages of 6,790. It **missed** the reply's limit during the copy,
-with a p99 of 506 ms where 02ba832 had 106. We did not find why. Claiming the standby's disk for each batch of records is one suspect.
+with a p99 of 506 ms where 02ba832 had 106. The cause was [the budget's pace](pacing-near-the-line.md).
