@@ -129,6 +129,7 @@ shows how the parts fit.
 |---|---|
 | [headline-number](headline-number.md) | Why the headline counts readable events and not acknowledged ones |
 | [load-generator](load-generator.md) | A load that checks every answer without becoming the bottleneck |
+| [rougher-traffic](rougher-traffic.md) | Distances, crowds, bursts and several devices in the simulator, and a cluster after overload |
 | [first-version](first-version.md) | The first whole version beside Synapse, before any work on speed |
 | [checking-the-promises](checking-the-promises.md) | A checker written from outside, what it found, and where it was wrong |
 | [runs-of-the-benchmarks](runs-of-the-benchmarks.md) | Each benchmark up to 0.3.1, on one machine and on twelve |
