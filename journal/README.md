@@ -70,6 +70,7 @@ shows how the parts fit.
 | [what-grew-with-age](what-grew-with-age.md) | Cuts, surveys and reclaiming that cost more the longer a server had run |
 | [one-straight-pass](one-straight-pass.md) | Fewer instructions and rows for an ordinary event, with no second copy of the rules |
 | [off-the-owners-loop](off-the-owners-loop.md) | Snapshots read by the packer, new events known by depth, and why RocksDB's threads grew with time |
+| [a-shorter-pass](a-shorter-pass.md) | Huge pages, old auth nodes that are no longer read, and what one room still lacks |
 | [half-done-writes](half-done-writes.md) | A refusal that corrupted rooms, what a failing write does now, and the repair |
 | [parked-extremities](parked-extremities.md) | Bounding extremities where nobody may merge them, and messages that return from past the horizon |
 | [lagging-states](lagging-states.md) | Skipping resolution where senders only lag |
