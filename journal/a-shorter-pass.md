@@ -2,7 +2,7 @@
 
 **Problem.** One room must hold 3,500/s of `everyday` and 6,000/s of `bulk`, and an event must cost within a tenth as much in minute 60 as in minute 10.
 
-**Outcome. Both rates are still missed, and the growth is only reduced.** An event takes the owner's loop about an eighth less time. No stored format changed.
+**Outcome. Both rates are still missed, and the growth is only reduced.** One room takes 3 to 8% more of `bulk`, which is within the spread of the runs. No stored format changed.
 
 ## Each change by itself
 
