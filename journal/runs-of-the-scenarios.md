@@ -53,7 +53,19 @@ The scenario's bar for the last column is 70%. A flood's segments and unsealed r
 cut for them too.
 
 At 02ba832 `abuse` passed with both clusters on one machine of 32 cores: 6,316 messages kept of 6,712, and a reply p99 of 56 ms, or 106 during the copy.
-The runs in [the manual](../docs/developers/scenarios.md#results) had the code of 4a1eb9f and 1b4fbfd, before d98dfd8 corrected the count of a dead node.
+These two, on twelve machines of 4 cores, had the code of 4a1eb9f and 1b4fbfd, before d98dfd8 corrected the count of a dead node.
+
+| `abuse` | Standby on the same twelve | Standby on the five killed nodes' machines | Limit |
+|---|---|---|---|
+| Messages kept, of the control's | 6,533 of 6,631 | 7,160 of 6,597 | 90% |
+| Highest disk sample, old and new | 2.8 and 2.7 GB | 2.8 GB, and 1.7 of 2.7 GB | 4.8 GB |
+| The same of vaults and engines | 1.08 and 0.89 GB | 1.07 and 0.90 GB | 1.2 GB |
+| Highest memory of a node | 1,376 MB | 1,277 MB | 1,500 MB |
+| p99 to the reply, to `/sync` and to a peer | 228, 343 and 1,349 ms | 67, 103 and 77 ms | 250, 1,000 and 3,000 ms |
+| The same with five dead, during the copy | **1,296**, **1,476** and 2,159 ms | **427**, 445 and 278 ms | The same |
+| Longest reply in the failover, and in the cutover | 4.1 and 2.7 s | 2.8 and 1.4 s | |
 
 At b271cf7 `abuse` ran once more with both clusters on one machine of 32 cores. No answer was wrong and no sample over, and it kept 6,275 messages of 6,790. It **missed** the reply's limit during the copy,
 with a p99 of 506 ms where 02ba832 had 106. The cause was [the budget's pace](pacing-near-the-line.md).
+
+At a274282 it passed every check on that machine, in its only whole run since. That is the run in [the manual](../docs/developers/scenarios.md#results). A traced run of its hostile half, shortly before, had 214 ms during the copy where this had 200.
