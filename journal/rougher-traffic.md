@@ -23,6 +23,7 @@ One node pinned to four cores of a 32-core machine, **all shared with other work
 | | `--speakers 2000` | 7.1 | 18 / 232 | 670 / 2,225 |
 | 0.005, 200/s | None | 7.9 | 12 / 39 | 246 / 463 |
 | | `--burst 5` | 6.6 | 15 / 76 | 267 / 1,173 |
+| | `--devices 3` | 8.7 | 14 / 100 | 522 / 810 |
 
 The server was not changed for any of these. Two leads are open:
 
@@ -40,3 +41,7 @@ Three nodes on two shared cores, `everyday` at `--scale 0.01`, one run. Each sta
 | 60/s for 15 s | 59 | 20 / 142 | The same | 2.1 GB |
 
 All 71,976 events of the overload were delivered, the last about 37 s after it ended. No shard moved and no worker was taken for dead. That is 1.6 times what the cluster got through, not three.
+
+A second run offered 2,400/s for 60 s, which is 3.2 times that rate, and **did not show a recovery**. The cluster got through 534/s, and 124,001 of 143,959 events were readable
+when the 170 s allowed for draining ran out. The rest of the load was then dropped. In the next 12 s at 60/s, the reply took 103 / 571 ms, against 14 / 80 before, and the limits were missed.
+That stage began with requests still open, and none followed it, so the time to recover is unknown. No answer was wrong, no shard moved and no worker was taken for dead.
