@@ -14,8 +14,7 @@ def test_back_off_doubles_up_to_its_longest_however_many_failures():
 def test_holds_follow_the_load_and_end_with_it(monkeypatch, share, hold_s):
     clocks = {"wall": 0.0, "cpu": 0.0}
     monkeypatch.setattr(load, "monotonic_s", lambda: clocks["wall"])
-    monkeypatch.setattr(load, "wanted_cpu_s", lambda: clocks["cpu"])
-    meter = load.Load()
+    meter = load.Load(lambda: clocks["cpu"])
     clocks.update(wall=10, cpu=10 * share)
     assert meter.hold_s(1) == pytest.approx(hold_s)
     clocks.update(wall=20)

@@ -26,8 +26,7 @@ def main(seed, mutation=None):
     from tests.simulation.trial import Trial
 
     import_everything()
-    load.wanted_cpu_s = time.thread_time
-    load.load.__init__()
+    load.load.__init__(time.thread_time)
     chance.seed(int(seed))
     Connection.__hash__ = world.numbered
     Packer.run = lambda _, work: asyncio.to_thread(work)

@@ -1,15 +1,13 @@
 """How many workers a node runs."""
 
-import contextlib
 import math
-import os
 from dataclasses import dataclass
-from pathlib import Path
 
 from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.home import Charter
 from cairn.cluster.deployment.roster import NodeEntry
 from cairn.node.settings import ProcessSettings
+from cairn.runtime.cores import usable_cores
 
 MAX_DEFAULT_SHARD_WORKERS, MAX_DEFAULT_FRONTS = 8, 12
 USEFUL_SHARD_WORKERS = 12
@@ -39,11 +37,3 @@ def worker_counts(charter: Charter, node: NodeEntry, settings: ProcessSettings) 
     spare = cores - max(shard_workers, math.ceil(cores / 3) if shard_workers else 0)
     fronts = settings.fronts or min(max(1, spare), MAX_DEFAULT_FRONTS)
     return WorkerCounts(shard_workers, fronts)
-
-
-def usable_cores() -> int:
-    cores = len(os.sched_getaffinity(0))
-    with contextlib.suppress(OSError, ValueError):
-        quota, period = Path("/sys/fs/cgroup/cpu.max").read_text().split()
-        cores = min(cores, math.ceil(int(quota) / int(period)))
-    return cores

@@ -5,7 +5,7 @@ A frame or a commit costs much the same whatever it carries, in packets and wake
 
 import asyncio
 from collections.abc import Callable
-from math import floor, log2
+from math import floor, inf, log2
 from weakref import WeakKeyDictionary
 
 from cairn.runtime.clock import wall_s
@@ -28,9 +28,14 @@ class Gatherer:
     """
 
     def __init__(self) -> None:
+        self._longest_s = inf
         self._due: list[Flush] = []
         self._links: list[Flush] = []
         self._is_scheduled = False
+
+    def fit_to(self, listeners: int) -> None:
+        """A beat costs a frame for each listener, so with few of them a long one saves little."""
+        self._longest_s = SHORTEST_BEAT_S * listeners
 
     def schedule(self, flush: Flush) -> None:
         """Call `flush` once, at the next beat. What it gives to a link leaves in that beat."""
@@ -46,7 +51,8 @@ class Gatherer:
         if self._is_scheduled:
             return
         self._is_scheduled = True
-        loop, hold_s = asyncio.get_running_loop(), load.hold_s(LONGEST_BEAT_S)
+        loop = asyncio.get_running_loop()
+        hold_s = min(self._longest_s, load.hold_s(LONGEST_BEAT_S))
         if hold_s < SHORTEST_BEAT_S:
             loop.call_soon(self._beat)
         else:

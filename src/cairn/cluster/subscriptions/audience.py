@@ -183,7 +183,10 @@ class Audience:
 
 
 def grant_lease(front: Connection, seconds: float) -> None:
+    is_new = front not in _lease_ends
     _lease_ends[front] = max(_lease_ends.get(front, 0.0), elapsed_s() + seconds)
+    if is_new:
+        gatherer(asyncio.get_running_loop()).fit_to(sum(each.is_open for each in _lease_ends))
 
 
 def lease_left_s(front: Connection) -> float:

@@ -4,6 +4,9 @@ A reply costs about the same whether it carries one event or ten. So a front ans
 it has CPU to spare, and otherwise in rounds, which lengthen with its load. The replies of a round
 share their excerpts, and run while the code is in the processor's caches. Holding saves no more
 than the replies cost, so rounds with few replies stay close together whatever the load.
+
+CPU is short when the front's own loop is nearly full, or when the machine is busy, so that what
+the front uses is taken from the shards. A busy front on an idle machine costs nobody anything.
 """
 
 import asyncio
@@ -11,7 +14,8 @@ from collections import deque
 from typing import ClassVar
 
 from cairn.cluster.settings import Seconds, Section
-from cairn.runtime.load import load
+from cairn.runtime.cores import machine_busy_s
+from cairn.runtime.load import Load, load
 
 MOST_IN_A_TURN = 8
 """An event in a large room wakes thousands, and other requests must get in between them. A send
@@ -19,6 +23,10 @@ crosses the loop four times, and each crossing waits for a turn."""
 SHORTEST_HOLD_S = 0.002
 HOLD_PER_REPLY_S = 0.004
 """At this spacing replies take under a tenth of the loop, and a longer hold would gain little."""
+CROWDED_LOOP, CROWDED_MACHINE = (0.5, 0.8), (0.3, 0.55)
+"""The busy shares between which holds for events rise. Past the second, requests start to queue."""
+MACHINE_SAMPLE_S = 0.4
+"""The system counts idle time in hundredths of a second."""
 
 Waiter = asyncio.Future[None]
 
@@ -35,6 +43,7 @@ class Pacer:
         self.loop = asyncio.get_running_loop()
         """Kept, as asking for it is a system call."""
         self._longest_s = float(settings.longest_hold)
+        self._machine = Load(machine_busy_s, MACHINE_SAMPLE_S)
         self._held: tuple[list[Waiter], list[Waiter]] = [], []
         """Without events and with them. At most two for each open request."""
         self._round_sizes = [0, 0]
@@ -45,8 +54,10 @@ class Pacer:
         """Nobody misses typing and receipts for a moment, so they give way first."""
         # The longest hold is reached halfway to a full load, which leaves the rest for writes.
         pressure = min(1.0, 2 * load.hold_s(1.0))
-        by_load_s = self._longest_s * (pressure**4 if has_events else pressure)
-        return min(by_load_s, HOLD_PER_REPLY_S * max(1, sum(self._round_sizes)))
+        if has_events and pressure:
+            shared = min(pressure, self._machine.pressure(*CROWDED_MACHINE))
+            pressure = max(shared, load.pressure(*CROWDED_LOOP)) ** 4
+        return min(self._longest_s * pressure, HOLD_PER_REPLY_S * max(1, sum(self._round_sizes)))
 
     def admits(self, has_events: bool) -> bool:
         """Whether a request that finds news waiting may be answered now."""

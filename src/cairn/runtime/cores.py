@@ -1,0 +1,35 @@
+"""The cores that this process may use, and how much they are used by anyone."""
+
+import math
+import os
+from contextlib import suppress
+from pathlib import Path
+
+from cairn.runtime.clock import monotonic_s
+
+_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+
+
+def usable_cores() -> int:
+    cores = len(os.sched_getaffinity(0))
+    with suppress(OSError, ValueError):
+        quota, period = Path("/sys/fs/cgroup/cpu.max").read_text().split()
+        cores = min(cores, math.ceil(int(quota) / int(period)))
+    return cores
+
+
+def machine_busy_s() -> float:
+    """A clock that keeps time while every usable core is busy, and stands while all are idle.
+
+    It errs towards busy. A quota is set against all the work on the cores that it is taken from,
+    and a system that does not tell of idle time has none.
+    """
+    names, idle_ticks = {b"cpu%d" % core for core in os.sched_getaffinity(0)}, 0
+    with suppress(OSError, ValueError), open("/proc/stat", "rb") as lines:
+        for line in lines:
+            if not line.startswith(b"cpu"):
+                break
+            name, _, _, _, idle, waiting_for_disk, _ = line.split(maxsplit=6)
+            if name in names:
+                idle_ticks += int(idle) + int(waiting_for_disk)
+    return (len(names) * monotonic_s() - idle_ticks / _TICKS_PER_S) / usable_cores()
