@@ -20,6 +20,24 @@ the rest was spent in the kernel's run queue, behind fronts and tunnels. The mea
 
 We did not build the single scheduler and admission queue that the design asks for. Fronts and workers each still have one of their own.
 
+## Holding only where it saves something
+
+A front held events from a third of a core, even on an idle machine. And a worker's beat grew to 0.2 s, however few fronts it pushed to.
+Events are now held only if the front's loop is over half full, or if the machine's cores are busy too (`runtime/cores.py`). A worker's beat is at most 12.5 ms for each front.
+Raising the front's threshold alone was rejected by reasoning: on twelve machines a front is about as busy at 2,000/s, and there its CPU is taken from the shards.
+
+One node, three runs of 12 s each in turn, with the four rows side by side on one quiet 32-core machine. The trial had 10 ms for each front, which gives the same beat with 1 or 5 fronts.
+The two changes were not timed apart. The highest rate that holds was not measured again, nor was anything on twelve machines.
+
+| `/sync`, ms | 940aee0 | Both changes |
+|---|---|---|
+| Median at 50/s, one front on 4 cores | 70 to 84 | 12 |
+| Median at 50/s, default settings on 2 cores | 46 to 58 | 12 to 15 |
+| p99 of `everyday` at 1,000/s, 8 cores | 145 to 194 | 70 to 77 |
+| p99 of `bulk` at 4,000/s, 8 cores | 154 to 196 | 112 to 122 |
+
+At 50/s the median to a peer rose from 9 to 11 ms to 13 to 15, and an event's CPU by about a sixth. At the higher rates the CPU was the same.
+
 ## Who gets the core
 
 One thread judges a shard's events, so its waits reach every sender, while a front's reach a twenty-fourth of them. At 4,000/s we changed the running
