@@ -4,6 +4,72 @@
 
 ## The final check of 0.4.0
 
+No run was repeated, and no check was changed after one of these failed.
+
+### Seeds at da6f4eb: one failed
+
+They shared 32 cores for 23 minutes, up to ten at a time, at a load average of 90 to 200. A seed with two moves took 5 to 7 cores for 4 to 9 minutes, so 50 did not fit.
+
+| Verdict | Seeds |
+|---|---|
+| Passed | 35, among them the nine that had not finished at 4760127 but for 43. Also `stay-down` |
+| **Failed `answers`** | 24 |
+| Not run | 8, 10, 15, 16, 18, 20, 28, 32, 34, 37, 39, 43, 46, 49. Seed 43 passed at c340c09 |
+
+**Seed 24.** Our last member left a remote room 0.6 s into `kill-holders`, just after their join had been acknowledged. After 3.2 s they got a 403, "You are not in this room". No other promise broke.
+The likely cause, from reading `_by_handshake` and not reproduced: the first attempt left the room, so its repeat found the server no longer in it, and asked the member's own shard.
+That had not yet heard of the leave and said "join", for which there is no branch. **Still open.**
+
+`resize`, `--expire`, and `power-all` twice under `--press` passed at 4d5d33f.
+
+### Twelve small machines at 6f90d3a: passed
+
+All 14 promises held. Only ea3dacc, which shortens the holds of `/sync`, came later. It falls short of the half hour that was asked for: 22 minutes of load, of which 18 were on the twelve,
+with `everyday` at 50/s beside the checker's own traffic, and no `--press`. So the governor cut nothing, and the disks peaked at 32% of the budget.
+
+The command was `external --seed 1307 --everyday 50 --scale 0.001`. The nodes were virtual machines of one AMD EPYC core, about 90% busy around the faults, with RocksDB and a budget of 6 GB.
+The load had four cores. The server moved to three other machines of two cores, with SQLite.
+
+| | |
+|---|---|
+| Events of `everyday`, all acknowledged, and delivered in order to all their members and healthy servers | 65,774 |
+| p50 / p99 / longest, s: to the reply | 0.15 / 22 / 39 |
+| To a member's `/sync` | 0.52 / 46 / 77 |
+| To a remote server | 0.36 / 22 / 57 |
+| Events judged by the oracle; rounds of `cairn compact` | 85,532; 83 |
+| The copy of 87 MB; the cutover; its seal | 85 s; 7 s; 1.2 s |
+
+| Fault, in order | Outage, s | Fault | Outage, s |
+|---|---|---|---|
+| Pause five for 8 s, to copy their disks | 19.2 | Power loss of all, and five return with disks 10 minutes old | 55.2 |
+| Kill one | 3.1 | Pause five | 8.5 |
+| Power loss of five | 5.1 | One slow, lossy link | 4.0 |
+| Partition five | 5.2 | Kill seven | 23.7 |
+| Five cannot send | 8.5 | Erase five | 24.7 |
+| Power loss of all | 18.8 | Power loss of two, during the copy | 4.0 |
+| Five cannot hear | 6.1 | The cutover | 4.4 |
+| Five slow disks | 4.1 | Of the new three: power loss of one | 3.8 |
+| Partition six from six | 19.5 | Partition one | 3.8 |
+| One link at 1 Mbit/s | 2.0 | Power loss of all | 19.0 |
+| Kill five | 13.9 | Pause one for 10 s | 9.8 |
+
+The nodes logged no traceback, and no old node still had its key's file. `cairn move start` printed a warning of a coroutine that was never awaited, while a shard had no owner.
+
+### What changed in the checker
+
+| Check | Was | Is |
+|---|---|---|
+| A room has fewer events than `--keep-newest` | Always a failure, though the governor may cut to the present | Excused only if the ballast, which only the governor cuts, has lost messages as young, and they were of age. No run since has filled the floor, so only doctored records show the excuse |
+| An upload is refused for 240 s | Always a failure, though the checker fills the share itself | Excused only if the server reports the share 90% full, and the checker has sent that much. A share of 8 MB first refused at 97% |
+| The server's oldest messages outlast the faults and the flood | Not checked | Required without `--press`, while half of the room for history is free |
+
+The check of uploads at first failed a right server once, by asking with the old cluster's token just after a cutover (83797a0).
+
+The checker still fails bcea580 on dead and re-keyed servers, joins to their rooms, a written-off server's bans and invites, invites that cross a leave, and the flood. That run had a patience of 60 s.
+A second, without those probes, fails it on expired anchors.
+
+## The check at 4760127
+
 The source changed three times while it was being checked, each time for something that a run or a test had found. No check was changed after a failure.
 
 ### Twelve machines at 4760127: passed
