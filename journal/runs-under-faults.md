@@ -8,7 +8,7 @@ No run was repeated, and no check was changed after one of these failed.
 
 ### Seeds at da6f4eb: one failed
 
-They shared 32 cores for 23 minutes, up to ten at a time, at a load average of 90 to 200. A seed with two moves took 5 to 7 cores for 4 to 9 minutes, so 50 did not fit.
+They shared 32 cores for 23 minutes, up to 10 at a time, at a load average of up to 205. A seed with two moves took 2 to 7 cores for 4 to 9 minutes, so 50 did not fit.
 
 | Verdict | Seeds |
 |---|---|
