@@ -27,7 +27,7 @@ Events are now held only if the front's loop is over half full, or if the machin
 Raising the front's threshold alone was rejected by reasoning: on twelve machines a front is about as busy at 2,000/s, and there its CPU is taken from the shards.
 
 One node, three runs of 12 s each in turn, with the four rows side by side on one quiet 32-core machine. The trial had 10 ms for each front, which gives the same beat with 1 or 5 fronts.
-The two changes were not timed apart. The highest rate that holds was not measured again, nor was anything on twelve machines.
+The two changes were not timed apart. Nothing was measured again on twelve machines.
 
 | `/sync`, ms | 940aee0 | Both changes |
 |---|---|---|
@@ -36,7 +36,22 @@ The two changes were not timed apart. The highest rate that holds was not measur
 | p99 of `everyday` at 1,000/s, 8 cores | 145 to 194 | 70 to 77 |
 | p99 of `bulk` at 4,000/s, 8 cores | 154 to 196 | 112 to 122 |
 
-At 50/s the median to a peer rose from 9 to 11 ms to 13 to 15, and an event's CPU by about a sixth. At the higher rates the CPU was the same.
+At 50/s the median to a peer rose from 9 to 11 ms to 13 to 15, and an event's CPU by about a sixth. At 1,000/s and 4,000/s the CPU was the same.
+
+**It cost no capacity on one node.** abfc4af and da6f4eb took turns by the manual's method, with only these stages, on seeds 71621 to 71623. The host took some CPU from the first run of abfc4af.
+
+| | Before | After |
+|---|---|---|
+| `everyday`: runs of three that held 2,500, 3,000 and 3,500/s | 3, 1, 1 | 3, 3, 3 |
+| At 3,500/s: reply p99, ms | 454, 94, 1,521 | 151, 181, 85 |
+| `/sync` p99 | 670, 289, 1,698 | 259, 284, 175 |
+| CPU for each event, ms | 1.39 to 1.46 | 1.59 to 1.69 |
+| `bulk`: runs that held 6,000 and 8,000/s | 3, 3 | 3, 3 |
+| At 8,000/s: reply p99, ms | 101 to 151 | 93 to 125 |
+| `/sync` p99 | 244 to 307 | 135 to 160 |
+| CPU for each event, ms | 0.46 to 0.55 | 0.39 to 0.51 |
+
+At 3,500/s `everyday` takes about a seventh more CPU. No higher rate was offered, so we do not know whether that lowers the rate at which the cores fill.
 
 ## Who gets the core
 
@@ -82,6 +97,9 @@ spend on answering sooner. By that slope 48 cores would carry 11,000/s. The limi
 - That leaving etcd would free its five cores. [The ledgers](ledgers.md) took most of them.
 
 ## Commits of the manual's figures
+
+The table for one machine and the medians at 50/s are of da6f4eb, beside bcea580, on seeds 71631 to 71633. In the run that missed 10,000/s of `bulk`, the p99 to the reply was 1.75 s.
+Two overloaded stages of `bulk` on bcea580 ended with deliveries outstanding.
 
 The runs of ten minutes after ten, and the new side of seed 301, were of 6206eed. The other runs on twelve machines were of d0ac8f2, beside bcea580. An earlier kill of five, on other machines, held a reply for 17.6 s,
 and a kill of one for 5.5 s.

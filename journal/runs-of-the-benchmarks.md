@@ -276,7 +276,21 @@ while other work kept the same machine busy. A cluster with 100,000 devices was 
 
 ## One machine, twice during 0.4.0
 
-The manual's table is of 2afe131 beside bcea580, on seeds 71601 to 71603, and its sends and medians at 50/s are on 71611 to 71613. An earlier comparison, of d0ac8f2, was on a quicker machine:
+Before [holds were shortened](holds-by-load.md#holding-only-where-it-saves-something), 2afe131 ran beside bcea580 by the manual's method, on seeds 71601 to 71603.
+
+| | 0.3.1 | 2afe131 |
+|---|---|---|
+| `everyday`: highest rate that held, of 1,000 to 3,500/s | 2,000, 2,500, 2,500 | 3,000, 3,500, 3,500 |
+| At 1,000/s: reply p50, ms | 11–14 | 6–7 |
+| `/sync` p99 | 97–113 | 136–172 |
+| Remote p99 | 970–1,040 | 124–198 |
+| CPU for each event, ms | 2.9–3.4 | 2.9–3.0 |
+| Memory, GB | 1.2 | 1.1 |
+| `bulk`: highest rate that held, of 4,000 to 10,000/s | 6,000, 4,000, 4,000 | 6,000, 8,000, 8,000 |
+| At 4,000/s: reply p99, ms | 81–113 | 87–90 |
+| `/sync` p99 | 101–135 | 149–246 |
+
+The manual's local sends are of that build, on seeds 71611 to 71613. On those its medians at 50/s with two fronts were 9 to 10 ms to a peer and 20 to 25 ms to `/sync`. An earlier comparison, of d0ac8f2, was on a quicker machine:
 bcea580 held 2,000 to 3,500/s of `everyday` and 6,000 to 8,000/s of `bulk` there. d0ac8f2 held 2,500 to 3,500/s and 8,000 to 10,000/s, with a p99 to `/sync` of 472 to 532 ms at 1,000/s.
 
 At 50/s with one front, the median to `/sync` was 33 ms in one earlier run, and is 69 to 99 ms in these three, against 259 to 267 for bcea580. We did not find whether the machine or a change made that difference.
