@@ -44,6 +44,9 @@ def change_own_membership(
         return Elsewhere()
     with room.writing():
         if not room.is_joined:
+            if fields["membership"] == "leave":
+                # It may repeat our last member's leave, which their own shard must then know of.
+                shard.await_effects()
             return Elsewhere(last_known=other_servers(room))
         if fields["membership"] == "leave":
             refuse_if_unread_notice(room, user_id)
