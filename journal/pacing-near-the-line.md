@@ -52,3 +52,5 @@ So neither is enough alone. In the first column the busiest light sender wants m
 
 Half of the late replies now fall in one second at the start of the copy, when the standby opens its connections and fetches many small blobs, which a limit on bytes hardly slows.
 Five dead nodes at 2,000 events/s, with room in the budget, are another matter, and were not run.
+
+The full scenario passed again at da6f4eb, after `/sync`'s holds were shortened. The reply's p99 during the copy was 129 ms, and a node's highest memory 1,313 MB.

@@ -17,8 +17,9 @@ They shared 32 cores for 23 minutes, up to 10 at a time, at a load average of up
 | Not run | 8, 10, 15, 16, 18, 20, 28, 32, 34, 37, 39, 43, 46, 49. Seed 43 passed at c340c09 |
 
 **Seed 24.** Our last member left a remote room 0.6 s into `kill-holders`, just after their join had been acknowledged. After 3.2 s they got a 403, "You are not in this room". No other promise broke.
-The likely cause, from reading `_by_handshake` and not reproduced: the first attempt left the room, so its repeat found the server no longer in it, and asked the member's own shard.
-That had not yet heard of the leave and said "join", for which there is no branch. **Still open.**
+The cause, from reading `_by_handshake`: the first attempt left the room, so its repeat found the server no longer in it, and asked the member's own shard.
+That had not yet heard of the leave and said "join", for which there is no branch. `tests/actions/test_repeated_leave.py` holds that message back, and got the same 403.
+Since 2ec10a2 the room holds such a reply until its effects have applied, as it does for any other repeated state. The test passes, and so did seed 24, once. A seed does not fix the interleaving, so the test is the better evidence.
 
 `resize`, `--expire`, and `power-all` twice under `--press` passed at 4d5d33f.
 
