@@ -20,7 +20,7 @@ from cairn.cluster.deployment.roster import Roster
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 """Of the directory and all that is in it. Later formats only add to it, so 1 opens as it is."""
 OLDEST_FORMAT = 1
 LOCK_RETRY_S = 0.05
