@@ -1,5 +1,7 @@
 # Keys of dead servers
 
+Since this was written, such keys and precautions were [limited to the state at our join](bugs/vouched-keys-forge-live-events.md).
+
 ## The problem
 
 An event is believed because its server signed it, and the key comes from that server. Every old public room has events
@@ -39,14 +41,11 @@ honest servers would seem to confirm it. So their copy must carry the same signa
 
 ### What this trusts
 
-- **The server through which we join** can put events into the state in anyone's name, under a key ID that the real server
-  does not publish. It could already omit any event, so it decided the state before. Now it can also add to it.
-- **A moderator's server** can speak as a server of lower rank, and as any that is away, unless a higher one denies it.
-- **Ordinary servers** can speak as a server that is away, if no moderator's server denies it and they outnumber those that do.
-  In a room whose only other live server is hostile, that server can act as a dead moderator. This is the price of
-  joining such rooms with no outside service. They can never speak as a server that answers.
-- In each case the key counts in that one room, and never for a request, an invite or a handshake. If its owner answers, it
-  covers no event dated after it was taken. No key is ever taken for our own name.
+- **The server through which we join** can put events into that state in the name of a server that is away or has left, if the room's
+  other servers do not outnumber its backers. It could already omit any event, so it decided the state before.
+- **The server of the highest-ranking moderator** can later supply a key for an event of that state.
+- In each case the key counts in that one room, for that state and the history before it, and never for a request, an invite, a handshake or a later event.
+  No key is taken against the word of an owner that is in the room, or for our own name.
 
 Synapse answers key queries for any server that it has met. Cairn does not, since a key that it took for one room must not
 reach someone who trusts it as a notary. It answers a signed query that names a shared room, in a field of its own. Without that,

@@ -56,6 +56,8 @@ class RemoteServer:
         """Before every answer. A very long delay is a server that hangs."""
         self.refused: set[str] = set()
         """Endpoints that get a 404, by the path segment after the version: `state_ids`, `send`."""
+        self.lacks: set[str] = set()
+        """Events that get a 404 at `/event`, although the scripted servers share their rooms."""
         self.known_keys: list[Signer] = []
         """Other servers' keys, which it gives to whoever asks it as a notary."""
         self.pdus: deque[Json] = deque(maxlen=_REMEMBERED_ITEMS)
@@ -112,6 +114,8 @@ class RemoteServer:
             read = Read(room, arguments[1], parse_qs(query), body)
             return _json(self._envelope() | ROOM_READS[endpoint](read))
         match endpoint, arguments[0]:
+            case "event", event_id if event_id in self.lacks:
+                return _NOT_FOUND
             case "event", event_id:
                 return _json(self._envelope() | {"pdus": [self._find(event_id).fragment]})
             case "invite", _:

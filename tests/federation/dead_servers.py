@@ -1,6 +1,7 @@
 """A scripted room in which one server's key cannot be fetched, for the tests of such rooms."""
 
 import asyncio
+from contextlib import contextmanager
 from dataclasses import dataclass
 
 from sim.clients import Client
@@ -66,6 +67,27 @@ class OldRoom:
     def add(self, sender, kind, content, state_key=None):
         server = self.gone if sender.endswith(self.gone.name) else self.host
         return self.room.add(server.signer, sender, kind, content, state_key)
+
+    @contextmanager
+    def forging(self):
+        """Meanwhile events in `gone`'s name are signed with a made-up key, and it lacks them."""
+        real, known = self.gone.signer, set(self.room.events)
+        self.gone.signer = Signer(self.gone.name, seed=666)
+        yield self.gone.signer
+        self.gone.signer = real
+        self.gone.lacks |= self.room.events.keys() - known
+
+    def backdated(self, timestamp_ms, kind, content, state_key=None):
+        event = self.room.build(
+            self.gone.signer,
+            self.mod,
+            kind,
+            content,
+            state_key=state_key,
+            timestamp_ms=timestamp_ms,
+        )
+        self.room.publish(event)
+        return event
 
     def enter(self, user):
         return self.add(user, MEMBER, {"membership": "join"}, user)

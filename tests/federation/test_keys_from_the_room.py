@@ -1,8 +1,10 @@
-"""A key that its owner no longer supplies is taken from the room's servers, for that room only."""
+"""A key that its owner no longer supplies is taken from the room's servers, for the past only."""
+
+from urllib.parse import quote
 
 import pytest
 
-from cairn.federation.inbound.witnesses import outweighs
+from sim.matrix.events import countersign
 from sim.matrix.signing import Signer, canonical
 from sim.remote import hosting
 from sim.remote.federation import Federation
@@ -13,6 +15,7 @@ from tests.federation.dead_servers import MEGOLM, MEMBER, OldRoom, warning_about
 from tests.federation.scenes import bodies, same_state, text
 from tests.rigs.waiting import eventually
 
+AUTHORISER = "join_authorised_via_users_server"
 STOCK_LIMITS = {"rc_federation": {}}
 
 
@@ -61,54 +64,101 @@ async def test_such_a_key_proves_no_request_and_no_other_rooms_event(cairn, peer
     assert (await alice.request("POST", f"/join/{other.id}?via={old.host.name}", {})).status == 502
 
 
-@pytest.mark.parametrize("owner", ["answers", "is away"])
-async def test_one_member_cannot_make_up_a_moderators_key(cairn, peers, new_user, owner):
-    """The scripted servers share what they know, so the honest ones are made to deny it."""
-    alice = await new_user(cairn)
-    old = await OldRoom.of_ours(peers, alice)
-    honest = await peers.add_server()
-    await peers.link(honest).join(old.room.id, honest.user("carol"))
-    honest.refused = old.gone.refused = {"event"}
-    real, old.gone.signer = old.gone.signer, Signer(old.gone.name, seed=666)
-    old.host.known_keys.append(old.gone.signer)
-    forged = [old.add(old.mod, "m.room.encryption", MEGOLM, ""), old.ban(honest.user("carol"))]
-    old.gone.signer = real
-    if owner == "answers":
+@pytest.mark.parametrize("comes", ["pushed", "as a parent"])
+@pytest.mark.parametrize("key", ["offered now", "taken at the join"])
+async def test_such_a_key_proves_nothing_after_our_join(cairn, peers, new_user, key, comes):
+    """Not even if its owner is away, no other server objects, and the event is dated back."""
+    old, alice = await OldRoom.hosted(peers), await new_user(cairn)
+    if key == "taken at the join":
+        old.host.known_keys.append(old.gone.signer)
+    else:
         await peers.revive(old.gone)
-    await old.bob_is_heard(alice)
-    assert {event.id for event in forged}.isdisjoint((await alice.state(old.room.id)).values())
-    assert (await old.try_to_send(alice)).status == 200
-
-
-async def test_a_key_that_the_rooms_servers_agree_on_is_taken_for_new_events(
-    cairn, peers, new_user
-):
-    alice = await new_user(cairn)
-    old = await OldRoom.of_ours(peers, alice)
-    old.host.known_keys.append(old.gone.signer)
-    old.ban(old.host.user("troll"))
-    old.say(old.mod, "from afar")
-    await old.bob_is_heard(alice)
+    dated = old.room.state[MEMBER, old.mod].pdu["origin_server_ts"]
+    (await old.join(alice)).ok()
     await old.has_the_state(alice)
-    assert await bodies(alice, old.room.id) == ["from afar", "life goes on"]
+    peers.kill(old.gone)
+    if key == "offered now":
+        old.gone.signer = Signer(old.gone.name, seed=666)
+        old.host.known_keys.append(old.gone.signer)
+    forged = [
+        old.backdated(dated, "m.room.topic", {"topic": "forged"}, ""),
+        old.backdated(dated, "m.room.message", text("forged")),
+    ]
+    if comes == "pushed":
+        await old.push(*forged)
+    await old.bob_is_heard(alice)
+    assert await bodies(alice, old.room.id) == ["life goes on"]
+    assert ("m.room.topic", "") not in await alice.state(old.room.id)
 
 
 @pytest.mark.parametrize(
-    ("verdicts", "is_upheld"),
-    [
-        ({"a": True}, True),
-        ({"a": True, "b": False}, False),
-        ({"a": True, "b": None}, True),
-        ({"a": True, "b": True, "c": False}, True),
-        ({"a": True, "b": True, "owner": False}, False),
-        ({"a": True, "b": True, "mod": False}, False),
-        ({"mod": True, "a": False, "b": False, "owner": False}, True),
-        ({"mod": True, "a": True, "admin": False}, False),
-        ({"owner": True, "admin": False}, True),
-    ],
+    "denier", ["the owner", "the owner, from which our join is kept", "another server"]
 )
-def test_rank_counts_before_numbers(verdicts, is_upheld):
-    assert outweighs(verdicts, "owner", {"mod": 50, "admin": 100}) is is_upheld
+async def test_a_joins_answer_cannot_plant_a_key(cairn, peers, new_user, denier):
+    old, alice = await OldRoom.hosted(peers), await new_user(cairn)
+    honest = await peers.add_server()
+    old.room.add(
+        honest.signer, carol := honest.user("carol"), MEMBER, {"membership": "join"}, carol
+    )
+    with old.forging() as made_up:
+        forged = old.add(old.mod, "m.room.topic", {"topic": "forged"}, "")
+    old.host.known_keys += [old.gone.signer, made_up]
+    if denier == "another server":
+        honest.lacks.add(forged.id)
+    else:
+        await peers.revive(old.gone)
+        old.gone.refused = set() if denier == "the owner" else {"event"}
+    (await old.join(alice)).ok()
+    expected = {key: event.id for key, event in old.room.state.items() if event is not forged}
+    assert await alice.state(old.room.id) == expected
+
+
+async def test_a_founder_that_was_set_up_again_from_nothing_has_no_say(cairn, peers, new_user):
+    old, alice = await OldRoom.hosted(peers, is_founder_gone=True), await new_user(cairn)
+    old.host.known_keys.append(old.gone.signer)
+    old.gone.signer, old.gone.refused = Signer(old.gone.name, seed=1), {"event", "make_join"}
+    await peers.revive(old.gone)
+    (await old.join(alice)).ok()
+    await old.has_the_state(alice)
+
+
+@pytest.mark.parametrize("offered_by", ["the admin's server", "another"])
+async def test_later_a_key_for_the_joins_state_needs_the_highest_rank(
+    cairn, peers, new_user, offered_by
+):
+    """Otherwise a member could wait for a moment at which those who would object are away."""
+    old, alice = await OldRoom.hosted(peers), await new_user(cairn)
+    other = await peers.add_server()
+    old.room.add(other.signer, carol := other.user("carol"), MEMBER, {"membership": "join"}, carol)
+    (await alice.request("POST", f"/join/{old.room.id}?via={other.name}", {})).ok()
+    if offered_by == "the admin's server":
+        old.host.known_keys.append(old.gone.signer)
+        await old.has_the_state(alice)
+        return
+    peers.kill(old.host)
+    other.known_keys.append(old.gone.signer)
+    asked = peers.commons.requests["query"]
+    await eventually(lambda: peers.commons.requests["query"] >= asked + 2)
+    assert (MEMBER, old.mod) not in await alice.state(old.room.id)
+
+
+async def test_a_signature_in_our_name_that_we_did_not_make_is_not_served(cairn, peers, new_user):
+    alice, peer = await new_user(cairn), await peers.add_server()
+    link, room_id = peers.link(peer), await alice.create_room(room_version="11")
+    room, made_up = await link.join(room_id, peer.user("bob")), Signer(cairn.server_name, seed=666)
+    for name, extra in (("plain", {}), ("let-in", {AUTHORISER: alice.user_id})):
+        user, content = peer.user(name), {"membership": "join"} | extra
+        join = room.build(peer.signer, user, MEMBER, content, state_key=user)
+        path = f"/v2/send_join/{room_id}/{quote(join.id, safe='')}"
+        reply = (await link.request("PUT", path, countersign(join.pdu, 11, made_up))).ok()
+        state = (
+            await link.read("state", room_id, event_id=await alice.send(room_id, text(1)))
+        ).ok()
+        copies = [reply["event"], *(await link.read("event", join.id)).ok()["pdus"]]
+        copies += [pdu for pdu in state["pdus"] if pdu["state_key"] == user]
+        for pdu in copies:
+            ours = pdu["signatures"].get(cairn.server_name, {})
+            assert made_up.key_id not in ours and len(ours) == len(extra)
 
 
 @pytest.mark.parametrize("rests_on", ["create event", "old power levels"])

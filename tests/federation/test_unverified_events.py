@@ -70,7 +70,7 @@ async def test_a_join_fails_safe_through_a_crash_and_mends_with_the_key(
         await verify(cairn, old.room.id)
 
 
-@pytest.mark.parametrize("key_comes", ["from its owner", "from the room", "with its events"])
+@pytest.mark.parametrize("key_comes", ["from its owner", "with its events"])
 async def test_what_a_crossed_gap_left_out_takes_its_place_later(cairn, peers, alice, key_comes):
     old = await OldRoom.of_ours(peers, alice)
     new = old.gone.user("new")
@@ -85,10 +85,7 @@ async def test_what_a_crossed_gap_left_out_takes_its_place_later(cairn, peers, a
     demotion = {"users": {alice.user_id: 100}}
     demoted = await alice.set_state(old.room.id, "m.room.power_levels", demotion)
     await eventually(lambda: demoted in old.room.events)
-    if key_comes == "from the room":
-        old.host.known_keys.append(old.gone.signer)
-    else:
-        await peers.revive(old.gone)
+    await peers.revive(old.gone)
     if key_comes == "with its events":
         await peers.link(old.gone).send([*missed, old.say(new, "at once")])
     await old.has_the_state(alice)
@@ -149,92 +146,69 @@ async def test_nor_do_parked_extremities_keep_it_out(cairn, peers, alice):
     assert ban.id in (await alice.state(old.room.id)).values()
 
 
-async def test_an_unverified_ban_silences_and_removes_its_target(cairn, peers, alice, new_user):
+@pytest.mark.parametrize("comes", ["pushed", "in a gap's state"])
+async def test_after_our_join_an_unverified_restriction_waits_for_its_key(
+    cairn, peers, alice, new_user, comes
+):
+    """Any member could have made it up."""
     old, carol = await OldRoom.of_ours(peers, alice), await new_user(cairn)
     await carol.join(old.room.id)
     await eventually(lambda: (MEMBER, carol.user_id) in old.room.state)
-    before, troll = list(old.room.tips.values()), old.host.user("troll")
-    spam = old.room.build(old.host.signer, troll, "m.room.message", text("spam"), parents=before)
-    old.ban(troll)
-    old.ban(carol.user_id)
+    restrictions = [old.add(old.mod, "m.room.encryption", MEGOLM, ""), old.ban(carol.user_id)]
+    if comes == "pushed":
+        await old.push(*restrictions)
     await old.bob_is_heard(alice)
-    await old.push(spam)
-    assert await bodies(alice, old.room.id) == ["life goes on"]
-    later = await old.bob_is_heard(alice, "later")
-    assert (await carol.request("GET", f"/rooms/{old.room.id}/event/{later.id}")).status == 404
-    assert_names_the_remedy(await old.join(carol), old)
+    assert "fails safe" not in await warning_about(cairn, old.room.id)
+    assert (await old.try_to_send(carol)).status == 200
     await peers.revive(old.gone)
-    bans = {e.id for e in old.room.events.values() if e.pdu["content"].get("membership") == "ban"}
 
     async def has_both():
-        return bans <= set((await alice.state(old.room.id)).values())
+        return {each.id for each in restrictions} <= set((await alice.state(old.room.id)).values())
 
     await eventually(has_both)
 
 
-async def test_a_private_room_is_silent_until_a_moderator_repeats_the_ban(peers, alice):
-    old = await OldRoom.of_ours(peers, alice)
-    await alice.set_state(old.room.id, "m.room.join_rules", {"join_rule": "invite"})
-    await alice.invite(old.room.id, troll := old.host.user("invited"))
-    await peers.link(old.host).join(old.room.id, troll)
-    old.ban(troll)
-    await old.bob_is_heard(alice)
-    assert_names_the_remedy(await old.try_to_send(alice), old)
-    await alice.call("POST", "rooms", old.room.id, "ban", body={"user_id": troll})
-    assert (await old.try_to_send(alice)).status == 200
-
-
 async def test_an_unverified_acl_shuts_servers_out(cairn, peers, alice):
-    old = await OldRoom.of_ours(peers, alice)
+    old = await OldRoom.hosted(peers)
+    old.add(old.mod, "m.room.server_acl", {"allow": [], "deny": ["*"]}, "")
+    (await old.join(alice)).ok()
     said = old.say(old.bob, "shut out")
-    await old.push(old.add(old.mod, "m.room.server_acl", {"allow": [], "deny": ["*"]}, ""))
     assert "server ACL" in await warning_about(cairn, old.room.id)
     assert "ACL" in (await peers.link(old.host).send([said]))[said.id]
 
 
-async def test_an_outsider_cannot_restrict_a_room_whose_other_servers_are_away(peers, alice):
-    old, outsider = await OldRoom.of_ours(peers, alice), await peers.add_server()
-    peers.kill(old.host)
-    claim = old.room.build(old.gone.signer, old.mod, "m.room.encryption", MEGOLM, state_key="")
-    assert await peers.link(outsider).send([claim]) == {}
-    # The same from a member does count, and is looked at later.
-    await old.push(old.ban(troll := old.host.user("troll")))
-    link, path = peers.link(old.host), f"/v1/make_join/{old.room.id}/{troll}?ver=11"
-
-    async def is_refused():
-        return (await link.request("GET", path)).status == 403
-
-    await eventually(is_refused)
+async def test_a_precaution_ends_when_a_moderator_repeats_the_event(peers, alice):
+    old = await OldRoom.hosted(peers)
+    old.add(old.mod, "m.room.encryption", MEGOLM, "")
+    (await old.join(alice)).ok()
+    assert_names_the_remedy(await old.try_to_send(alice), old)
+    await old.push(old.add(old.bob, "m.room.encryption", MEGOLM, ""))
     assert (await old.try_to_send(alice)).status == 200
 
 
-async def test_unverified_power_levels_forbid_but_grant_nothing(cairn, peers, alice, new_user):
-    old, carol = await OldRoom.of_ours(peers, alice), await new_user(cairn)
-    await carol.join(old.room.id)
-    await eventually(lambda: (MEMBER, carol.user_id) in old.room.state)
-    levels = old.room.state["m.room.power_levels", ""].pdu["content"]
-    muting = levels | {"events_default": 10, "events": {"m.room.topic": 0}}
-    await old.push(old.add(old.mod, "m.room.power_levels", muting, ""))
-    await warning_about(cairn, old.room.id)
-    assert_names_the_remedy(await old.try_to_send(carol), old)
-    path = f"/rooms/{old.room.id}/state/m.room.topic/"
-    assert (await carol.request("PUT", path, {"topic": "mine"})).status == 403
+async def test_it_also_ends_when_the_supposed_signer_disowns_the_event(peers, alice):
+    old = await OldRoom.hosted(peers)
+    with old.forging():
+        old.add(old.mod, "m.room.encryption", MEGOLM, "")
+    (await old.join(alice)).ok()
+    assert_names_the_remedy(await old.try_to_send(alice), old)
     await peers.revive(old.gone)
-    await old.has_the_state(alice)
-    assert (await carol.request("PUT", path, {"topic": "mine"})).status == 200
+
+    async def may_send():
+        return (await old.try_to_send(alice)).status == 200
+
+    await eventually(may_send)
+    assert ("m.room.encryption", "") not in await alice.state(old.room.id)
 
 
 async def test_what_is_said_under_an_unverified_visibility_stays_hidden(
     cairn, peers, alice, new_user
 ):
-    old, early, late = (
-        await OldRoom.of_ours(peers, alice),
-        await new_user(cairn),
-        await new_user(cairn),
-    )
-    shared = await alice.send(old.room.id, text("shared"))
-    await eventually(lambda: shared in old.room.events)
+    old, early, late = await OldRoom.hosted(peers), await new_user(cairn), await new_user(cairn)
+    old.add(old.bob, VISIBILITY, {"history_visibility": "shared"}, "")
+    old.say(old.bob, "shared")
     old.add(old.mod, VISIBILITY, {"history_visibility": "joined"}, "")
+    (await old.join(alice)).ok()
     await old.bob_is_heard(alice)
     await alice.send(old.room.id, text("secret"))
     await early.join(old.room.id)
@@ -271,7 +245,10 @@ async def test_state_that_was_lost_with_no_trace_is_found_again(
     await asyncio.to_thread(cairn.run, "key", "give-up", old.room.id)
     old.host.refused = old.gone.refused = {"send"}  # A real server would reject the join.
     (await old.join(troll)).ok()
-    old.host.known_keys.append(old.gone.signer)
+    if lost_at == "a join":
+        old.host.known_keys.append(old.gone.signer)
+    else:
+        await peers.revive(old.gone)
     await old.bob_is_heard(alice)
     await asyncio.to_thread(cairn.run, "key", "retry", old.room.id)
 

@@ -2,11 +2,13 @@
 
 from cairn.cluster.front import Front
 from cairn.federation.own_keys import OwnKey, key_in_use, own_keys, parse_rotations
-from cairn.protocol.canonical import JsonObject
+from cairn.federation.settings import FederationSettings
+from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.protocol.events import Event, sign_event
+from cairn.protocol.hashes import encode_pdu, reference_bytes
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import JOIN_AUTHORISER
-from cairn.protocol.signing import SigningKey, sign_json
+from cairn.protocol.signing import SigningKey, decode_base64, sign_json, verify_signature
 from cairn.protocol.versions import RoomVersion
 from cairn.rooms.answers import COMPACTED_KEY, sign_answer
 
@@ -15,6 +17,9 @@ class Signer:
     def __init__(self, front: Front) -> None:
         self._cluster = front.cluster
         self._first = SigningKey.from_text(front.server_name, front.key_file.read_text())
+        self._mark = encode_canonical(front.server_name) + b":{"
+        """In the JSON of any event that has a signature in our name."""
+        self._old_keys = front.settings.of(FederationSettings).old_keys
         self._adopt(None)
 
     @property
@@ -40,8 +45,30 @@ class Signer:
     def pdu(self, event: Event, version: RoomVersion) -> bytes:
         """A stored event as other servers must see it: with our signature, if it is ours."""
         if self.vouches_for(event, version):
-            return sign_event(event.json, version, self.key)
-        return event.json
+            return self.countersign(event, version)
+        return self._without_forgeries(event, version)
+
+    def countersign(self, event: Event, version: RoomVersion) -> bytes:
+        return sign_event(self._without_forgeries(event, version), version, self.key)
+
+    def _without_forgeries(self, event: Event, version: RoomVersion) -> bytes:
+        """Anyone can add a signature in our name to an event. Passing it on would lend it ours."""
+        if self._mark not in event.json:
+            return event.json
+        pdu, name = event.pdu(), self._first.server_name
+        if name not in pdu.get("signatures", ()):
+            return event.json
+        keys = {key_id: decode_base64(old.key) or b"" for key_id, old in self._old_keys.items()}
+        keys |= {own.key.key_id: own.key.public_key for own in self.all_keys()}
+        reference = reference_bytes(pdu, version)
+        made = {
+            key_id: signature
+            for key_id, signature in pdu["signatures"].pop(name).items()
+            if verify_signature(keys.get(key_id, b""), reference, signature)
+        }
+        if made:
+            pdu["signatures"][name] = made
+        return encode_pdu(pdu, version)
 
     def vouches_for(self, event: Event, version: RoomVersion) -> bool:
         """Whether we sent the event or authorised it. Nothing forged in our name is stored."""

@@ -2,8 +2,12 @@
 
 import msgspec
 
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
-from cairn.rooms.model import StateVersion
+from cairn.protocol.names import MEMBER
+from cairn.rooms.model import Entry, StateVersion
+from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 
 
@@ -21,3 +25,30 @@ ARRIVALS = Records(153, "room arrivals", Arrival, Retention(Keep.FLOOR, "A row a
 
 def arrival_in(room: Room) -> Arrival:
     return ARRIVALS.get(room.shard, room.room_id) or Arrival()
+
+
+def own_join(room: Room) -> Entry | None:
+    arrival = arrival_in(room)
+    newest = room.state_event((MEMBER, arrival.user_id)) if arrival.user_id else None
+    if newest is None:
+        return None
+    for number in [room.state_number(newest.key), *reversed(room.auth_chain([newest]))]:
+        entry = room.entry(number) if room.graph.node(number).key == newest.key else None
+        if entry and entry.event.depth == arrival.depth and entry.state_before is not None:
+            return entry
+    return None
+
+
+@operation
+def precede_join(shard: Shard, room_id: str, missing: list[str]) -> bool:
+    """Whether each of these events is a missing parent of that join, or of an event before it.
+
+    The timeline tells, since a sender chooses depths and dates but cannot get ahead of our join.
+    """
+    room = require_room(shard, room_id)
+    if (join := own_join(room)) is None:
+        return False
+    order, fingerprint = room.order, room.events.fingerprint
+    limit = order.cursor_of(join.number)
+    children = [order.waiting_children(fingerprint(event_id)) for event_id in missing]
+    return all(any(order.cursor_of(child) <= limit for child in each) for each in children)

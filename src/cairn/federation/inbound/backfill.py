@@ -4,8 +4,10 @@ import logging
 
 from cairn.cluster.front import Front
 from cairn.federation.errors import RemoteError
+from cairn.federation.inbound.arrivals import precede_join
 from cairn.federation.inbound.gaps import add_history, missing_for, plan_backfill, unknown_events
 from cairn.federation.inbound.source import Source
+from cairn.federation.inbound.witnesses import HISTORY
 from cairn.protocol.events import Event
 from cairn.rooms.model import StateVersion
 from cairn.runtime.backoff import Backoff
@@ -41,9 +43,10 @@ def _attempts(front: Front) -> PacedWork:
 async def _backfill(front: Front, room_id: str, limit: int, starts: list[str]) -> bool:
     survey, oldest_parents = await front.cluster.call(plan_backfill, room_id)
     starts = starts or oldest_parents[:MAX_STARTS]
+    provenance = HISTORY if await front.cluster.call(precede_join, room_id, starts) else None
     for server in survey.sources if starts else ():
         try:
-            fetch = _Fetch(front, room_id, Source(front, server, room_id, survey))
+            fetch = _Fetch(front, room_id, Source(front, server, room_id, survey, provenance))
             if await fetch.run(starts, limit):
                 return True
             if fetch.unproven.keys() >= set(starts):  # The others would give the same events.
@@ -65,8 +68,12 @@ class _Fetch:
     async def run(self, starts: list[str], limit: int) -> bool:
         for _ in range(MAX_PAGES):
             events, unproven = await self._source.history_with_unproven(starts, limit)
+            related = _ancestry(starts, [*events, *unproven])
+            events = [event for event in events if event.event_id in related]
             known = len(self.unproven)
-            self.unproven |= {event.event_id: event for event in unproven}
+            self.unproven |= {
+                event.event_id: event for event in unproven if event.event_id in related
+            }
             missing = await self._call(missing_for, self._room_id, self._with_unproven(events))
             if events and await self._store(events, missing.parents):
                 return True
@@ -109,3 +116,14 @@ class _Fetch:
             if cited := [event_id for event_id in event.auth_events if event_id in lacking]:
                 await self._source.store_auth_chain(event.event_id, cited)
                 lacking.difference_update(cited)
+
+
+def _ancestry(starts: list[str], events: list[Event]) -> set[str]:
+    """Whatever else a server gives may belong in a later gap, where other keys count."""
+    parents = {event.event_id: event.prev_events for event in events}
+    found, pending = set(starts), list(starts)
+    while pending:
+        new = set(parents.get(pending.pop(), ())) - found
+        found |= new
+        pending += new
+    return found

@@ -19,21 +19,19 @@ from cairn.federation.inbound.fetch_plans import ERRAND, Answer, Blocked, Bypass
 from cairn.federation.inbound.fetch_requests import attend
 from cairn.federation.inbound.gaps import Stashed, Step, Survey, cross, stash
 from cairn.federation.inbound.inbox import NO_ORIGIN
-from cairn.federation.inbound.left_out import keep_unstored, retry_left_out
+from cairn.federation.inbound.left_out import retry_left_out
 from cairn.federation.inbound.left_out_store import settle_left_out
 from cairn.federation.inbound.receiver import Receiver
 from cairn.federation.inbound.receiving import settle_unverified, unverified_events, version_of
 from cairn.federation.inbound.rechecking import recheck
 from cairn.federation.inbound.source import KEY_PATIENCE_S, Source
 from cairn.federation.inbound.verifier import Verifier
-from cairn.federation.inbound.witnesses import Provenance
 from cairn.net.rpc.connection import Connection, pack
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.protocol.parsing import UnverifiedEvent
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.model import StateVersion
-from cairn.rooms.write.precautions import restricts
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
 
@@ -141,7 +139,7 @@ class _Run:
 
     async def _verify_held(self) -> bool:
         origin, after, has_all_keys = self._errand.origin, "", True
-        verifier = Verifier(self._front, Provenance(origin), KEY_PATIENCE_S)
+        verifier = Verifier(self._front, patience_s=KEY_PATIENCE_S)
         while held := await self._call(unverified_events, self._room_id, origin, after):
             outcomes: dict[str, Event | None] = dict.fromkeys(held)
             # With no version, they were kept for a join that failed.
@@ -155,18 +153,14 @@ class _Run:
     async def _verify_page(
         self, held: dict[str, bytes], version: RoomVersion, verifier: Verifier
     ) -> dict[str, Event | None]:
-        """Leaves out those that must wait. One that restricts the room counts meanwhile."""
+        """Leaves out those that must wait."""
         outcomes: dict[str, Event | None] = {}
-        restricting = []
         examined = await verifier.examine(held.values(), self._room_id, version)
-        for (event_id, json), event in zip(held.items(), examined, strict=True):
+        for event_id, event in zip(held, examined, strict=True):
             if not isinstance(event, UnverifiedEvent):
                 outcomes[event_id] = event
-            elif restricts(event.claim):
-                restricting.append((Raw(json), False))
             elif verifier.is_hopeless(event):
                 outcomes[event_id] = None
-        await keep_unstored(self._front, self._room_id, version, restricting, verifier, True)
         return outcomes
 
     async def _bypass(self, survey: Survey) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Sequence
 
 from cairn.cluster.front import Front
+from cairn.federation.inbound.inquiry import Inquiry
 from cairn.federation.inbound.large_answers import Unstored
 from cairn.federation.inbound.left_out_store import (
     PAGE_BYTES,
@@ -16,16 +17,18 @@ from cairn.federation.inbound.left_out_store import (
     settle_left_out,
 )
 from cairn.federation.inbound.restoring import Point
+from cairn.federation.inbound.room_keys import standing_in
 from cairn.federation.inbound.verifier import Verifier
-from cairn.federation.inbound.witnesses import Provenance, Witnesses
+from cairn.federation.inbound.witnesses import Provenance
+from cairn.federation.keyring import Keyring
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER
 from cairn.protocol.parsing import UnverifiedEvent, parse_pdu
 from cairn.protocol.versions import RoomVersion
 from cairn.rooms.write.precautions import restricts
 
-MAX_WEIGHED = 50
-"""Of one answer's restrictions. The rest are upheld if all of these were."""
+MAX_PUT_TO_SIGNERS = 10
+"""Of one page's events, at each try."""
 
 
 async def keep_unstored(
@@ -34,20 +37,10 @@ async def keep_unstored(
     version: RoomVersion,
     unstored: Sequence[Unstored],
     verifier: Verifier,
-    is_latest: bool = False,
+    source: str,
 ) -> None:
     """Those that may restrict the room go first, in case there is no space for all."""
-    call, provenance = front.cluster.call, verifier.provenance or Provenance("")
-    verdicts: list[bool] = []
-
-    async def is_upheld(event: UnverifiedEvent) -> bool:
-        if provenance.is_trusted or not restricts(event.claim):
-            return provenance.is_trusted
-        if len(verdicts) >= MAX_WEIGHED:
-            return all(verdicts)
-        verdicts.append(await front.service(Witnesses).is_upheld(event, provenance))
-        return verdicts[-1]
-
+    call, is_from_join = front.cluster.call, verifier.provenance is not None
     for page in _pages(sorted(unstored, key=lambda each: _is_plain_member(bytes(each[0])))):
         bodies = [bytes(body) for body, _ in page]
         outcomes = await verifier.examine(bodies, room_id, version)
@@ -68,14 +61,14 @@ async def keep_unstored(
                     event_id=event_id,
                     json=body,
                     server=next(iter(verifier.lacks(event)), ""),
-                    source=provenance.source,
-                    is_from_join=provenance.is_trusted,
-                    is_upheld=await is_upheld(event),
+                    source=source,
+                    is_from_join=is_from_join,
+                    is_upheld=is_from_join,
                     point=Point() if is_state else None,
                 )
             )
         if rows:
-            await call(keep_left_out, room_id, rows, is_latest)
+            await call(keep_left_out, room_id, rows)
 
 
 async def keyless_beneath(
@@ -98,7 +91,8 @@ async def keyless_beneath(
 async def retry_left_out(front: Front, room_id: str, version: RoomVersion) -> bool:
     """Whether any has found its place."""
     call, after, has_gained = front.cluster.call, "", False
-    verifiers: dict[Provenance, Verifier] = {}
+    verifiers: dict[Provenance | None, Verifier] = {}
+    inquiry = Inquiry(front, room_id, (await call(standing_in, room_id)).create_id)
     while page := await call(read_left_out, room_id, after):
         sound, hopeless = [], [each.event_id for each in page if has_expired(each)]
         for provenance in {_provenance_of(each) for each in page}:
@@ -107,14 +101,30 @@ async def retry_left_out(front: Front, room_id: str, version: RoomVersion) -> bo
             outcomes = await verifier.examine([each.json for each in rows], room_id, version)
             sound += [event for event in outcomes if isinstance(event, Event)]
             hopeless += [row.event_id for row, o in zip(rows, outcomes, strict=True) if o is None]
+            if provenance:
+                unproven = [event for event in outcomes if isinstance(event, UnverifiedEvent)]
+                hopeless += await _disowned(unproven, verifier, inquiry, front.service(Keyring))
         has_gained |= await call(settle_left_out, room_id, sound, hopeless)
         after = page[-1].event_id
     return has_gained
 
 
-def _provenance_of(each: LeftOut) -> Provenance:
-    """Any other source may have left the room since, and then its word no longer counts."""
-    return Provenance(each.source, is_trusted=True) if each.is_from_join else Provenance("")
+async def _disowned(
+    events: list[UnverifiedEvent], verifier: Verifier, inquiry: Inquiry, keyring: Keyring
+) -> list[str]:
+    """Those that their supposed signer, which is in the room, has neither the key for nor holds."""
+    asked = [
+        (server, event)
+        for event in sorted(events, key=lambda e: (not restricts(e.claim), e.claim.type == MEMBER))
+        for server in verifier.lacks(event)
+        if not keyring.is_silent(server)
+    ][:MAX_PUT_TO_SIGNERS]
+    denials = await asyncio.gather(*(inquiry.denies(*each) for each in asked))
+    return [event.event_id for (_, event), no in zip(asked, denials, strict=True) if no]
+
+
+def _provenance_of(each: LeftOut) -> Provenance | None:
+    return Provenance(each.source) if each.is_from_join else None
 
 
 def _is_plain_member(json: bytes) -> bool:

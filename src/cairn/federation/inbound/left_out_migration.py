@@ -1,4 +1,4 @@
-"""Taking over what format 3 kept of unverified events, once for each shard."""
+"""Taking over what older formats kept of unverified events."""
 
 import msgspec
 
@@ -12,6 +12,8 @@ from cairn.federation.inbound.left_out_store import (
     keep,
     note_omissions,
     remove_banned,
+    rooms_with_left_out,
+    withdraw_late_precautions,
 )
 from cairn.federation.inbound.recheck_store import RECHECKS, ask_to_recheck, is_shared
 from cairn.federation.inbound.restoring import Point
@@ -49,6 +51,15 @@ def list_old_rooms(shard: Shard) -> None:
         _FORMAT_3.delete_under(shard, room_id)
         shard.pause()
     RECHECKS.put(shard, _ALL_LISTED, value=0)
+
+
+@job(24 * 3600.0)
+def review_precautions(shard: Shard) -> None:
+    for room_id in rooms_with_left_out(shard):
+        if (room := open_room(shard, room_id)) and (room.head.precautions or room.head.veils):
+            with room.writing():
+                withdraw_late_precautions(room)
+        shard.pause()
 
 
 def _take_over(room: Room) -> None:

@@ -1,7 +1,8 @@
 """Events that were left out of a peer's state, because a key that signed them was not found.
 
-They are kept as they came. One that restricts the room is a precaution meanwhile (see
-`cairn.rooms.write.precautions`). Once one is verified and stored, `restoring` gives it its place.
+They are kept as they came. One that restricts the room, in the state at our join, is a precaution
+meanwhile (see `cairn.rooms.write.precautions`). Any other has no effect, as any member could have
+made it up. Once one is verified and stored, `restoring` gives it its place.
 """
 
 from collections.abc import Iterable
@@ -46,7 +47,7 @@ class LeftOut(msgspec.Struct, array_like=True):
     """The server that gave it to us. Empty if that is not known."""
     is_from_join: bool
     is_upheld: bool
-    """The room's servers stand behind it, so it counts as a precaution if it restricts the room."""
+    """The same, but in rows from format 4, until `withdraw_late_precautions` has seen them."""
     point: Point | None = None
     """None unless it is part of a state that we took."""
     since_ms: int = 0
@@ -71,10 +72,8 @@ TALLIES = Records(63, "rooms with events left out", Tally, _UNTIL_VERIFIED)
 
 
 @operation
-def keep_left_out(
-    shard: Shard, room_id: str, events: list[LeftOut], is_latest: bool = False
-) -> None:
-    """Those with no point wait for `note_omissions`, unless they follow our current state."""
+def keep_left_out(shard: Shard, room_id: str, events: list[LeftOut]) -> None:
+    """Those with no point wait for `note_omissions`."""
     if (room := shard.local(OpenRooms).by_id(room_id)) is None:
         return
     with room.writing():
@@ -82,9 +81,6 @@ def keep_left_out(
             if LEFT_OUT.get(shard, room_id, each.event_id) is None:
                 keep(room, each)
             shard.pause()
-        if is_latest:
-            point = Point(room.current, room.current, room.last_number)
-            remove_banned(room, note_omissions(room, [each.event_id for each in events], point))
     shard.local(Inbox).ask_to_verify(room_id, NO_ORIGIN)
 
 
@@ -129,7 +125,7 @@ def settle_left_out(shard: Shard, room_id: str, sound: list[Event], hopeless: li
 
 
 def keep(room: Room, each: LeftOut) -> None:
-    """One that must be a precaution is kept even if there is no space. Needs `writing()`."""
+    """One that must be a precaution has more space than the others. Needs `writing()`."""
     shard, size, claim = room.shard, len(each.json), _claim(room, each)
     each.since_ms = clock.now_ms()
     each.is_strangers = (
@@ -137,8 +133,8 @@ def keep(room: Room, each: LeftOut) -> None:
     )
     has_space = each.is_from_join or make_room(shard, _class_of(each), each.source, size)
     tally = TALLIES.get(shard, room.room_id) or Tally()
-    is_vital = each.is_upheld and not each.is_strangers and precautions.restricts(claim)
-    if (has_space or is_vital) and tally.size + size <= MAX_JOIN_BYTES * (1 + is_vital):
+    is_vital = each.is_from_join and precautions.restricts(claim)
+    if has_space and tally.size + size <= MAX_JOIN_BYTES * (1 + is_vital):
         _count(room, each, 1)
         LEFT_OUT.put(shard, room.room_id, each.event_id, value=each)
         _take_precaution(room, each, claim)
@@ -204,6 +200,24 @@ def forget_left_out(room: Room) -> None:
     TALLIES.delete(room.shard, room.room_id)
 
 
+def withdraw_late_precautions(room: Room) -> None:
+    """Format 4 also took them from events that came after our join. Needs `writing()`."""
+    shard, has_withdrawn = room.shard, False
+    for _, each in LEFT_OUT.under(shard, room.room_id):
+        if each.is_upheld and not each.is_from_join:
+            precautions.lift(room, _claim(room, each), is_genuine=False)
+            each.is_upheld, has_withdrawn = False, True
+            LEFT_OUT.put(shard, room.room_id, each.event_id, value=each)
+        shard.pause()
+    # One of them may have displaced a precaution from the join.
+    for _, each in LEFT_OUT.under(shard, room.room_id) if has_withdrawn else ():
+        if each.is_from_join and each.point and precautions.restricts(claim := _claim(room, each)):
+            verified = room.state_event(claim.key)
+            if verified is None or verified.depth < claim.depth:
+                _take_precaution(room, each, claim)
+        shard.pause()
+
+
 def rooms_with_left_out(shard: Shard) -> list[str]:
     return [parts_of(key, str)[0] for key, _ in TALLIES.under(shard)]
 
@@ -221,26 +235,14 @@ def _free(shard: Shard, owner: str, before_ms: int) -> None:
 
 
 def _take_precaution(room: Room, each: LeftOut, claim: Event) -> bool:
-    if not (each.point and each.is_upheld and precautions.restricts(claim)):
+    if each.point is None or each.point.ours is not None:
         return False
-    if not each.is_from_join and not _had_power(room, claim, each.point):
+    if not (each.is_from_join and precautions.restricts(claim)):
         return False
     tally = TALLIES.get(room.shard, room.room_id) or Tally()
     server = each.server or next(iter(tally.servers), server_of(claim.sender))
     precautions.take(room, precautions.Precaution(claim, server), each.point.given)
     return True
-
-
-def _had_power(room: Room, claim: Event, point: Point) -> bool:
-    for state in (point.given, room.current):
-        with suppress(MatrixError, ValueError):
-            levels = room.power_levels(state)
-            own = levels.user(claim.sender)
-            if claim.type != MEMBER and own >= levels.needed_to_send(claim.type, is_state=True):
-                return True
-            if claim.type == MEMBER and levels.user(claim.key[1]) < own >= levels.needed("ban"):
-                return True
-    return False
 
 
 def _claim(room: Room, each: LeftOut) -> Event:

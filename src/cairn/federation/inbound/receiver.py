@@ -32,7 +32,6 @@ from cairn.federation.inbound.receiving import (
 )
 from cairn.federation.inbound.releasing import is_passing
 from cairn.federation.inbound.verifier import KeysUnavailable, Verifier
-from cairn.federation.inbound.witnesses import Provenance
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.protocol.errors import MatrixError, bad_json
@@ -185,7 +184,7 @@ class Receiver:
     ) -> JsonObject:
         results: JsonObject = {}
         parsed = await self._parse(pdus, results)
-        verifier = Verifier(self._front, Provenance(origin))
+        verifier = Verifier(self._front)
         if any(verifier.lacks(unverified) for unverified, _, _ in parsed):
             with suppress(TimeoutError):
                 async with asyncio.timeout(KEY_PATIENCE_S):

@@ -6,7 +6,7 @@ from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
-from cairn.federation.inbound.arrivals import arrival_in
+from cairn.federation.inbound.arrivals import arrival_in, own_join
 from cairn.federation.inbound.gaps import Survey, survey_of
 from cairn.federation.inbound.inbox import NO_ORIGIN, Inbox
 from cairn.federation.inbound.left_out_store import (
@@ -17,8 +17,7 @@ from cairn.federation.inbound.left_out_store import (
 )
 from cairn.federation.inbound.restoring import Point, put_back
 from cairn.federation.inbound.room_keys import Standing, standing_in
-from cairn.protocol.names import MEMBER
-from cairn.rooms.model import Entry, Found, StateVersion
+from cairn.rooms.model import Found, StateVersion
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
 
@@ -64,12 +63,12 @@ def plan_recheck(shard: Shard, room_id: str, has_gained: bool) -> Recheck | None
         RECHECKS.put(shard, room_id, value=0)
     if (attempts := RECHECKS.get(shard, room_id)) is None:
         return None
-    room, standing = open_room(shard, room_id), standing_in(shard, room_id, "")
-    if room is None or standing is None or not is_shared(room) or attempts >= MAX_ATTEMPTS:
+    room, standing = open_room(shard, room_id), standing_in(shard, room_id)
+    if room is None or not is_shared(room) or attempts >= MAX_ATTEMPTS:
         RECHECKS.delete(shard, room_id)
         return None
     RECHECKS.put(shard, room_id, value=attempts + 1)
-    join = _own_join(room)
+    join = own_join(room)
     return Recheck(
         survey_of(room), standing, join.event.event_id if join else None, room.extremities[-1]
     )
@@ -106,15 +105,3 @@ def end_recheck(shard: Shard, room_id: str) -> None:
 
 def is_shared(room: Room) -> bool:
     return room.is_joined and (len(room.joined_servers) > 1 or arrival_in(room).depth > 0)
-
-
-def _own_join(room: Room) -> Entry | None:
-    arrival = arrival_in(room)
-    newest = room.state_event((MEMBER, arrival.user_id)) if arrival.user_id else None
-    if newest is None:
-        return None
-    for number in [room.state_number(newest.key), *reversed(room.auth_chain([newest]))]:
-        entry = room.entry(number) if room.graph.node(number).key == newest.key else None
-        if entry and entry.event.depth == arrival.depth and entry.state_before is not None:
-            return entry
-    return None

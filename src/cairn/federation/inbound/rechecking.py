@@ -6,6 +6,7 @@ from cairn.cluster.front import Front
 from cairn.federation.errors import RemoteError
 from cairn.federation.inbound.recheck_store import Recheck, end_recheck, mend_state, plan_recheck
 from cairn.federation.inbound.source import Source
+from cairn.federation.inbound.witnesses import Provenance
 
 logger = logging.getLogger(__name__)
 
@@ -26,7 +27,9 @@ async def _compare_with(front: Front, room_id: str, server: str, plan: Recheck) 
     """At our join, where a state replaces ours, only a moderator's or the only peer's may do so."""
 
     async def compare_at(event_id: str, is_believed: bool) -> bool:
-        source = Source(front, server, room_id, plan.survey, is_believed)
+        # Anyone else could use keys of its own making to speak for a server that outranks it.
+        provenance = Provenance(server) if is_believed and server in plan.standing.leaders else None
+        source = Source(front, server, room_id, plan.survey, provenance)
         if (theirs := await source.state_before(event_id)) is None:
             return False
         await source.keep_left_out()

@@ -16,8 +16,6 @@ from cairn.rooms.remote.servers import is_allowed, shared_room
 from cairn.rooms.room import Room
 
 MAX_WITNESSES = 5
-ORDINARY, OWNER = 0.0, 0.5
-"""The ranks of servers that have no moderator. One that has is ranked by that user's power."""
 
 ROOM_KEYS = Records(
     60,
@@ -33,7 +31,14 @@ class Standing(msgspec.Struct):
     witnesses: list[str]
     """Moderators' servers first, and then those with the most members."""
     ranks: dict[str, float]
-    """Of moderators' servers."""
+    """Of moderators' servers: the power of each one's highest."""
+    create_id: str
+
+    @property
+    def leaders(self) -> list[str]:
+        """The servers of the highest rank."""
+        highest = max(self.ranks.values(), default=0)
+        return [server for server, rank in self.ranks.items() if rank == highest]
 
 
 @operation
@@ -55,15 +60,12 @@ def take_room_keys(shard: Shard, room_id: str, server: str, keys: Keys) -> None:
 
 
 @operation
-def standing_in(shard: Shard, room_id: str, source: str) -> Standing | None:
-    """None if `source` is an outsider, whose events must not set us asking others."""
+def standing_in(shard: Shard, room_id: str) -> Standing:
     room = open_room(shard, room_id)
     if room is None or not room.is_joined:
-        return Standing([], {}) if not source else None
-    if source and (source not in room.joined_servers or not is_allowed(room, source)):
-        return None
+        return Standing([], {}, "")
     ranks = _moderator_ranks(room)
-    return Standing(_best_placed(room, ranks), ranks)
+    return Standing(_best_placed(room, ranks), ranks, room.head.create_id or "")
 
 
 def _best_placed(room: Room, ranks: dict[str, float]) -> list[str]:

@@ -60,7 +60,12 @@ class Source:
     """A refusal gives nothing. A passing fault raises `RemoteError`."""
 
     def __init__(
-        self, front: Front, server: str, room_id: str, survey: Survey, is_trusted: bool = False
+        self,
+        front: Front,
+        server: str,
+        room_id: str,
+        survey: Survey,
+        provenance: Provenance | None = None,
     ) -> None:
         self.lacking: dict[StateVersion, list[str]] = {}
         """The events that each state which was named has had to do without."""
@@ -69,7 +74,7 @@ class Source:
         self._room_id = room_id
         self._survey = survey
         self._version = ROOM_VERSIONS[survey.version]
-        self._verifier = Verifier(front, Provenance(server, is_trusted), KEY_PATIENCE_S)
+        self._verifier = Verifier(front, provenance, KEY_PATIENCE_S)
         self._unstored: list[Raw] = []
         self._single_fetches = asyncio.Semaphore(SINGLE_FETCHES_AT_ONCE)
 
@@ -146,7 +151,9 @@ class Source:
     async def keep_left_out(self) -> None:
         """Call this before a state that this server gave is taken."""
         unstored, self._unstored = [(body, False) for body in self._unstored], []
-        await keep_unstored(self._front, self._room_id, self._version, unstored, self._verifier)
+        await keep_unstored(
+            self._front, self._room_id, self._version, unstored, self._verifier, self._server
+        )
 
     async def _state_with(self, event_id: str, own_part: list[Event]) -> StateVersion | None:
         uri = endpoint("v1/state_ids/{}", self._room_id, query={"event_id": event_id})

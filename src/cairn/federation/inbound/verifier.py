@@ -33,8 +33,8 @@ class KeysUnavailable(MatrixError):
 class Verifier:
     """For one piece of work. It does not ask again for keys that it could not get.
 
-    Only with a `provenance` does it use keys on the word of a room's servers, so leave that out
-    for an event that is part of a request. `patience_s` is for each kind of source of keys.
+    Only with a `provenance` does it use keys on the word of a room's servers, so give one only for
+    what precedes our join. `patience_s` is for each kind of source of keys.
     """
 
     def __init__(
@@ -150,7 +150,8 @@ class Verifier:
         asked = unmet()
         answered = dict(zip(asked, await asyncio.gather(*map(ask_owner, asked)), strict=True))
         is_finished = True
-        if provenance and (samples := [(n[1], self._earliest(n, wanted[n])) for n in unmet()]):
+        if provenance and provenance.is_state and unmet():
+            samples = [(need[1], self._earliest(need, wanted[need])) for need in unmet()]
             is_finished = await witnesses.find(room_id, samples, provenance, self._patience_s)
         self._not_found |= {need: is_finished and answered.get(need, False) for need in unmet()}
 
@@ -160,7 +161,7 @@ class Verifier:
 
     async def _look_for_replaced_keys(self, room_id: str, forged: list[UnverifiedEvent]) -> bool:
         """A server that was set up again may use its old key's ID. Whether anyone was asked."""
-        if not (self._provenance and self._provenance.is_trusted):
+        if not (self._provenance and self._provenance.is_state):
             return False
         samples: list[Signed] = []
         for event in forged:

@@ -1,27 +1,22 @@
 """Taking a room's own servers' word for a key that its owner no longer supplies.
 
-Whoever can name a key can sign as its owner. So such a key proves that room's events and nothing
-else, and is taken only if an event that it signed is *upheld*: it came from the server through
-which we joined, or the servers that stand behind it outrank those that do not have it.
+Whoever can name a key can sign as its owner. So such a key is taken only for an event in the state
+at our join, whose sender decides that state anyway, and never against the word of its owner. It
+proves that state and the history before it, and nothing that reaches us in any other way.
 `journal/keys-of-dead-servers.md` says what this trusts.
 """
 
 import asyncio
 import logging
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from itertools import islice
 
-import msgspec
-from msgspec import Raw
-
 from cairn.cluster.front import Front
-from cairn.federation.client import endpoint
-from cairn.federation.errors import Refused, RemoteError
+from cairn.federation.errors import RemoteError
+from cairn.federation.inbound.inquiry import JOIN_PATIENCE_S, Inquiry
 from cairn.federation.inbound.room_keys import (
     MAX_WITNESSES,
-    ORDINARY,
-    OWNER,
     Standing,
     room_keys,
     room_keys_for,
@@ -29,7 +24,6 @@ from cairn.federation.inbound.room_keys import (
     take_room_keys,
 )
 from cairn.federation.key_store import (
-    MAX_VALIDITY_MS,
     Keys,
     PublicKey,
     decode_keys,
@@ -39,9 +33,7 @@ from cairn.federation.key_store import (
 )
 from cairn.federation.keyring import QUERY_URI, SERVER_KEYS, KeyAnswer, Keyring, key_query
 from cairn.federation.outside import remote
-from cairn.protocol.errors import MatrixError
-from cairn.protocol.identifiers import server_of
-from cairn.protocol.parsing import UnverifiedEvent, parse_pdu
+from cairn.protocol.parsing import UnverifiedEvent
 from cairn.protocol.signing import encode_base64
 from cairn.runtime import clock
 from cairn.runtime.backoff import Backoff
@@ -56,7 +48,6 @@ QUERY_TIMEOUT_S = 30.0
 """A witness that lacks one of the keys tries its owner before it answers."""
 GRACE_S = 1.0
 """How long the other witnesses are awaited, once each event has a key."""
-EVENT_TIMEOUT_S = 3.0
 MAX_ANSWER_BYTES = 4 << 20
 BETWEEN_SEARCHES = Backoff(1.0, 20.0)
 
@@ -68,17 +59,19 @@ _Offers = dict[tuple[str, bytes], tuple[int, set[str]]]
 
 @dataclass(frozen=True, slots=True)
 class Provenance:
-    """Where some events came from."""
+    """Says that some events are from before our join, so that the room's keys may prove them."""
 
-    source: str
-    is_trusted: bool = False
-    """They are the answer to our join, whose sender we believe about the room's whole state."""
+    source: str = ""
+    """The server that gave them, if that is known."""
+    is_state: bool = True
+    """They are the state at that join. Only for those are keys looked for."""
+    join_id: str = ""
+    """Set while the join is under way."""
     others: Sequence[str] = ()
     """Servers to ask, for a room that does not know its own yet."""
 
 
-class _Pdus(msgspec.Struct):
-    pdus: list[Raw]
+HISTORY = Provenance(is_state=False)
 
 
 class Witnesses:
@@ -106,23 +99,22 @@ class Witnesses:
     ) -> bool:
         """Look for the keys of these events. False if the search is unfinished, or is resting."""
 
+        standing = await self._front.cluster.call(standing_in, room_id)
+        if provenance.join_id:
+            inquiry = Inquiry(self._front, room_id, provenance.join_id, JOIN_PATIENCE_S)
+        else:
+            inquiry = Inquiry(self._front, room_id, standing.create_id)
+
         async def search(part: Sequence[Signed]) -> bool | None:
-            key = room_id, provenance.is_trusted, frozenset(server for server, _ in part)
+            needs = frozenset(need for _, event in part for need in event.needs)
+            key = room_id, provenance.source, provenance.join_id, needs
             return await self._searches.run(
-                key, lambda: self._search(room_id, part, provenance), patience_s
+                key, lambda: self._search(room_id, part, provenance, standing, inquiry), patience_s
             )
 
         parts = range(0, len(samples), SERVERS_PER_QUERY)
         outcomes = [search(samples[start : start + SERVERS_PER_QUERY]) for start in parts]
         return None not in await asyncio.gather(*outcomes)
-
-    async def is_upheld(self, event: UnverifiedEvent, provenance: Provenance) -> bool:
-        """Whether the room's servers stand behind an event for which nobody has the key."""
-        if provenance.is_trusted:
-            return True
-        standing = await self._front.cluster.call(standing_in, event.room_id, provenance.source)
-        owner, backers = server_of(event.claim.sender), {provenance.source}
-        return standing is not None and await self._weigh(event, owner, backers, standing)
 
     async def testify(
         self, room_id: str, origin: str, servers: Collection[str]
@@ -138,24 +130,41 @@ class Witnesses:
         }
 
     async def _search(
-        self, room_id: str, samples: Sequence[Signed], provenance: Provenance
+        self,
+        room_id: str,
+        samples: Sequence[Signed],
+        provenance: Provenance,
+        standing: Standing,
+        inquiry: Inquiry,
     ) -> bool:
-        asker = "" if provenance.is_trusted else provenance.source
-        standing = await self._front.cluster.call(standing_in, room_id, asker)
-        if standing is None:
-            return False
         named = [provenance.source, *standing.witnesses, *provenance.others]
         useless = {"", self._front.server_name, *filter(self._keyring.is_silent, named[1:])}
         if len(owners := {server for server, _ in samples}) == 1:
             useless |= owners
         witnesses = [server for server in dict.fromkeys(named) if server not in useless]
-        offers = await self._collect(room_id, witnesses[: 1 + MAX_WITNESSES], samples)
+        del witnesses[1 + MAX_WITNESSES :]
+        offers = await self._collect(room_id, witnesses, samples)
+
+        async def is_upheld(owner: str, event: UnverifiedEvent, backers: set[str]) -> bool:
+            if (
+                verdict := owner in backers or await inquiry.backs(owner, event, owner)
+            ) is not None:
+                return verdict
+            if not provenance.join_id:
+                # By now whoever offers a key can choose a moment at which the others are away.
+                return not backers.isdisjoint(standing.leaders)
+            others = set(witnesses) - backers - {owner}
+            if len(backers) > len(others):
+                return True
+            verdicts = await asyncio.gather(*(inquiry.backs(s, event, owner) for s in others))
+            return len(backers) + verdicts.count(True) > verdicts.count(False)
 
         async def take(server: str, event: UnverifiedEvent, offered: _Offers) -> bool:
             for (key_id, key), (until_ms, vouchers) in offered.items():
-                backers = (vouchers | {provenance.source}) - {""}
-                if provenance.is_trusted or await self._weigh(event, server, backers, standing):
-                    await self._take(server, event, key_id, PublicKey(key, until_ms))
+                if await is_upheld(server, event, (vouchers | {provenance.source}) - {""}):
+                    keys = {key_id: PublicKey(key, min(until_ms, clock.now_ms()))}
+                    await self._front.cluster.call(take_room_keys, room_id, server, keys)
+                    await self.load(room_id, [server])
                     return True
             return False
 
@@ -211,53 +220,6 @@ class Witnesses:
             if isinstance(name := document.get("server_name"), str) and name in needs:
                 found.append((name, read_keys(document, name, clock.now_ms())))
         return found
-
-    async def _weigh(
-        self,
-        event: UnverifiedEvent,
-        owner: str,
-        backers: set[str],
-        standing: Standing,
-    ) -> bool:
-        asked = {*standing.witnesses, owner} - backers - {self._front.server_name}
-        if self._keyring.is_silent(owner):
-            asked.discard(owner)
-        holds = await asyncio.gather(*(self._holds(server, event) for server in asked))
-        verdicts = dict(zip(asked, holds, strict=True)) | dict.fromkeys(backers, True)
-        return outweighs(verdicts, owner, standing.ranks)
-
-    async def _holds(self, server: str, event: UnverifiedEvent) -> bool | None:
-        """None if it does not say."""
-        uri = endpoint("v1/event/{}", event.event_id)
-        try:
-            answer = await remote(self._front).call(
-                server, "GET", uri, _Pdus, timeout_s=EVENT_TIMEOUT_S, limit=MAX_ANSWER_BYTES
-            )
-            return any(parse_pdu(pdu, event.version).is_copy_of(event) for pdu in answer.pdus[:1])
-        except Refused as refusal:
-            return None if refusal.is_passing else False
-        except MatrixError:
-            return None
-
-    async def _take(self, server: str, event: UnverifiedEvent, key_id: str, key: PublicKey) -> None:
-        # A server that answers, and has dropped the key, signs nothing new with it.
-        ahead_ms = MAX_VALIDITY_MS if self._keyring.is_silent(server) else 0
-        keys = {key_id: PublicKey(key.key, min(key.valid_until_ms, clock.now_ms() + ahead_ms))}
-        await self._front.cluster.call(take_room_keys, event.room_id, server, keys)
-        await self.load(event.room_id, [server])
-
-
-def outweighs(verdicts: Mapping[str, bool | None], owner: str, ranks: Mapping[str, float]) -> bool:
-    """The signer's own yes settles it. Otherwise the higher rank wins, and then the majority."""
-    if verdicts.get(owner):
-        return True
-
-    def weight(side: bool) -> tuple[float, int]:
-        servers = [server for server, verdict in verdicts.items() if verdict is side]
-        of_side = (ranks.get(server, OWNER if server == owner else ORDINARY) for server in servers)
-        return max(of_side, default=ORDINARY), len(servers)
-
-    return weight(True) > weight(False)
 
 
 def _note_offers(

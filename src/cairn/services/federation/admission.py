@@ -14,7 +14,7 @@ from cairn.federation.inbound.verifier import Verifier
 from cairn.federation.signer import Signer
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, bad_json, forbidden, invalid_param
-from cairn.protocol.events import Event, sign_event
+from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_user_id, server_of
 from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
@@ -110,7 +110,7 @@ async def accept_invite(
     membership = remote_membership(invite, version_name, stripped_state(preview), payer)
     if not await call(admission.consider_invite, room_id, invite, membership):
         await call(admit_invite, invitee, room_id, membership)
-    return orjson.Fragment(sign_event(invite.json, version, front.service(Signer).key))
+    return orjson.Fragment(front.service(Signer).countersign(invite, version))
 
 
 def incompatible(version: str) -> MatrixError:

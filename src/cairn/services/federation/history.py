@@ -40,7 +40,7 @@ class History:
         self._front = front
         self._call = front.cluster.call
         self._signer = front.service(Signer)
-        self._own_mark = f':{front.server_name}"'.encode()
+        self._own_mark = f'{front.server_name}"'.encode()
         self._reads = front.service(SharedReads)
         self._states = front.service(WholeStates)
         self._signed: Cache[tuple[SigningKey, str, bytes], bytes] = Cache(SIGNED)

@@ -229,7 +229,7 @@ class _Handshake:
         if answer.members_omitted:
             raise Unreachable(server, "It left the members out, though all were asked for")
         others = [*self._candidates_found[:2], *commonest_signers(answer)]
-        verifier = Verifier(self._front, Provenance(server, True, others))
+        verifier = Verifier(self._front, Provenance(server, join_id=join.event_id, others=others))
         # A room's version is fixed by its first import, so a wrong one would bar every later join.
         if not await proves_version(answer, room_id, version, verifier):
             await self._blame_keys(verifier.keyless_servers)
@@ -238,7 +238,7 @@ class _Handshake:
         try:
             await self._call(joining.begin_import, room_id, name, join.event_id)
             unstored = await store_state(answer, room_id, version, verifier, store)
-            await keep_unstored(self._front, room_id, version, unstored, verifier)
+            await keep_unstored(self._front, room_id, version, unstored, verifier, server)
             await self._call(joining.finish_import, room_id, name, join)
         except MatrixError as error:
             if error.status == HTTPStatus.FORBIDDEN:

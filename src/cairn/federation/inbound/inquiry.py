@@ -1,0 +1,111 @@
+"""Asking other servers whether they hold an event that only a third party's key would prove."""
+
+import asyncio
+from collections import defaultdict
+
+import msgspec
+from msgspec import Raw
+
+from cairn.cluster.front import Front
+from cairn.federation.client import endpoint
+from cairn.federation.errors import Refused
+from cairn.federation.outside import remote
+from cairn.protocol.errors import MatrixError
+from cairn.protocol.parsing import UnverifiedEvent, parse_pdu
+from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.runtime import clock
+
+TIMEOUT_S = 3.0
+MAX_ANSWER_BYTES = 1 << 20
+REQUESTS_PER_SERVER = 3
+"""Stock servers queue a fourth request."""
+MAX_REQUESTS = 256
+JOIN_PATIENCE_S, JOIN_POLL_S = 8.0, 0.25
+"""For our join to reach a server, which shows us nothing until then."""
+
+
+class _Pdus(msgspec.Struct):
+    pdus: list[Raw] = []
+
+
+class Inquiry:
+    """About one room, for one piece of work.
+
+    `control_id` names an event that any server in the room shows us, once it knows that we are in
+    it too. That is awaited for `patience_s`.
+    """
+
+    def __init__(self, front: Front, room_id: str, control_id: str, patience_s: float = 0) -> None:
+        self._front = front
+        self._room_id = room_id
+        self._control_id = control_id
+        self._patience_s = patience_s
+        self._probes: dict[str, asyncio.Task[bool | None]] = {}
+        self._turns: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(REQUESTS_PER_SERVER)
+        )
+        self._slots = asyncio.Semaphore(MAX_REQUESTS)
+        self._unreachable: set[str] = set()
+
+    async def backs(self, server: str, event: UnverifiedEvent, signer: str) -> bool | None:
+        """Whether it has verified `signer`'s signature on the event. None if it cannot know.
+
+        One that is in the room and shows us nothing does not back it: whoever gave us the event
+        can keep our join from that server. Nor does holding an event back one of several
+        signatures, since one good one is all that a server checks.
+        """
+        if not (is_open := await self._probe(server)):
+            return is_open
+        if sum(name == signer for name, _ in event.needs) > 1:
+            return False
+        return await self._holds(server, event)
+
+    async def denies(self, server: str, event: UnverifiedEvent) -> bool:
+        """Whether it shows us the room, and does not have the event as it was given to us."""
+        return bool(await self._probe(server)) and await self._holds(server, event) is False
+
+    async def _probe(self, server: str) -> bool | None:
+        if server not in self._probes:
+            self._probes[server] = self._front.tasks.spawn(self._shows_room(server))
+        return await asyncio.shield(self._probes[server])
+
+    async def _shows_room(self, server: str) -> bool | None:
+        """None if it is away, or is not in the room, as after it was set up again from nothing."""
+        user_id, query = f"@cairn:{self._front.server_name}", {"ver": list(ROOM_VERSIONS)}
+        # Only this endpoint tells an outsider whether a server is in a room. It stores nothing.
+        offer = await self._get(
+            server, endpoint("v1/make_join/{}/{}", self._room_id, user_id, query=query)
+        )
+        if offer is None or (isinstance(offer, Refused) and offer.remote_status not in (400, 403)):
+            return None
+        deadline_s = clock.monotonic_s() + self._patience_s
+        uri = endpoint("v1/event/{}", self._control_id)
+        while not isinstance(await self._get(server, uri), _Pdus):
+            if clock.monotonic_s() >= deadline_s:
+                return False
+            await asyncio.sleep(JOIN_POLL_S)
+        return True
+
+    async def _holds(self, server: str, event: UnverifiedEvent) -> bool | None:
+        answer = await self._get(server, endpoint("v1/event/{}", event.event_id))
+        if not isinstance(answer, _Pdus):
+            return None if answer is None or answer.is_passing else False
+        try:
+            return any(parse_pdu(pdu, event.version).is_copy_of(event) for pdu in answer.pdus[:1])
+        except MatrixError:
+            return None
+
+    async def _get(self, server: str, uri: str) -> _Pdus | Refused | None:
+        """One that gives no answer is not asked again, so it delays the work only once."""
+        async with self._turns[server], self._slots:
+            if server in self._unreachable:
+                return None
+            try:
+                return await remote(self._front).call(
+                    server, "GET", uri, _Pdus, timeout_s=TIMEOUT_S, limit=MAX_ANSWER_BYTES
+                )
+            except Refused as refusal:
+                return refusal
+            except MatrixError:
+                self._unreachable.add(server)
+                return None
