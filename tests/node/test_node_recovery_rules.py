@@ -17,6 +17,7 @@ from cairn.node.etcd.seats import (
     padding_step,
     tidying_step,
 )
+from tests.node.recovery_search import search
 
 NAMES = list("abcdefghijkl")
 
@@ -63,7 +64,26 @@ def test_half_of_twelve_unbroken_need_only_one_more():
 def test_without_a_quorum_of_copies_the_best_one_seeds_a_new_membership():
     heard = {"a": word("a", 30, voters="ab"), "b": Word(None), "c": word("c", 20)}
     assert decide("abc", heard) == Reseed("a")
-    assert "more than a minority" in decide("abc", {**heard, "c": Word(None)}).reason
+    # Both voters took every write, and c is between seats.
+    assert decide("abc", {**heard, "c": Word(None)}) == Reseed("a")
+    assert "more than a minority" in decide("abc", {**heard, "a": Word(None)}).reason
+
+
+@pytest.mark.parametrize(("count", "steps"), [(1, 5), (2, 4), (3, 4), (4, 3), (5, 2)])
+def test_every_small_case_of_lost_old_and_joining_disks(count, steps):
+    _, examples = search(count, steps, extra_faults=1)
+    for (faults, _, outcome), example in examples.items():
+        assert outcome != "stalls", example
+        assert outcome == "starts whole" or faults != "a minority", example
+        assert outcome != "loses a write" or faults == "more, some old", example
+    assert ("a minority", "many missing", "starts whole") in examples
+
+
+def test_a_copy_that_etcd_refused_is_named_in_place_of_advice_to_restore():
+    refused = Word(None, has_remains=True, trouble="the port is in use")
+    reason = decide("abc", {"a": refused, "b": refused, "c": word("c", 9)}).reason
+    assert "on a, the port is in use" in reason
+    assert "restore" not in reason
 
 
 @pytest.mark.parametrize("count", [2, 3, 4, 5, 7, 12])

@@ -4,6 +4,9 @@ import asyncio
 import shutil
 import struct
 
+from msgspec.structs import replace
+
+from cairn.cluster.deployment.home import Home
 from cairn.node.etcd import wal
 from tests.node.notes import Notes, healthy
 
@@ -29,6 +32,8 @@ async def test_a_member_stopped_as_it_made_its_files_does_not_bar_the_founding(s
     first, *others = nodes = server.nodes()
     await asyncio.to_thread(server.kill, first)
     await asyncio.to_thread(server.erase, *others)
+    home = Home(server.data)
+    home.write_charter(replace(home.read_charter(), has_run=False))
     shutil.rmtree(first.directory / "vault")
     shutil.rmtree(first.directory / "engines")
     shutil.rmtree((data := first.directory / "log" / "etcd") / "member" / "snap")

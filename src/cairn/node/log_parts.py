@@ -41,8 +41,11 @@ class WholeLog:
     state = "embedded"
 
     def __init__(self, access: Access, directory: NodeDirectory) -> None:
-        if directory.has_fragments() and not any(directory.log.glob("*")):
-            raise SetupError(f"{directory.log} is gone. Restore the node from a backup.")
+        has_run = access.charter.has_run or directory.has_fragments()
+        if has_run and not any(directory.log.glob("*")):
+            raise SetupError(
+                f"{directory.log} is gone. Mount its disk, or restore a backup into a new --dir."
+            )
         self._log = EmbeddedLog(directory.log, allowances(access.charter).log)
 
     def start(self, server: Server) -> None:

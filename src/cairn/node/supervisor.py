@@ -11,7 +11,7 @@ import signal
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.fragments import serve_fragments
-from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.home import DamagedCharter, Home, SetupError
 from cairn.cluster.deployment.profiles import Configuration, node_profile
 from cairn.cluster.deployment.reports import NodeReport, node_report
 from cairn.cluster.deployment.roster import ROSTER_KEY, Roster
@@ -184,11 +184,20 @@ class Supervisor:
     async def _follow_log(self) -> None:
         """Give a new log its roster and budget, and keep this machine's copy of them fresh."""
         access = self._access
-        await access.refresh()
+        try:
+            await access.refresh()
+        except DamagedCharter:
+            logger.warning("%s is damaged. Writing it again.", access.home.charter_file)
+            with contextlib.suppress(BlockingIOError):
+                await asyncio.to_thread(access.home.mend_charter, access.charter)
+            return
         keys = (ROSTER_KEY, BUDGET_KEY, FORMAT_KEY)
         spans, charter = [single(key) for key in keys], access.charter
         known = [encode(charter.roster), b"%d" % charter.budget_bytes, b"%d" % FORMAT_VERSION]
         if [value for rows in await access.log.glance(spans) for _, value in rows] == known:
+            if not charter.has_run:
+                with contextlib.suppress(BlockingIOError):
+                    await asyncio.to_thread(access.home.note_run)
             return
         rosters, budgets, stamps = await access.log.read(spans)
         try:

@@ -9,10 +9,13 @@ nodes/NAME/     one node's log, engines, fragments and process logs
 import contextlib
 import fcntl
 import hmac
+import json
 import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
+from zlib import crc32
 
 import msgspec
 
@@ -44,14 +47,26 @@ class Charter(msgspec.Struct, frozen=True, kw_only=True):
     """Created empty and without a signing key, to be moved into."""
     is_adopted: bool = False
     """This copy of a standby's charter has the name and shards of the server that moved in."""
+    has_run: bool = False
+    """The log has started. Empty nodes are then missing disks, and no new cluster."""
     founders: list[str]
     """The storage nodes at creation, which start the log together."""
     budget_bytes: int
     roster: Roster
 
 
+class DamagedCharter(SetupError):
+    def __init__(self, path: Path, reason: object) -> None:
+        super().__init__(
+            f"{path} is damaged ({reason}). Copy it from another node. "
+            'If there is none, put it right and delete its "checksum".'
+        )
+
+
 class _Stamp(msgspec.Struct):
     format: int
+    checksum: str | None = None
+    """Of the rest of the file. Formats before 5 have none."""
 
 
 class Home:
@@ -78,17 +93,31 @@ class Home:
     def read_charter(self) -> Charter:
         text = self.charter_file.read_bytes()
         try:
-            found = msgspec.json.decode(text, type=_Stamp).format
-            if not OLDEST_FORMAT <= found <= FORMAT_VERSION:
-                raise SetupError(UnknownFormat(self.path, found, FORMAT_VERSION))
+            stamp = msgspec.json.decode(text, type=_Stamp)
+            if not OLDEST_FORMAT <= stamp.format <= FORMAT_VERSION:
+                raise SetupError(UnknownFormat(self.path, stamp.format, FORMAT_VERSION))
+            if stamp.checksum not in (None, _checksum(msgspec.json.decode(text))):
+                raise DamagedCharter(self.charter_file, "it does not match its checksum")
             return msgspec.json.decode(text, type=Charter)
-        except msgspec.DecodeError as error:
-            raise SetupError(
-                f"{self.charter_file} is damaged ({error}). Copy it from another node."
-            ) from error
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise DamagedCharter(self.charter_file, error) from error
 
     def write_charter(self, charter: Charter) -> None:
-        write_whole(self.charter_file, msgspec.json.format(msgspec.json.encode(charter)) + b"\n")
+        fields = msgspec.to_builtins(charter)
+        text = msgspec.json.encode({"checksum": _checksum(fields), **fields})
+        write_whole(self.charter_file, msgspec.json.format(text) + b"\n")
+
+    def mend_charter(self, charter: Charter) -> None:
+        """Put back what a running process read last, if the file is still damaged."""
+        with self._lock():
+            try:
+                self.read_charter()
+            except DamagedCharter:
+                self.write_charter(charter)
+
+    def note_run(self) -> None:
+        with self._lock():
+            self.write_charter(msgspec.structs.replace(self.read_charter(), has_run=True))
 
     def remember(self, roster: Roster, budget_bytes: int) -> None:
         """Keep what the log says. The roster never goes back, though nodes share the file."""
@@ -135,6 +164,11 @@ class Home:
             yield
         finally:
             os.close(descriptor)
+
+
+def _checksum(fields: dict[str, Any]) -> str:
+    rest = {name: value for name, value in fields.items() if name != "checksum"}
+    return f"{crc32(json.dumps(rest, sort_keys=True).encode()):08x}"
 
 
 def write_whole(path: Path, content: bytes) -> None:

@@ -20,7 +20,7 @@ from cairn.node.directories import NodeDirectory
 from cairn.node.etcd import standing as calls
 from cairn.node.etcd.control import Control
 from cairn.node.etcd.leading import LOOK_INTERVAL_S
-from cairn.node.etcd.process import EtcdProcess
+from cairn.node.etcd.process import EtcdProcess, UnusableCopy
 from cairn.node.etcd.recovery import Found, Plan, Reseed, Testimony, Wait, decide, excuse
 from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each
 from cairn.node.etcd.upkeep import purge_released_files, shrink_database
@@ -114,11 +114,14 @@ class Member:
         return Standing(self._phase, has_leader, leads, self._access.charter.roster, release)
 
     async def testimony(self) -> Testimony:
-        copy = await self._process.read_copy()
-        is_unreadable = (
-            copy is None and self._phase is Phase.OUTSIDE and await self._process.has_ever_written()
-        )
-        return Testimony(copy, self.is_voting, is_unreadable or self._directory.has_fragments())
+        try:
+            copy = await self._process.read_copy()
+            is_outside = copy is None and self._phase is Phase.OUTSIDE
+            is_damaged = is_outside and await self._process.has_ever_written()
+        except UnusableCopy as trouble:
+            return Testimony(None, has_remains=True, trouble=str(trouble))
+        has_remains = is_damaged or self._access.charter.has_run or self._directory.has_fragments()
+        return Testimony(copy, self.is_voting, has_remains)
 
     async def endorse(self, plan: Plan, seconds: float) -> bool:
         endorsed, until = self._endorsed
@@ -217,6 +220,7 @@ class Member:
         plan = decide([n.name for n in nodes], heard, lost if monotonic_s() < until else ())
         previous, self._last_outcome = self._last_outcome, plan
         if isinstance(plan, Wait):
+            self._process.allow_retrial()
             raise Unavailable(excuse(plan, previous))
         return plan, [node for node in nodes if node.name in heard]
 

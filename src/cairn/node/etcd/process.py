@@ -34,8 +34,13 @@ POLL_S = 0.05
 START_PATIENCE_S = 300.0
 RESIGN_PATIENCE_S = 2.0
 FAILED_STARTS_OF_A_DAMAGED_COPY = 2
+RETRIAL_REST_S = 10.0
 MAX_REASON_BYTES = 400
 _FATAL = re.compile(rb'^(panic:|flag provided)|"level":"(fatal|panic)"')
+
+
+class UnusableCopy(Unavailable):
+    """It cannot be read, or etcd keeps refusing it. The others go on without it if they can."""
 
 
 class EtcdProcess:
@@ -53,6 +58,7 @@ class EtcdProcess:
         self._reading = asyncio.Lock()
         self._copy: tuple[object, LogCopy | None] = (None, None)
         self._failed_starts = 0
+        self._failure = ("", 0.0)
         self._last_words = ""
 
     @property
@@ -86,19 +92,28 @@ class EtcdProcess:
             return self.has_files() and not await asyncio.to_thread(wal.is_blank, self.data)
         except FileNotFoundError:
             raise Unavailable("The log's files are changing") from None
+        except OSError as error:
+            raise UnusableCopy(f"the log cannot be read: {error}") from None
 
     async def read_copy(self) -> LogCopy | None:
-        """A copy that etcd keeps refusing counts as none, so that the others go on without it."""
         if self._failed_starts >= FAILED_STARTS_OF_A_DAMAGED_COPY:
-            return None
+            raise UnusableCopy(self._failure[0])
         async with self._reading:
+            nodes = self._access.charter.roster.storage()
             try:
-                stamp = [(path, path.stat().st_mtime_ns) for path in wal.files(self.data)]
+                stamp = nodes, [(path, path.stat().st_mtime_ns) for path in wal.files(self.data)]
                 if stamp != self._copy[0]:
-                    self._copy = (stamp, await asyncio.to_thread(wal.read_copy, self.data))
+                    self._copy = (stamp, await asyncio.to_thread(wal.read_copy, self.data, nodes))
             except FileNotFoundError:
                 raise Unavailable("The log's files are changing") from None
+            except OSError as error:
+                raise UnusableCopy(f"the log cannot be read: {error}") from None
             return self._copy[1]
+
+    def allow_retrial(self) -> None:
+        """For when the others cannot go on without this copy. What stopped etcd may have passed."""
+        if monotonic_s() > self._failure[1] + RETRIAL_REST_S:
+            self._failed_starts = min(self._failed_starts, FAILED_STARTS_OF_A_DAMAGED_COPY - 1)
 
     async def start_empty(self, peers: Mapping[str, str], *, is_founding: bool) -> None:
         await asyncio.to_thread(shutil.rmtree, self.data, ignore_errors=True)
@@ -136,7 +151,8 @@ class EtcdProcess:
             await asyncio.sleep(POLL_S)
         code = self._life.result() if self._life and self._life.done() else None
         self._failed_starts += code is not None and code > 0
-        raise Unavailable(f"etcd did not start (exit code {code}): {self._last_words}")
+        self._failure = f"etcd did not start (exit code {code}): {self._last_words}", monotonic_s()
+        raise Unavailable(self._failure[0])
 
     async def outlasts(self, seconds: float | None) -> bool:
         if self._life is not None:

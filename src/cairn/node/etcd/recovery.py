@@ -8,6 +8,9 @@ so every disk of a member that has stopped is suspect. Two things make a start s
    was heard, as at most a minority of disks is bad. It is also so if the members that never
    stopped overlap every quorum.
 2. No member with a shorter log can win an election among those that run.
+
+More than a minority of bad disks cannot always be seen. Where lost ones could have committed a
+write by themselves, nothing starts. `tests/node/recovery_search.py` tries every small case.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -26,6 +29,8 @@ class LogCopy(msgspec.Struct, frozen=True):
     """The term and index of the last entry, by which Raft compares logs."""
     electorates: list[list[int]]
     """The voters as of the last entry known to be committed, then after each later change."""
+    placeholders: list[int] = []
+    """Seats that their members gave up. This copy holds all that they ever acknowledged."""
 
 
 class Testimony(msgspec.Struct, frozen=True):
@@ -33,7 +38,9 @@ class Testimony(msgspec.Struct, frozen=True):
     is_unbroken: bool = False
     """The member has run without a stop since it was last known to be up to date."""
     has_remains: bool = False
-    """The node has fragments, or a log that it cannot read. So the cluster is not new."""
+    """The node has fragments or a log that it cannot read, or knows that the log has run."""
+    trouble: str = ""
+    """Why the copy that the node has cannot be used."""
 
 
 class Wait(msgspec.Struct, frozen=True, tag=True):
@@ -74,16 +81,18 @@ def decide(
         return Wait("waiting for an election")
     if all(copy.position[0] <= _BOOTSTRAP_TERM for copy in copies.values()):
         if any(each.has_remains for each in heard.values()):
-            return Wait("no node that answers has a readable copy of the log")
+            advice = "mount or put back their nodes/ directories, or use cairn restore"
+            reason = f"no node that answers has a readable copy of the log, so {advice}"
+            return Wait(_troubles(heard) or reason)
         return _wait_for(silent) if silent else Found()
     voters = [name for name, copy in copies.items() if copy.member_id in copy.electorates[-1]]
     best = max(voters, key=lambda name: (copies[name].position, name), default=None)
     if missing:
         return (best and _top_up(copies, unbroken, copies[best])) or _wait_for(missing)
-    if best is None or len(nodes) - len(copies) > spares(len(nodes)):
+    if best is None or _has_lost_too_many(len(nodes), copies.values(), copies[best]):
         empty = ", ".join(name for name in nodes if name not in copies)
         reason = f"more than a minority of the disks is gone, so restore one of: {empty}"
-        return Wait(reason, is_alarming=True)
+        return Wait(_troubles(heard) or reason, is_alarming=True)
     return _resume(copies, unbroken, copies[best]) or Reseed(best)
 
 
@@ -97,6 +106,22 @@ def quorum(voter_count: int) -> int:
     return voter_count // 2 + 1
 
 
+def _has_lost_too_many(node_count: int, copies: Collection[LogCopy], best: LogCopy) -> bool:
+    """Whether a write may have been committed that none of the copies holds."""
+    # One node may be between seats. Any more that have none add nothing to a write's safety.
+    if node_count - len(copies) <= spares(min(node_count, len(best.electorates[-1]) + 1)):
+        return False
+    # A node that is between seats, or has never had one, has no copy and has lost nothing.
+    known = {*best.placeholders, *(copy.member_id for copy in copies)}
+    return any(len(set(each) - known) >= quorum(len(each)) for each in best.electorates)
+
+
+def _troubles(heard: Mapping[str, Testimony]) -> str:
+    """A copy that may yet be usable is better than any that could be restored."""
+    found = [f"on {name}, {each.trouble}" for name, each in sorted(heard.items()) if each.trouble]
+    return f"too few copies of the log can be used: {'; '.join(found)}" if found else ""
+
+
 def _top_up(
     copies: Mapping[str, LogCopy], unbroken: Mapping[str, LogCopy], best: LogCopy
 ) -> Resume | None:
@@ -104,7 +129,7 @@ def _top_up(
     ids = {copy.member_id for copy in unbroken.values()}
     if any(len(ids & set(each)) <= len(each) - quorum(len(each)) for each in best.electorates):
         return None
-    for name in _most_advanced_first(copies, unbroken):
+    for name in _candidates(copies, unbroken, best):
         running = [*unbroken.values(), copies[name]]
         if _is_safe(running, best) and _can_lead(running, best):
             return Resume([name])
@@ -119,7 +144,7 @@ def _resume(
     if len(best.electorates[-1]) == 1:
         return None
     running, chosen = list(unbroken.values()), []
-    for name in _most_advanced_first(copies, unbroken):
+    for name in _candidates(copies, unbroken, best):
         copy = copies[name]
         if copy.member_id in best.electorates[-1] and _is_safe([*running, copy], best):
             running.append(copy)
@@ -127,8 +152,12 @@ def _resume(
     return Resume(sorted(chosen)) if _can_lead(running, best) else None
 
 
-def _most_advanced_first(copies: Mapping[str, LogCopy], skipped: Collection[str]) -> list[str]:
-    names = [name for name in copies if name not in skipped]
+def _candidates(
+    copies: Mapping[str, LogCopy], running: Collection[str], best: LogCopy
+) -> list[str]:
+    """The most advanced first. A seat that was given up must never acknowledge anything again."""
+    stopped = [name for name in copies if name not in running]
+    names = [name for name in stopped if copies[name].member_id not in best.placeholders]
     return sorted(names, key=lambda name: (copies[name].position, name), reverse=True)
 
 

@@ -10,6 +10,7 @@ import msgspec
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.net.rpc.peers import remote
 from cairn.node.etcd.recovery import Plan, Testimony
+from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
 
 T = TypeVar("T")
@@ -101,8 +102,8 @@ async def ask_each(
         try:
             async with asyncio.timeout(timeout_s):
                 answers[node.name] = await question(node.address())
-        except (Unavailable, TimeoutError):
-            pass
+        except (Unavailable, MatrixError, TimeoutError):
+            pass  # A node that fails has logged why, and must not end the others' round.
 
     await asyncio.gather(*map(ask, nodes))
     return answers

@@ -6,7 +6,7 @@ data) and padding. The field numbers below are those of etcd's walpb, snappb and
 
 import os
 import struct
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -16,11 +16,13 @@ from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import DecodeError
 from google.protobuf.unknown_fields import UnknownFieldSet
 
+from cairn.cluster.deployment.roster import NodeEntry
+from cairn.node.etcd.placeholders import Placeholders
 from cairn.node.etcd.recovery import LogCopy
 
 _METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = range(1, 6)
 _CONFIGURATION_ENTRY = 1
-_ADD_VOTER, _REMOVE = 0, 1
+_ADD_VOTER, _REMOVE, _READDRESS, _ADD_LEARNER = range(4)
 _LENGTH = struct.Struct("<Q")
 _PADDING_SHIFT = 56
 
@@ -45,22 +47,29 @@ class _Replay:
         return int(self.state.get(3, 0))
 
 
-def read_copy(data: Path) -> LogCopy | None:
+def read_copy(data: Path, nodes: Collection[NodeEntry] = ()) -> LogCopy | None:
     """None if the directory holds no log that etcd could start from."""
     replay = _replay(data)
-    snapshot_index, voters = _latest_snapshot(data, replay)
-    electorates = [sorted(voters)]
+    snapshot_index, voters, store = _latest_snapshot(data, replay)
+    electorates, placeholders = [sorted(voters)], Placeholders()
+    placeholders.note_snapshot(store, nodes)
     for index, change in sorted(replay.changes.items()):
         if index <= snapshot_index:
             continue
-        if change.get(2, _ADD_VOTER) == _ADD_VOTER:
+        kind = change.get(2, _ADD_VOTER)
+        if kind in (_ADD_VOTER, _ADD_LEARNER):
+            placeholders.note_addition(change[3], change.get(4, b""))
+        if kind == _ADD_VOTER:
             voters.add(change[3])
-        elif change[2] == _REMOVE:
+        elif kind == _REMOVE:
             voters.discard(change[3])
+        elif kind == _READDRESS and index <= replay.commit:
+            placeholders.note_move(change[3])
         electorates = [*([] if index <= replay.commit else electorates), sorted(voters)]
     if not (replay.member_id and voters):
         return None
-    return LogCopy(replay.member_id, (replay.term, replay.index), electorates)
+    position = replay.term, replay.index
+    return LogCopy(replay.member_id, position, electorates, placeholders.given_up_by(nodes))
 
 
 def is_blank(data: Path) -> bool:
@@ -138,8 +147,8 @@ def _apply(replay: _Replay, kind: int, fields: _Fields) -> None:
             replay.changes[replay.index] = _decode(fields[4])
 
 
-def _latest_snapshot(data: Path, replay: _Replay) -> tuple[int, set[int]]:
-    """The index and the voters of the snapshot that etcd would start from."""
+def _latest_snapshot(data: Path, replay: _Replay) -> tuple[int, set[int], bytes]:
+    """The index, the voters and the list of members in the snapshot that etcd would start from."""
     for path in sorted((data / "member" / "snap").glob("*.snap"), reverse=True):
         try:
             wrapper = _decode(path.read_bytes())
@@ -147,10 +156,12 @@ def _latest_snapshot(data: Path, replay: _Replay) -> tuple[int, set[int]]:
                 continue
         except (DecodeError, KeyError, TypeError, FileNotFoundError):
             continue
-        metadata = _decode(_decode(wrapper[2])[2])
+        snapshot = _decode(wrapper[2])
+        metadata = _decode(snapshot[2])
         if metadata[2] in replay.snapshots and metadata[2] <= replay.commit:
-            return metadata[2], {value for number, value in _pairs(metadata[1]) if number == 1}
-    return 0, set()
+            voters = {value for number, value in _pairs(metadata[1]) if number == 1}
+            return metadata[2], voters, snapshot.get(1, b"")
+    return 0, set(), b""
 
 
 def _decode(message: bytes) -> _Fields:
