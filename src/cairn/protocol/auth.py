@@ -22,7 +22,7 @@ from cairn.protocol.power import (
 from cairn.protocol.versions import ROOM_VERSIONS, EventIds, RoomVersion
 
 _NO_CONTENT: JsonObject = {}
-_READ_FURTHER = frozenset({names.CREATE, names.REDACTION})
+_READ_FURTHER = frozenset({names.CREATE, names.REDACTION, MEMBER})
 _CHOSEN = EventIds.CHOSEN
 _NO_STATE: StateLookup = dict[StateKey, Event]().get
 

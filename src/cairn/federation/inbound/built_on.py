@@ -14,6 +14,7 @@ from cairn.protocol.events import Event
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
 from cairn.rooms.write.arrival import authorities
+from cairn.rooms.write.blank_copies import is_blank
 
 MOST_HEIRS = 500
 """The nearest that are looked at. Past them, the room goes on as across any other gap."""
@@ -31,13 +32,15 @@ def is_built_on(room: Room, event_ids: Iterable[str]) -> bool:
 
 def copy_of(room: Room, waiter: Waiter) -> tuple[str, Event] | None:
     """The event and who sent it, unless it has left or the ACL shuts out all who did."""
-    inbox = room.shard.local(Inbox)
+    inbox, blank = room.shard.local(Inbox), None
     for origin, depth in list(waiter.copies):
         if is_allowed(room, origin) and (
             event := inbox.get(room.room_id, origin, depth, waiter.event_id)
         ):
-            return origin, event
-    return None
+            if len(waiter.copies) == 1 or not is_blank(event, room.version):
+                return origin, event
+            blank = blank or (origin, event)
+    return blank
 
 
 def _is_welcome(room: Room, event: Event) -> bool:

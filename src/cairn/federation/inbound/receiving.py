@@ -18,12 +18,14 @@ from cairn.federation.inbound.releasing import (
 )
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
+from cairn.protocol.names import SERVER_ACL
 from cairn.rooms.client.receipts import ByRoom, receive_receipts
 from cairn.rooms.model import Missing
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
+from cairn.rooms.write import blank_copies
 from cairn.runtime import clock
 
 NOT_IN_ROOM = "This server is not in the room"
@@ -188,8 +190,12 @@ def _receive(
         inbox.store(origin, event)
         inbox.ask_to_sort(event.room_id)
         return None
+    if event.type == SERVER_ACL:
+        blank_copies.offer(room, event)  # An empty copy shuts out the server that has the true one.
     if not is_allowed(room, origin):
         return SHUT_OUT
+    if blank_copies.is_relayed_blank(event, room.version, origin):
+        return blank_copies.RELAYED
     backlog = inbox.backlogs.get(room.room_id)
     if backlog and not backlog.waiters.keys().isdisjoint(event.prev_events):
         return hold(room, origin, event, Missing(absent_parents(room, event), []), is_acknowledged)

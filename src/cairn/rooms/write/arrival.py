@@ -12,12 +12,14 @@ from cairn.protocol.auth import (
     check_against_state,
 )
 from cairn.protocol.events import Event, StateLookup
+from cairn.protocol.hashes import reference_bytes
 from cairn.protocol.names import CREATE, MEMBER, StateKey
+from cairn.protocol.versions import EventIds
 from cairn.rooms.model import ACCEPTED, REJECTED, Cursor, StateVersion, Verdict
 from cairn.rooms.resolution.lag import Lag, has_step
 from cairn.rooms.store.ground import GROUND_KEYS
 from cairn.rooms.store.outline import is_plain, outline
-from cairn.rooms.store.record import AUTH, KIND, PLACED, Record
+from cairn.rooms.store.record import AUTH, KEPT, KIND, PLACED, Record
 from cairn.rooms.store.schema import ANCHORS, PREFIX_BYTES
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import precedents
@@ -58,13 +60,27 @@ class Arrival(Struct, gc=False):
 
 
 def identify(room: StoredRoom, event: Event) -> Arrival | None:
-    """None if the event, or in old room versions its ID, belongs to another room."""
+    """None if the event belongs to another room, or if its chosen ID is another event's."""
     fingerprint = room.events.fingerprint(event.event_id)
     is_new = room.events.novelty.is_surely_new(fingerprint, event.depth)
     anchor = None if is_new else ANCHORS.get(room.shard, fingerprint)
     if event.room_id != room.room_id or (anchor and anchor[:PREFIX_BYTES] != room.prefix):
         return None
-    return Arrival(event, fingerprint, (anchor and room.events.anchored(anchor)) or None)
+    record = (anchor and room.events.anchored(anchor)) or None
+    if record and room.version.event_ids is EventIds.CHOSEN and _is_another(room, record, event):
+        return None
+    return Arrival(event, fingerprint, record)
+
+
+def _is_another(room: StoredRoom, record: Record, event: Event) -> bool:
+    """A message whose body has gone is either a repeat, or is judged as if it were new."""
+    if record.flags & KEPT:
+        held = room.event(record.number)
+    elif (entry := room.entry(record.number)) is not None:
+        held = entry.event
+    else:
+        return False
+    return reference_bytes(held.pdu(), room.version) != reference_bytes(event.pdu(), room.version)
 
 
 def find_parents(
@@ -137,9 +153,10 @@ def _check_afresh(room: StoredRoom, arrival: Arrival, kind: precedents.Kind | No
         return outcome
     else:
         reason = outcome
-    if arrival.record is not None:
-        is_rejected = arrival.record.verdict is REJECTED
-        reason = "Its auth events do not allow it" if is_rejected else None
+    if arrival.record is not None and arrival.record.flags & KEPT:
+        reason = None  # This very event was allowed by them, before any was redacted.
+    elif arrival.record is not None and arrival.record.verdict is REJECTED:
+        reason = reason or "Its auth events do not allow it"
     elif event.type == CREATE and (room.head.create_id or event.state_key != ""):
         reason = "A room has only one create event"
     if reason is not None:

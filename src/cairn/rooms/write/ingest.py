@@ -21,7 +21,7 @@ from cairn.rooms.resolution.lag import Lag
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import expired, failures, latecomers, precautions
+from cairn.rooms.write import blank_copies, expired, failures, latecomers, precautions
 from cairn.rooms.write.arrival import (
     Arrival,
     authorities,
@@ -35,7 +35,7 @@ from cairn.rooms.write.placing import admit, admit_outlier
 from cairn.rooms.write.restored import reconsider
 from cairn.rooms.write.settling import settle
 
-_FOREIGN = "The event belongs to another room"
+_FOREIGN = "The event belongs to another room, or its ID to another event"
 
 States = Mapping[str, StateVersion]
 
@@ -100,6 +100,8 @@ def backfill(
         room.shard.pause()
         if event.event_id not in places:
             if (record := room.events.find(event.event_id)) and record.flags & PLACED:
+                if event.event_id in sound:
+                    blank_copies.offer(room, event)
                 results[event.event_id] = Received(record.verdict, record.number, None, True)
         elif event.event_id not in sound:
             _pass_over(room, event, states)
@@ -174,8 +176,10 @@ def _judge(
         arrival = identified
     else:
         return Received(REJECTED, 0, _FOREIGN)
-    if (record := arrival.record) is not None and record.flags & PLACED:
-        return Received(record.verdict, record.number, None, True)
+    if (record := arrival.record) is not None:
+        blank_copies.keep_the_better(room, arrival)
+        if record.flags & PLACED:
+            return Received(record.verdict, record.number, None, True)
     if failures.failures and failures.is_hopeless(failures.write_of(event)):
         return Received(REJECTED, 0, failures.REASON)
     states = find_parents(room, arrival, supplied)
