@@ -128,6 +128,19 @@ async def test_a_member_can_redact_their_own_expired_message(cairn, peers, new_u
     await asyncio.to_thread(cairn.run, "verify", "--room", room_id)
 
 
+async def test_so_can_a_remote_member(cairn, peers, new_user):
+    story = await expired_story(cairn, peers, new_user)
+    alice, room, signer = story.alice, story.room, story.link.signer
+    bob = story.old[0].pdu["sender"]
+    levels = {"users": {alice.user_id: 100, bob: 0}}
+    await story.link.send([room.add(signer, bob, "m.room.power_levels", levels, "")])
+    await alice.sync(0, EVERYTHING)
+    redaction = room.add(signer, bob, "m.room.redaction", {"redacts": story.old[0].id})
+    assert await story.link.send([redaction]) == {}
+    timeline = (await alice.sync(0, EVERYTHING))["rooms"]["join"][room.id]["timeline"]
+    assert [event["event_id"] for event in timeline["events"]] == [redaction.id]
+
+
 async def test_its_ancestors_are_not_shown_again(cairn, peers, new_user):
     story = await expired_story(cairn, peers, new_user)
     alice, room, late = story.alice, story.room, story.late

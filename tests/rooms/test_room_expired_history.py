@@ -4,12 +4,12 @@ from types import SimpleNamespace
 
 import pytest
 
+from cairn.federation.inbound.forgotten_senders import note_sender, plan_sender_search
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
 from cairn.rooms.model import Compacted, Missing, Unknown, Verdict
 from cairn.rooms.write import last_heard
 from cairn.runtime.clock import now_ms
-from cairn.services.rooms.redaction import note_sender, plan_sender_search
 from tests.rooms.room_rig import (
     BEN,
     Branch,

@@ -17,6 +17,7 @@ from cairn.cluster.front import Front, standing
 from cairn.federation.errors import RemoteError
 from cairn.federation.inbound.fetch_plans import ERRAND, Answer, Blocked, Bypass, Errand
 from cairn.federation.inbound.fetch_requests import attend
+from cairn.federation.inbound.forgotten_senders import recover_targets
 from cairn.federation.inbound.gaps import Stashed, Step, Survey, cross, stash
 from cairn.federation.inbound.inbox import NO_ORIGIN
 from cairn.federation.inbound.left_out import retry_left_out
@@ -145,6 +146,7 @@ class _Run:
             # With no version, they were kept for a join that failed.
             if version := await self._call(version_of, self._room_id):
                 outcomes = await self._verify_page(held, ROOM_VERSIONS[version[0]], verifier)
+            await recover_targets(self._front, [*filter(None, outcomes.values())])
             await self._call(settle_unverified, self._room_id, origin, outcomes)
             has_all_keys &= len(outcomes) == len(held)
             after = max(held)
@@ -229,6 +231,7 @@ class _Run:
         events = [event for event in events if event.depth >= self._errand.survey.min_depth]
         step = Step(min(step.stride * 4, LONGEST_STRIDE), is_stock)
         if any(event.event_id in self._wanted for event in events):
+            await recover_targets(self._front, events)
             stashed = await self._call(stash, self._room_id, origin, events, [*self._wanted], step)
             if stashed is Stashed.TAKEN:
                 return True

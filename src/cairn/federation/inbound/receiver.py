@@ -20,6 +20,7 @@ from cairn.accounts.memberships import PENDING, membership_in, record_remote
 from cairn.cluster.front import Front
 from cairn.federation.inbound.edu_barriers import Escort
 from cairn.federation.inbound.edus import EDU_HANDLERS
+from cairn.federation.inbound.forgotten_senders import recover_targets
 from cairn.federation.inbound.large_transactions import parsed_in_parts, split
 from cairn.federation.inbound.receipts import receipts_in
 from cairn.federation.inbound.receiving import (
@@ -260,6 +261,7 @@ class Receiver:
         events, receipts = await self._verify(share.pdus, delivery), share.receipts
         if not events and not receipts:
             return
+        await recover_targets(self._front, events)
         if ahead and events:
             escort = _escort_for(events, origin, ahead.edus)
             is_aside = await self._cluster.call(set_aside, index, escort, events, receipts)

@@ -12,11 +12,12 @@ from cairn.rooms.client.own_events import transaction_id_of
 from cairn.rooms.client.rendering import annotate, has_url, render_entry
 from cairn.rooms.client.standing import standing_of
 from cairn.rooms.client.sync_rules import is_wanted
-from cairn.rooms.model import Compacted, Entry, Found, StateVersion, Verdict
+from cairn.rooms.model import Compacted, Entry, StateVersion, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
-from cairn.rooms.write.past_states import PastState, levels_before
+from cairn.rooms.write.past_states import PastState
 from cairn.rooms.write.precautions import visibility_in
+from cairn.rooms.write.redactions import has_effect
 
 FILLER = "org.matrix.dummy_event"
 """What servers send to merge a room's extremities."""
@@ -36,14 +37,10 @@ def is_withheld(room: Room, entry: Entry) -> bool:
     event = entry.event
     if event.type == FILLER and event.state_key is None:
         return True
-    if not event.redacts or server_of(event.sender) == room.shard.server_name:
-        return False
-    target = room.lookup(event.redacts)
-    if isinstance(target, Found):
-        return not target.entry.redacted_by
-    if (sender := room.sender_of(event.redacts)) and server_of(sender) == server_of(event.sender):
-        return False
-    return not levels_before(room, entry).may(event.sender, "redact")
+    if not event.redacts:
+        # Clients also look for a target where the room's version has none.
+        return event.type == names.REDACTION and not entry.redacted_by
+    return server_of(event.sender) != room.shard.server_name and not has_effect(room, entry)
 
 
 class Sight:

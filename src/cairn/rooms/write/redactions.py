@@ -1,4 +1,9 @@
-"""Applying redactions, whichever of the redaction and its target comes first."""
+"""Applying redactions, whichever of the redaction and its target comes first.
+
+The auth rules accept any member's redaction, and its sender chooses its parents, auth events and
+date. So to reach other servers' events it also needs the power when it arrives. One that was
+fetched may truly be old, and then reaches what was sent while its sender still had the power.
+"""
 
 import msgspec
 from msgspec import Struct
@@ -7,11 +12,13 @@ from cairn.protocol.events import Event, redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import CREATE, MEMBER
 from cairn.protocol.power import LenientLevels
-from cairn.rooms.model import Entry
+from cairn.rooms.model import Cursor, Entry, StateVersion
 from cairn.rooms.store.indexing import INDEXERS
-from cairn.rooms.store.record import AUTH, KIND, REDACTED, Record
+from cairn.rooms.store.record import AUTH, DISPLACED, KIND, REDACTED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES, ORIGINALS, REDACTED_BY, WAITING_REDACTIONS
 from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write.arrival import Arrival
+from cairn.rooms.write.past_states import levels_before
 from cairn.runtime.clock import now_ms
 
 
@@ -21,36 +28,58 @@ class Claim(Struct, array_like=True):
     number: int
     server: str | None
     """The only server whose events it can redact. None for a moderator's."""
+    former_moderator: str | None = None
+    """The sender of a fetched one, if they had lost the power by the time that it came."""
 
-    def applies_to(self, target: Event) -> bool:
-        return target.type != CREATE and self.server in (None, server_of(target.sender))
+
+class _Target(Struct, gc=False):
+    sender: str | None
+    """None if that is forgotten."""
+    state_before: StateVersion = 0
+    fetched_to: Cursor | None = None
+    """Its place, if it came as history."""
 
 
 decode_claims = msgspec.msgpack.Decoder(list[Claim]).decode
 
 
 def on_redaction_accepted(room: StoredRoom, redaction: Entry, target_id: str) -> None:
-    claim = Claim(redaction.number, _reach(room, redaction.event))
+    claim = _claim_of(room, redaction)
     record = room.events.find(target_id)
     if record is None:
         _wait(room, room.prefix + room.events.fingerprint(target_id), claim)
         return
     target = None if record.flags & REDACTED else room.events.entry(record.number)
-    if target is not None and claim.applies_to(target.event):
+    if target is None or target.event.type == CREATE:
+        return
+    if _applies(room, claim, _stored_target(room, record, target.event.sender)):
         record = room.events.kept_record(record.number)
         redact(room, record, target.event, claim.number)
         room.events.save(record)
         INDEXERS.redacted.run(room, target, redaction)
 
 
-def take_waiting(room: StoredRoom, event: Event, fingerprint: bytes) -> int:
+def has_effect(room: StoredRoom, redaction: Entry) -> bool:
+    """Whether an accepted redaction applies, or would if we held its target's body."""
+    target_id = redaction.event.redacts or ""
+    if (record := room.events.find(target_id)) is None:
+        return _claim_of(room, redaction).server is None
+    if (target := room.events.entry(record.number)) and target.redacted_by in (0, redaction.number):
+        return bool(target.redacted_by)
+    sender = room.sender_of(target_id)
+    return _applies(room, _claim_of(room, redaction), _stored_target(room, record, sender))
+
+
+def take_waiting(room: StoredRoom, arrival: Arrival) -> int:
     """The number of an earlier redaction that applies to a new event, or 0."""
-    key = room.prefix + fingerprint
+    key = room.prefix + arrival.fingerprint
     if (data := WAITING_REDACTIONS.get(room.shard, key)) is None:
         return 0
     WAITING_REDACTIONS.delete(room.shard, key)
     room.head.waiting_redactions -= 1
-    return next((claim.number for claim in decode_claims(data) if claim.applies_to(event)), 0)
+    target = _Target(arrival.event.sender, arrival.before, arrival.cursor)
+    claims = decode_claims(data) if arrival.event.type != CREATE else []
+    return next((claim.number for claim in claims if _applies(room, claim, target)), 0)
 
 
 def redact(room: StoredRoom, record: Record, event: Event, by: int) -> None:
@@ -71,17 +100,56 @@ def _is_plain_member_event(event: Event) -> bool:
     return event.membership is not None and not any(field in event.json for field in fields)
 
 
-def _reach(room: StoredRoom, redaction: Event) -> str | None:
-    numbers = map(room.events.require, redaction.auth_events)
-    keys = {number: room.graph.node(number).key for number in numbers}
-    cited = {key: room.event(number) for number, key in keys.items() if key[0] != MEMBER}
-    is_moderator = LenientLevels.of(room.version, cited.get).may(redaction.sender, "redact")
-    return None if is_moderator else server_of(redaction.sender)
+def _claim_of(room: StoredRoom, redaction: Entry) -> Claim:
+    sender, number = redaction.event.sender, redaction.number
+    keys = {
+        n: room.graph.node(n).key for n in map(room.events.require, redaction.event.auth_events)
+    }
+    cited = {key: room.event(n) for n, key in keys.items() if key[0] != MEMBER}
+    claimed = LenientLevels.of(room.version, cited.get), levels_before(room, redaction)
+    if not all(levels.may(sender, "redact") for levels in claimed):
+        return Claim(number, server_of(sender))
+    record = room.events.record(number)
+    if _is_moderator(room, sender, record.current if record else room.current):
+        return Claim(number, None)
+    return Claim(number, server_of(sender), sender if record and record.flags & DISPLACED else None)
+
+
+def _applies(room: StoredRoom, claim: Claim, target: _Target) -> bool:
+    if claim.server is None or (target.sender and claim.server == server_of(target.sender)):
+        return True
+    if claim.former_moderator is None:
+        return False
+    # Within one gap we know nothing of their order, nor of the states in between.
+    gap = room.order.cursor_of(claim.number)[:NUMBER_BYTES]
+    if target.fetched_to is not None and target.fetched_to[:NUMBER_BYTES] == gap:
+        return True
+    state = target.state_before
+    return bool(state) and _is_moderator(room, claim.former_moderator, state)
+
+
+def _stored_target(room: StoredRoom, record: Record, sender: str | None) -> _Target:
+    was_fetched = record.flags & DISPLACED and not room.order.moves_of(record.number)
+    return _Target(sender, record.before, room.events.cursor(record) if was_fetched else None)
+
+
+def _is_moderator(room: StoredRoom, user_id: str, state: StateVersion) -> bool:
+    """A kick or a ban leaves the level as it was."""
+    if not room.power_levels(state).may(user_id, "redact"):
+        return False
+    number = room.state_number((MEMBER, user_id), state)
+    is_out = room.history.membership((MEMBER, user_id), number) in ("leave", "ban")
+    return not (number and is_out and room.event(number).sender != user_id)
 
 
 def _wait(room: StoredRoom, key: bytes, claim: Claim) -> None:
     data = WAITING_REDACTIONS.get(room.shard, key)
     claims = [] if data is None else decode_claims(data)
-    if all(other.server not in (None, claim.server) for other in claims):
+    if not any(_covers(other, claim) for other in claims):
         WAITING_REDACTIONS.put(room.shard, key, msgspec.msgpack.encode([*claims, claim]))
         room.head.waiting_redactions += data is None
+
+
+def _covers(one: Claim, other: Claim) -> bool:
+    is_as_wide = other.former_moderator in (None, one.former_moderator)
+    return one.server is None or (one.server == other.server and is_as_wide)

@@ -145,7 +145,7 @@ def _store(room: StoredRoom, arrival: Arrival, is_counted: bool = False) -> Reco
     else:
         record.author = arrival.auth.get((MEMBER, event.sender), 0)
     if room.head.waiting_redactions and not redacted_by:
-        redacted_by = redactions.take_waiting(room, event, arrival.fingerprint)
+        redacted_by = redactions.take_waiting(room, arrival)
     if redacted_by and arrival.keeps_body:
         redactions.redact(room, record, event, redacted_by)
     return record
