@@ -5,6 +5,7 @@ from cairn.cluster.deployment.health import Health, after_handovers
 from cairn.cluster.deployment.reports import NodeReport
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.cluster.ownership.directory import PLAN_KEY, Seat, View, WorkerInfo, encode, worker_key
+from cairn.node.changes import _departure_obstacles
 
 
 def view(seat, serving, **changes):
@@ -24,6 +25,12 @@ def is_ready(view):
         name: NodeReport(1, "", "", {}, 1 << 40, True, "", [name], [], True) for name in "ab"
     }
     return Health(roster, reports, view).is_ready()
+
+
+def five_nodes(leaving="", **counts):
+    roster = Roster(1, [NodeEntry(n, n, 1, 2, 3, is_leaving=n in leaving) for n in "abcde"])
+    reports = {n: NodeReport(1, "", "", {}, 1 << 40, True, "", [], [], True) for n in "abcde"}
+    return Health(roster, reports, view(Seat("a"), serving="a"), ledgers={}, **counts)
 
 
 class Showing:
@@ -63,3 +70,17 @@ async def test_a_shard_that_stays_closed_is_reported(monkeypatch):
 async def test_a_restore_from_the_vault_is_reported_at_once():
     cold, opened = view(Seat("b"), serving="", warm=[]), view(Seat("b"), serving="b")
     assert not is_ready(await after_handovers(Showing(opened), cold))
+
+
+def test_shards_that_were_not_counted_promise_nothing():
+    assert five_nodes(unrepaired=0).spare_nodes() == 2
+    assert five_nodes().spare_nodes() == 0
+    assert not five_nodes().is_healthy()
+    assert _departure_obstacles(five_nodes("e"), ["e"])
+    assert not _departure_obstacles(five_nodes("e", unrepaired=0), ["e"])
+
+
+def test_a_node_that_is_leaving_is_no_spare():
+    unfinished = five_nodes("e", unrepaired=0)
+    assert unfinished.spare_nodes() == 1
+    assert "cairn node remove e" in " ".join(unfinished.problems())

@@ -326,3 +326,54 @@ async def test_the_fragments_of_a_large_blob_leave_in_different_passes_of_the_lo
     await nodes.vault().put(NAME, DATA)
     counting.cancel()
     assert len(set(left_in)) == len(left_in) == 12
+
+
+def make_unreadable(path, aside):
+    """A link to itself cannot be opened, even by root."""
+    path.rename(aside)
+    path.symlink_to(path.name)
+
+
+async def test_a_fragment_that_cannot_be_opened_is_rebuilt(make_nodes, tmp_path):
+    nodes = make_nodes(3)
+    vault = nodes.vault()
+    await vault.put(NAME, DATA)
+    assert await vault.mend("s0", [NAME]) == 0
+    make_unreadable(nodes.paths()[0], tmp_path / "aside")
+    assert await vault.audit(NAME) == 1
+    assert await vault.mend("s0", [NAME]) == 0
+    nodes.down = {"n1"}
+    assert await nodes.vault().read(NAME) == DATA
+
+
+async def test_the_only_copy_counts_again_once_it_can_be_opened(make_nodes, tmp_path):
+    nodes = make_nodes(1)
+    vault = nodes.vault()
+    for name in (NAME, "s0/other"):
+        await vault.put(name, DATA)
+    paths = nodes.paths()
+    for path in paths:
+        make_unreadable(path, tmp_path / path.name)
+    assert await nodes.files["n0"].scrub(1e12) == 2
+    assert await vault.mend("s0", [NAME]) == 1
+    for path in paths:
+        assert path.is_symlink()
+        (tmp_path / path.name).rename(path)
+    assert await vault.read(NAME) == DATA
+    assert await vault.mend("s0", [NAME]) == 0
+
+
+async def test_spares_are_counted_on_the_nodes_that_answer_and_stay(make_nodes):
+    nodes = make_nodes(5)
+    vault = nodes.vault()
+    await vault.put(NAME, DATA)
+
+    async def measured():
+        found = (await vault.measure("s0", [NAME]))[NAME]
+        return found.spare, found.is_readable, found.is_complete
+
+    assert await measured() == (2, True, True)
+    nodes.down = {"n4"}
+    assert await measured() == (1, True, True)
+    nodes.erase(["n0", "n1"])
+    assert await measured() == (-1, False, False)

@@ -9,7 +9,7 @@ from cairn.move.claims import FULL, Claimant
 from cairn.move.source import PIECE_BYTES, read_piece
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
-from cairn.storage.vault import Vault
+from cairn.storage.vault.striped import StripedVault
 
 COPIES_PER_LANE = 4
 THROTTLE_POLL_S = 0.05
@@ -25,7 +25,7 @@ class Pipe:
     def __init__(
         self,
         peer: Peer,
-        vault: Vault,
+        vault: StripedVault,
         bytes_per_s: Callable[[], float],
         is_hurried: Callable[[], bool],
         space: Claimant,
@@ -74,6 +74,8 @@ class Shelf:
     def __init__(self, index: int, pipe: Pipe) -> None:
         self.sizes: dict[str, int] = {}
         """Zero for a blob that an earlier process copied."""
+        self.weak: set[str] = set()
+        """Those of them that lacked fragments at the last look."""
         self.folder = folder_of(index)
         self.gives_way = True
         """To live traffic, until it has caught up. From then on it must keep pace with that."""
@@ -82,15 +84,22 @@ class Shelf:
 
     async def take_stock(self) -> None:
         """A crash can leave part of a blob, so a name in the vault is not enough."""
-        vault = self._pipe.vault
-        doubtful = [sorted(await vault.names(self.folder))]
-        while doubtful:
-            names = doubtful.pop()
-            at_risk = await vault.mend(self.folder, names) if names else 0
-            if at_risk == 0:
-                self.sizes |= dict.fromkeys(names, 0)
-            elif at_risk < len(names):
-                doubtful += [names[: len(names) // 2], names[len(names) // 2 :]]
+        self.sizes = dict.fromkeys(await self._pipe.vault.names(self.folder), 0)
+        await self.mend()
+
+    async def mend(self) -> set[str]:
+        """Returns the blobs that are beyond that. They leave the shelf, to be copied again."""
+        vault, names = self._pipe.vault, sorted(self.sizes)
+        found = await vault.measure(self.folder, names) if names else {}
+        lost = {name for name, each in found.items() if not each.is_readable}
+        if lost:
+            # One look can miss a blob that is being encoded again.
+            found = await vault.measure(self.folder, names)
+            lost = {name for name in lost if not found[name].is_readable}
+        for name in lost:
+            self.sizes.pop(name, None)
+        self.weak = {name for name, each in found.items() if not each.is_complete} - lost
+        return lost
 
     async def fetch(self, names: Iterable[str], lane: asyncio.Semaphore) -> None:
         """Copy what can be copied, and then raise `Unavailable` if any is still lacking."""

@@ -6,6 +6,7 @@ keeps old values on disk, so there the key is locked again, by a file that retir
 """
 
 import contextlib
+import logging
 import os
 from hashlib import blake2b
 from pathlib import Path
@@ -20,6 +21,8 @@ from cairn.move.pairing import Farewell, derive
 from cairn.protocol.signing import SigningKey
 from cairn.storage.files import sync_directory
 
+logger = logging.getLogger(__name__)
+
 
 def keys_for(home: Home, server_name: str, target: str, rotations: bytes | None) -> Keys:
     return lock_key(home.key_file.read_bytes(), server_name, target, rotations)
@@ -29,25 +32,36 @@ def lock_key(content: bytes, server_name: str, target: str, rotations: bytes | N
     key = SigningKey.from_text(server_name, content.decode())
     # Not JSON, so that no signature made for Matrix can be this one.
     grant = key.sign(f"Cairn hands {server_name} over to {target}".encode()).encode()
-    return Keys(bytes(_box(grant).encrypt(content)), grant, rotations)
+    return Keys(_lock(_box_key(grant), content.strip() + b"\n"), grant, rotations)
 
 
 def lock_for_log(home: Home, locked_key: bytes) -> bytes:
-    return bytes(SecretBox(derive(home, b"key")).encrypt(locked_key))
+    return _lock(derive(home, b"key"), locked_key)
 
 
 def unlock(home: Home, arrival: Arrival, handover: Handover) -> bytes:
     """This is also the check of the handover's signature."""
     try:
         locked_key = SecretBox(derive(home, b"key")).decrypt(arrival.locked_key)
-        return _box(handover.grant).decrypt(locked_key)
+        return SecretBox(_box_key(handover.grant)).decrypt(locked_key)
     except CryptoError as error:
         raise Refused("The handover was not made for this cluster.") from error
 
 
 def install(home: Home, arrival: Arrival) -> None:
-    if arrival.handover and not home.key_file.exists() and not home.farewell_file.exists():
-        write_whole(home.key_file, unlock(home, arrival, arrival.handover))
+    """Give this machine the server's key. Any other that it has is set aside."""
+    if not arrival.handover or home.farewell_file.exists():
+        return
+    if home.key_file.exists() and not home.pairing_file.exists():
+        return
+    key = unlock(home, arrival, arrival.handover)
+    with contextlib.suppress(FileNotFoundError):
+        if (found := home.key_file.read_bytes()).split() == key.split():
+            return
+        aside = home.secrets / f"stray-{blake2b(found, digest_size=4).hexdigest()}.key"
+        write_whole(aside, found)
+        logger.warning("%s was not the server's key. It is now %s.", home.key_file, aside.name)
+    write_whole(home.key_file, key)
 
 
 def retire(home: Home, farewell: Farewell) -> None:
@@ -59,8 +73,14 @@ def retire(home: Home, farewell: Farewell) -> None:
     sync_directory(home.secrets)
 
 
-def _box(grant: bytes) -> SecretBox:
-    return SecretBox(blake2b(grant, digest_size=SecretBox.KEY_SIZE).digest())
+def _box_key(grant: bytes) -> bytes:
+    return blake2b(grant, digest_size=SecretBox.KEY_SIZE).digest()
+
+
+def _lock(key: bytes, content: bytes) -> bytes:
+    """The nonce follows from the content, so that locked keys can be compared."""
+    nonce = blake2b(content, digest_size=SecretBox.NONCE_SIZE, key=key).digest()
+    return bytes(SecretBox(key).encrypt(content, nonce))
 
 
 def _erase(path: Path) -> None:

@@ -83,6 +83,8 @@ class Prove(msgspec.Struct, frozen=True, tag=True):
     target: str
     attempt: int
     heads: Heads
+    locked_key: bytes
+    """What the asker's grant would unlock. Only a cluster that holds just that gives a proof."""
 
 
 class Ready(msgspec.Struct, frozen=True, tag=True):
@@ -176,7 +178,7 @@ def next_request(sighting: Sighting, keys: Keys) -> list[Request]:
     if departure.phase is Phase.READYING:
         return [Prepare(departure.target, departure.attempt, keys.locked_key, keys.rotations)]
     if departure.phase is Phase.SEALED:
-        return [Prove(departure.target, departure.attempt, sighting.heads)]
+        return [Prove(departure.target, departure.attempt, sighting.heads, keys.locked_key)]
     return [departure.handover] if departure.handover else []
 
 
@@ -234,4 +236,6 @@ def on_request(
         return []
     if isinstance(request, Prepare):
         return [Ready(arrival.target, arrival.attempt)]
+    if request.locked_key != arrival.locked_key:
+        return []
     return [Proof(arrival.target, arrival.attempt, held)]

@@ -70,7 +70,7 @@ class Follower:
             peer = Peer(terms.addresses, derive(self._access.home, b"channel"))
             space = Claimant(self._worker.cluster, self._tasks)
             self._pipe = Pipe(
-                peer, self._worker.vault, self._allowed_rate, lambda: self._watch.is_hurried, space
+                peer, self._access.vault, self._allowed_rate, lambda: self._watch.is_hurried, space
             )
         self._pipe.peer.addresses = terms.addresses
         self._samples.append((monotonic_s(), self._pipe.carried_bytes))

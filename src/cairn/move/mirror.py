@@ -33,6 +33,7 @@ BLOB_INTERVAL_S = 0.05
 PREFETCH_INTERVAL_S = 1.0
 PIN_INTERVAL_S = 5.0
 SWEEP_INTERVAL_S, PURGE_INTERVAL_S = 10.0, 1.0
+MENDING = "the new cluster has lost fragments, which are being rebuilt or copied again"
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -61,6 +62,8 @@ class Mirror:
         self._catalogue: dict[str, int] = {}
         self._owed: set[str] = set()
         """Listed blobs that may not have been copied."""
+        self._lost: set[str] = set()
+        """Listed blobs that were copied, and must be copied again."""
         self._catalogued_erasures = -1
         self._applied_at: float | None = None
         self._whole_at: float | None = None
@@ -84,14 +87,17 @@ class Mirror:
         else:
             held += manifest.snapshot_bytes + manifest.segment_bytes()
         lag_s = None if self._whole_at is None else monotonic_s() - self._whole_at
-        is_verified = self._verifier.start is None
-        obstacle = FULL if self._pipe.space.is_full() else self._obstacle
+        is_sound = self._is_shelf_sound()
+        is_verified = self._verifier.start is None and is_sound
+        obstacle = self._obstacle or ("" if is_sound or not self._is_loaded else MENDING)
+        obstacle = FULL if self._pipe.space.is_full() else obstacle
         return Progress(held, lag_s, is_verified, self._mismatches, obstacle)
 
     def prove(self, sequence: int) -> asyncio.Task[tuple[int, int]]:
         """Make the shard durable here through this record, and return its running digest.
 
-        The work follows what was written since the last step, and not the size of the shard.
+        The work follows what was written since the last step, and not the size of the shard, unless
+        a node has come, gone or lost something since the blobs were last looked at.
         """
         return self._tasks.spawn(self._prove(sequence))
 
@@ -102,10 +108,12 @@ class Mirror:
         if not copy.head.sequence == replica.sequence == sequence:
             await self._follow()
         await self._copy_owed()
+        await self._mend()
         is_whole = (
             (copy.head.sequence, copy.head.digest) == (replica.sequence, replica.digest)
             and self._catalogued_erasures == replica.erasures
             and self._owed <= self._shelf.sizes.keys()
+            and self._is_shelf_sound()
         )
         if not is_whole or self._verifier.start is not None:
             raise Unavailable(f"The copy of shard {self._index} is not whole and verified")
@@ -122,6 +130,13 @@ class Mirror:
         self._tasks.repeat(self._prefetch, PREFETCH_INTERVAL_S)
         self._tasks.repeat(self._pin_if_behind, PIN_INTERVAL_S)
         self._tasks.repeat(self._mend, SWEEP_INTERVAL_S)
+
+    def _is_shelf_sound(self) -> bool:
+        """Whether every blob that was copied, and is still needed, was whole at the last look."""
+        shelf, archived = self._shelf, self._copy.manifest.blobs()
+        self._lost -= {n for n in self._lost if n in shelf.sizes or n not in self._catalogue}
+        is_weak = any(name in archived or name in self._catalogue for name in shelf.weak)
+        return archived <= shelf.sizes.keys() and not (self._lost or is_weak)
 
     def _is_behind_log(self) -> bool:
         return self._copy.head.sequence < self._offered.trimmed
@@ -197,7 +212,7 @@ class Mirror:
     async def _copy_owed(self) -> None:
         applied_at, names = self._applied_at, set(self._owed)
         await self._shelf.fetch(names, self._pipe.needed_lane)
-        self._owed -= names
+        self._owed -= names & self._shelf.sizes.keys()
         self._whole_at, self._shelf.gives_way = applied_at, applied_at is None
 
     async def _prefetch(self) -> None:
@@ -217,6 +232,7 @@ class Mirror:
         if self._copy.is_older_than(manifest := self._offered):
             await self._shelf.fetch(manifest.blobs(), self._pipe.bulk_lane)
             await self._copy.adopt(manifest)
+        await self._shelf.fetch(self._copy.manifest.blobs(), self._pipe.needed_lane)
         if monotonic_s() > self._sweep_due and not self._is_behind_log():
             self._sweep_due = monotonic_s() + SWEEP_INTERVAL_S
             await self._sweep()
@@ -247,5 +263,7 @@ class Mirror:
             await self._shelf.discard(stored - live - awaited)
 
     async def _mend(self) -> None:
-        if self._shelf.sizes:
-            await self._pipe.vault.mend(self._shelf.folder, sorted(self._shelf.sizes))
+        if lost := await self._shelf.mend() & self._catalogue.keys():
+            logger.warning("%d blobs of shard %d are being copied again", len(lost), self._index)
+            self._lost |= lost
+            self._owed |= lost

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import TypeVar
 
@@ -97,6 +98,7 @@ class Operator:
             await self._refuse_hazards()
         if shortage := await self._shortage_before_cutover():
             raise Refused(f"{shortage}\nThe old cluster is still serving.")
+        await self._have_copy_read()
         asked = await self._request(lambda now: cutover.begin(now, is_rehearsal))
         while True:
             now = await self._departure()
@@ -180,6 +182,25 @@ class Operator:
         if hazards:
             advice = "The old cluster is still serving. If this is as you want it, add --force."
             raise Refused("\n".join([*hazards, advice]))
+
+    async def _have_copy_read(self) -> None:
+        """A copy may have waited for weeks, and only reading shows what has decayed since."""
+        command = secrets.token_hex(8)
+
+        async def count_unread() -> int:
+            if (await read_standing(self._log)).phase is not Phase.COPYING:
+                return 0
+            peer = self._peer(await pairing.stored_invitation(self._log))
+            return await peer.call(target.unread_shards, command)
+
+        try:
+            while await _persist(count_unread):
+                await asyncio.sleep(POLL_S)
+        except Unavailable as error:
+            raise Refused(
+                f"The new cluster could not read its copy ({error}). See cairn status there. "
+                "The old cluster is still serving."
+            ) from error
 
     async def _shortage_before_cutover(self) -> str | None:
         departure = await self._departure()

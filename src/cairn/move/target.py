@@ -9,7 +9,9 @@ from msgspec import Raw
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.health import examine
 from cairn.cluster.deployment.profiles import NodeProfile, node_profile
+from cairn.cluster.deployment.repair import count_unaudited
 from cairn.cluster.deployment.reports import ask_every_node
 from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import ROTATIONS_KEY, VIEW_SPAN, parse_view
@@ -103,10 +105,19 @@ async def copy_progress(target: Target) -> CopyProgress:
 
 
 @remote
+async def unread_shards(target: Target, command: str) -> int:
+    """Read every fragment, so that a proof knows of any damage. Call it until none is left."""
+    health = await examine(target.access)
+    if health.view is None or health.demand is None:
+        raise Unavailable("The new cluster's log does not answer")
+    return await count_unaudited(target.access, health.view, health.demand, command)
+
+
+@remote
 async def ask(target: Target, request: Request) -> list[Reply]:
     """Carry out the new cluster's side of the cutover. A handover is durable on return."""
     home, log = target.access.home, target.access.log
-    if isinstance(request, Prepare):
+    if isinstance(request, Prepare | Prove):
         locked_key = custody.lock_for_log(home, request.locked_key)
         request = msgspec.structs.replace(request, locked_key=locked_key)
     if (arrival := (await read_standing(log)).arrival) is None:
@@ -158,4 +169,4 @@ async def node_profiles(target: Target) -> dict[str, NodeProfile | None]:
     return await ask_every_node(target.access, node_profile)
 
 
-OFFERED = (offer, space_shortage, node_profiles, copy_progress, ask, relay)
+OFFERED = (offer, space_shortage, node_profiles, copy_progress, unread_shards, ask, relay)

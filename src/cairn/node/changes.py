@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 import shutil
 from collections.abc import Callable
 from pathlib import Path
@@ -13,9 +14,13 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.repair import count_unaudited
 from cairn.cluster.deployment.reports import gather_reports
 from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.cluster.ownership.directory import commit_for_certain, decode, encode
+from cairn.move.cutover import Phase
+from cairn.move.pairing import stored_terms
+from cairn.move.state import Standing
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.standing import ask_each, declare_lost
 from cairn.node.founding import check_roster
@@ -49,7 +54,7 @@ async def remove_nodes(access: Access, names: list[str], progress: Progress) -> 
     if any(node.is_storage for node in nodes):
         await _require_majority_without(access, names)
         await _edit_nodes(access, names, is_leaving=True)
-        await wait_for(access, lambda health: _departure_obstacles(health, names), progress)
+        await _await_departure(access, names, progress)
     for name in names:
         await _drop(access, name)
 
@@ -91,7 +96,9 @@ async def give_up_on(access: Access, names: list[str], progress: Progress) -> No
 
 async def wait_until_joined(access: Access, name: str, progress: Progress) -> None:
     def obstacles(health: Health) -> list[str]:
-        return health.obstacles() if health.reports[name] else [f"Waiting for {name} to start."]
+        if not health.reports[name]:
+            return [f"Waiting for {name} to start."]
+        return health.obstacles() or health.repair_obstacles()
 
     await wait_for(access, obstacles, progress)
 
@@ -121,6 +128,38 @@ def export_home(home: Home, target: Path) -> None:
         copy(source, target / source.name)
 
 
+async def _await_departure(access: Access, names: list[str], progress: Progress) -> None:
+    """Listings say nothing of damage that has not been read, so every fragment is read first.
+
+    The last word is that of a count which began after the reading had ended.
+    """
+    command, audited = secrets.token_hex(8), None
+    while True:
+        health = await examine(access)
+        if found := _departure_obstacles(health, names) or await _seal_obstacles(access, health):
+            progress(found[0])
+        elif not (health.view and health.demand) or audited == health.roster.version:
+            return
+        elif left := await count_unaudited(access, health.view, health.demand, command):
+            progress(f"The fragments of {left} shards are being read.")
+        else:
+            audited = health.roster.version
+            continue
+        await asyncio.sleep(POLL_S)
+
+
+async def _seal_obstacles(access: Access, health: Health) -> list[str]:
+    """A sealed cluster does not know which blobs it needs. Only a move's copy can be made again."""
+    standing = Standing.parse(health.view.departure, health.view.arrival) if health.view else None
+    if standing and standing.phase is Phase.SEALED:
+        return ["Waiting for the cutover to end."]
+    if standing and standing.is_arriving:
+        terms = await persist(lambda: stored_terms(access.log), POLL_S, LOG_PATIENCE_S)
+        if not (terms and terms.addresses):
+            return ["Waiting for the restore to end. If it was interrupted, run it again."]
+    return []
+
+
 def _departure_obstacles(health: Health, names: list[str]) -> list[str]:
     for worker in health.view.workers.values() if health.view else ():
         if worker.node in names:
@@ -129,7 +168,9 @@ def _departure_obstacles(health: Health, names: list[str]) -> list[str]:
         return ["Waiting for the shards to move their newest records to other nodes' ledgers."]
     if down := [node.name for node in health.absent()]:
         return [f"Waiting for {', '.join(down)}, as every node that stays must take fragments."]
-    return health.obstacles()
+    if health.unreadable and any(not health.reports[n.name] for n in health.roster.storage()):
+        return [health.describe_unreadable()]
+    return health.obstacles() or health.repair_obstacles()
 
 
 async def _drop(access: Access, name: str) -> None:

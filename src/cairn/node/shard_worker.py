@@ -5,9 +5,9 @@ import contextlib
 import logging
 from pathlib import Path
 
+from cairn.cluster.deployment import repair
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, least_log_reserve
-from cairn.cluster.deployment.repair import Inspector, lost_blobs, whole_shards
 from cairn.cluster.ownership.links import ROUND_S, is_link_slow
 from cairn.cluster.settings import Settings
 from cairn.cluster.worker import Identity, Worker
@@ -62,7 +62,7 @@ async def serve(assignment: Assignment) -> None:
     server, tasks = Server(), Tasks()
     follower = Follower(worker, server, access)
     worker.start(server)
-    server.provide(Inspector(access, worker.controllers), whole_shards, lost_blobs)
+    server.provide(repair.Inspector(access, worker.controllers), *repair.OFFERED)
     await server.listen(identity.local_address, None)
     tls = access.credentials.context(is_server=True)
     await server.listen(bind_address(charter, identity.address), tls)

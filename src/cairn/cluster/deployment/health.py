@@ -4,15 +4,18 @@ import asyncio
 import contextlib
 from dataclasses import dataclass, field, replace
 
+from msgspec import structs
+
 from cairn.cluster.commit.ensembles import read_ensembles
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.repair import count_unrepaired, find_lost_blobs
+from cairn.cluster.deployment.repair import Demand, find_lost_blobs, gather_verdicts, make_demand
 from cairn.cluster.deployment.reports import NodeReport, gather_reports
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.cluster.ownership.directory import VIEW_SPAN, View, parse_view
 from cairn.cluster.ownership.placement import is_resizing
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Log
+from cairn.storage.vault.placement import spares
 
 VIEW_ATTEMPTS = 3
 VIEW_PATIENCE_S = 4.0
@@ -28,11 +31,16 @@ class Health:
     reports: dict[str, NodeReport | None]
     view: View | None
     """None if the log did not answer."""
-    unrepaired: int = 0
-    """Shards whose blobs lack spare fragments. Counted only when every storage node is up."""
+    unrepaired: int | None = None
+    """Shards that are not known to have all the spare fragments that the nodes which are up can
+    hold. None if they were not counted."""
     is_standby: bool = False
     lost: dict[int, str] = field(default_factory=dict)
-    """By shard, a blob that it needs and that too few nodes have."""
+    """By shard, a blob that it cannot be rebuilt without, and that too few nodes have."""
+    unreadable: dict[int, str] = field(default_factory=dict)
+    """By shard, any blob that the nodes which are up cannot read."""
+    demand: Demand | None = None
+    """What the shards were counted against."""
     ledgers: dict[int, set[str]] | None = None
     """By shard, the nodes whose ledgers hold its newest records. None if the log did not say."""
 
@@ -41,7 +49,7 @@ class Health:
         return not self.obstacles()
 
     def is_healthy(self) -> bool:
-        return self.is_ready() and not self.down()
+        return self.is_ready() and not (self.down() or self.unreadable) and self.unrepaired == 0
 
     def shards_on(self, node: str) -> int:
         workers = self.view.workers.values() if self.view and self.reports[node] else []
@@ -52,6 +60,14 @@ class Health:
         found, down = self.obstacles(), self.down()
         if len(down) == len(self.reports):
             return found
+        if self.unreadable and not self.lost:
+            found.append(self.describe_unreadable())
+        found += [
+            f"{node.name} is being removed, and no longer counts as a spare. "
+            f"If that was interrupted, finish it with: cairn node remove {node.name}"
+            for node in self.roster.storage()
+            if node.is_leaving
+        ]
         # Replacing a node takes a commit, so without a log it has to be declared lost first.
         remedy = "replace" if self.view else "lost"
         found += [
@@ -80,7 +96,30 @@ class Health:
     def spare_nodes(self) -> int:
         """How many more storage nodes can fail. None is promised while a repair is under way."""
         voting = sum(1 for report in self.reports.values() if report and report.is_voting)
-        return 0 if self.unrepaired else max(0, voting - len(self.roster.storage()) // 2 - 1)
+        in_log = voting - len(self.roster.storage()) // 2 - 1
+        # Ledgers and fragments are both kept on the nodes that stay.
+        in_vault = spares(len(self.roster.staying())) - len(self.absent())
+        is_known = self.unrepaired == 0 and not self.unreadable
+        return max(0, min(in_log, in_vault)) if is_known else 0
+
+    def repair_obstacles(self) -> list[str]:
+        """Empty only if the shards were counted, and none lacks a fragment that it could have."""
+        if self.unrepaired == 0:
+            return []
+        return [f"The fragments of {self.unrepaired or 'all'} shards are being checked or rebuilt."]
+
+    def describe_unreadable(self) -> str:
+        shards, example = _list_shards(self.unreadable), self.unreadable[min(self.unreadable)]
+        found = f"Shards {shards} have blobs that cannot be read, such as {example}."
+        if down := [node.name for node in self.roster.storage() if not self.reports[node.name]]:
+            return (
+                f"{found} They may need fragments on {', '.join(down)}. Start those nodes. "
+                "If one is gone for good, give up its fragments with: cairn node replace"
+            )
+        return (
+            f"{found} Too many of their fragments are damaged or gone. cairn verify lists them. "
+            "Check the owners and modes of the files in nodes/NAME/vault, or use cairn restore."
+        )
 
     def obstacles(self) -> list[str]:
         """What keeps the cluster from being ready, in words."""
@@ -113,8 +152,8 @@ class Health:
                     f"If that lasts, they need the ledgers of {', '.join(awaited)}. "
                     "Start those nodes, or give them up with: cairn node lost"
                 )
-        if self.unrepaired:
-            found.append(f"The fragments of {self.unrepaired} shards are being checked or rebuilt.")
+        if self.unrepaired and not (found or self.absent()):
+            found += self.repair_obstacles()
         return found
 
 
@@ -130,23 +169,40 @@ async def examine(access: Access) -> Health:
             found = await read_ensembles(access.log)
             ledgers = {index: set(ensemble.members) for index, ensemble in found.items()}
     health = Health(roster, reports, view, is_standby=access.charter.is_standby, ledgers=ledgers)
-    if view and not view.seal and health.is_ready() and not health.absent():
-        runs = [report.run_id for report in reports.values() if report]
-        unrepaired = await count_unrepaired(access, view, f"{roster.version} {runs}")
-        health = replace(health, unrepaired=unrepaired)
-    if (
-        view
-        and not view.seal
-        and not health.absent()
-        and (health.unrepaired or not view.is_served())
-    ):
-        health = replace(health, lost=await find_lost_blobs(access, view))
+    if view is None:
+        return health
+    if health.is_standby and view.arrival is None:
+        return replace(health, unrepaired=0)  # It has no shards yet.
+    if view.plan and access.charter.roster == roster:
+        health = await _count_unrepaired(access, view, health)
+    if not (view.seal or health.absent() or view.is_served()):
+        health = replace(health, lost=health.lost | await find_lost_blobs(access, view))
     return health
+
+
+async def _count_unrepaired(access: Access, view: View, health: Health) -> Health:
+    up = {name for name, report in health.reports.items() if report}
+    demand = await make_demand(access, view, up)
+    workers = {name: worker for name, worker in view.workers.items() if worker.node in up}
+    verdicts = await gather_verdicts(access, structs.replace(view, workers=workers), demand)
+    unreadable = {index: each.unreadable for index, each in verdicts.items() if each.unreadable}
+    is_certain = len(demand.loss_marks) == len(health.roster.storage())
+    return replace(
+        health,
+        unrepaired=len(view.plan) - len(verdicts),
+        unreadable=unreadable,
+        lost={i: name for i, name in unreadable.items() if verdicts[i].is_vital and is_certain},
+        demand=demand,
+    )
+
+
+def _list_shards(blobs: dict[int, str]) -> str:
+    return ", ".join(map(str, sorted(blobs)))
 
 
 def _describe_loss(lost: dict[int, str]) -> str:
     return (
-        f"Shards {', '.join(map(str, sorted(lost)))} need blobs that the vault lacks, such as "
+        f"Shards {_list_shards(lost)} need blobs that the vault lacks, such as "
         f"{lost[min(lost)]}. Either the nodes' directories were copied while they ran or at "
         "different times, or more than a minority of the disks is lost. Put back directories "
         "that belong together, or use cairn restore."

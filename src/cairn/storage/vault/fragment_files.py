@@ -37,6 +37,8 @@ SCRUB_BYTES_PER_S = 8 << 20
 SCRUB_STEP_BYTES = 1 << 20
 _LEAST_STEP_BYTES = 32 << 10
 """What opening a small file is charged as."""
+_PASSING_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+"""These say nothing about the file."""
 
 _Listing = dict[str, list[Fragment]]
 
@@ -49,6 +51,9 @@ class FragmentFiles:
         self._scratch = directory / ".incoming"
         self._listings: Cache[str, _Listing] = Cache(LISTINGS)
         """Only fragments that are durable. Guarded by the folder's lock."""
+        self._unreadable: dict[tuple[str, Fragment], tuple[int, int]] = {}
+        """Files that stay on disk but do not count, with the range that could not be read. A wrong
+        owner or mode can be put right, so they are not deleted until they are replaced."""
         self._locks = [threading.Lock() for _ in range(256)]
         self._readers = ThreadPoolExecutor(4, "vault-read")
         self._writers = ThreadPoolExecutor(8, "vault-write")
@@ -101,14 +106,22 @@ class FragmentFiles:
         """
         damaged = 0
         for folder in await _run(self._readers, self._folders):
-            for name, fragment in await _run(self._readers, self._inventory, folder):
-                length = fragment.stripe.fragment_bytes
-                for start in range(0, length or 1, SCRUB_STEP_BYTES):
-                    end = min(start + SCRUB_STEP_BYTES, length)
-                    if await self.fetch(name, fragment, start, end) is None:
-                        damaged += 1
-                        break
-                    await asyncio.sleep(max(end - start, _LEAST_STEP_BYTES) / bytes_per_s)
+            try:
+                damaged += await self._scrub_folder(folder, bytes_per_s)
+            except Unavailable as error:
+                logger.warning("The fragments in %s could not be checked: %s", folder, error)
+        return damaged
+
+    async def _scrub_folder(self, folder: str, bytes_per_s: float) -> int:
+        damaged = 0
+        for name, fragment in await _run(self._readers, self._inventory, folder):
+            length = fragment.stripe.fragment_bytes
+            for start in range(0, length or 1, SCRUB_STEP_BYTES):
+                end = min(start + SCRUB_STEP_BYTES, length)
+                if await self.fetch(name, fragment, start, end) is None:
+                    damaged += 1
+                    break
+                await asyncio.sleep(max(end - start, _LEAST_STEP_BYTES) / bytes_per_s)
         return damaged
 
     def close(self) -> None:
@@ -169,7 +182,11 @@ class FragmentFiles:
             incoming.unlink(missing_ok=True)
 
     def _install(self, incoming: Path, folder: str, leaf: str, fragment: Fragment) -> Fragment:
-        directory = self._root / folder
+        directory, name = self._root / folder, f"{folder}/{leaf}"
+        if self._unreadable:
+            self._drop(
+                name, lambda f: f.stripe == fragment.stripe and (name, f) in self._unreadable
+            )
         with self._listing(folder) as listing:
             held = listing.get(leaf, [])
             earlier = next((each for each in held if each.stripe == fragment.stripe), fragment)
@@ -189,16 +206,23 @@ class FragmentFiles:
         try:
             with open(f"{self._root}/{folder}/{file_name(leaf, fragment)}", "rb", 0) as file:
                 return fragment_format.read_range(file.fileno(), name, fragment, start, end)
-        except Damaged:
-            logger.warning("Removing a damaged fragment of %s", name)
-        except OSError as error:
-            if error.errno not in (errno.ENOENT, errno.EIO):
+        except (Damaged, OSError) as error:
+            code = error.errno if isinstance(error, OSError) else errno.EIO
+            if code in _PASSING_ERRORS:
                 raise
-            if error.errno == errno.ENOENT and self._has_just_arrived(folder, leaf, fragment):
+            if code == errno.ENOENT and self._has_just_arrived(folder, leaf, fragment):
                 return None
-        if self._drop(name, lambda each: each == fragment):
-            self._note_loss()
-        return None
+            if code in (errno.ENOENT, errno.EIO):
+                with suppress(OSError):
+                    if self._drop(name, lambda each: each == fragment):
+                        logger.warning("A fragment of %s is damaged or gone", name)
+                        self._note_loss()
+                    return None
+            if (name, fragment) not in self._unreadable:
+                logger.warning("A fragment of %s cannot be read: %r", name, error)
+                self._unreadable[name, fragment] = start, end
+                self._note_loss()
+            return None
 
     def _has_just_arrived(self, folder: str, leaf: str, fragment: Fragment) -> bool:
         return (self._root / folder / file_name(leaf, fragment)).exists()
@@ -206,7 +230,15 @@ class FragmentFiles:
     def _describe(self, name: str) -> list[Fragment]:
         folder, leaf = split_name(name)
         with self._listing(folder) as listing:
-            return listing.get(leaf, [])
+            held = listing.get(leaf, [])
+        return [each for each in held if self._counts(name, each)] if self._unreadable else held
+
+    def _counts(self, name: str, fragment: Fragment) -> bool:
+        failed = self._unreadable.get((name, fragment))
+        if failed is not None and self._fetch(name, fragment, *failed) is None:
+            return False
+        self._unreadable.pop((name, fragment), None)
+        return True
 
     def _remove(self, names: Sequence[str], below: Stripe | None) -> None:
         for name in names:
@@ -218,6 +250,7 @@ class FragmentFiles:
             held = listing.get(leaf, [])
             for fragment in filter(is_unwanted, held):
                 (self._root / folder / file_name(leaf, fragment)).unlink(missing_ok=True)
+                self._unreadable.pop((name, fragment), None)
             if kept := [each for each in held if not is_unwanted(each)]:
                 listing[leaf] = kept
             elif listing.pop(leaf, None) and not listing:

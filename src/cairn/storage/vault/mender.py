@@ -15,7 +15,7 @@ from cairn.runtime.memory import MIB, MemoryClass
 from cairn.storage.vault import BlobMissing
 from cairn.storage.vault.fragment import Fragment, Holdings
 from cairn.storage.vault.peers import Peers
-from cairn.storage.vault.placement import Placement, readable_stripe, spares, stripes
+from cairn.storage.vault.placement import Placement, Redundancy, readable_stripe, spares, stripes
 from cairn.storage.vault.reader import Reader
 from cairn.storage.vault.writer import STRAGGLER_GRACE_S, Writer
 
@@ -31,7 +31,7 @@ class _Findings:
 
     circumstances: object
     expires: float
-    is_safe: dict[str, bool] = field(default_factory=dict)
+    settled: dict[str, Redundancy] = field(default_factory=dict)
     """Only blobs for which nothing more can be done."""
 
 
@@ -43,7 +43,7 @@ class Mender:
         self._findings: Cache[str, _Findings] = Cache(FINDINGS)
         self._repairing = asyncio.Semaphore(CONCURRENT_REPAIRS)
 
-    async def mend(self, folder: str, names: Sequence[str]) -> int:
+    async def mend(self, folder: str, names: Sequence[str]) -> dict[str, Redundancy]:
         peers, nodes = self._peers, list(self._peers.nodes())
         marks = await peers.ask(
             peers.everyone(),
@@ -56,20 +56,26 @@ class Mender:
         findings, now = self._findings.get(folder), monotonic_s()
         if not findings or findings.circumstances != (nodes, marks) or findings.expires < now:
             findings = _Findings((nodes, marks), now + RECHECK_AFTER_S)
-        self._findings.put(folder, findings, 2000 + 130 * len(names))
-        known = findings.is_safe = {n: findings.is_safe[n] for n in names if n in findings.is_safe}
-        at_risk = sum(not is_safe for is_safe in known.values())
+        self._findings.put(folder, findings, 2000 + 200 * len(names))
+        known = findings.settled = {n: findings.settled[n] for n in names if n in findings.settled}
+        found = dict(known)
         unknown = [name for name in dict.fromkeys(names) if name not in known]
         for start in range(0, len(unknown), SURVEY_BATCH):
             batch = unknown[start : start + SURVEY_BATCH]
             for name, holdings in zip(batch, await self._survey(batch, list(marks)), strict=True):
                 placement = Placement(name, nodes)
                 is_settled = await self._repair(name, placement, holdings)
-                is_safe = placement.safe_stripe(holdings) is not None
-                at_risk += not is_safe
+                found[name] = placement.redundancy(holdings)
                 if is_settled and len(holdings) == len(marks):
-                    known[name] = is_safe
-        return at_risk
+                    known[name] = found[name]
+        return found
+
+    async def read_fragments(self, name: str, nodes: Sequence[str]) -> set[str]:
+        async def read(node: str) -> list[Fragment]:
+            (held,) = await self._peers.store_at(node).describe([name])
+            return await self._intact(name, node, held)
+
+        return set(nodes) - (await self._peers.ask(nodes, read, lambda _: False, 0)).keys()
 
     async def audit(self, name: str) -> int:
         peers, placement = self._peers, Placement(name, self._peers.nodes())

@@ -51,6 +51,19 @@ class Plan:
     """What to store on each node."""
 
 
+@dataclass(frozen=True, slots=True)
+class Redundancy:
+    """What the nodes that answered hold of one blob."""
+
+    spare: int
+    """Fragments beyond those needed, on nodes that stay. Negative if those cannot rebuild it."""
+    is_readable: bool
+    """With the help of the nodes that are leaving."""
+    is_complete: bool
+    """It is readable, and every fragment that it lacks may be on a node that is silent."""
+    answers: int
+
+
 class Placement:
     """Decisions about one blob among a fixed list of storage nodes."""
 
@@ -62,6 +75,13 @@ class Placement:
     def safe_stripe(self, holdings: Holdings) -> Stripe | None:
         """The greatest stripe that would survive the loss of any minority."""
         return next((s for s in stripes(holdings) if self._shortfall(holdings, s) <= 0), None)
+
+    def redundancy(self, holdings: Holdings) -> Redundancy:
+        shortfalls = [self._shortfall(holdings, stripe) for stripe in stripes(holdings)]
+        shortfall = min(shortfalls, default=self.spare + 1)
+        is_readable = readable_stripe(holdings) is not None
+        is_complete = is_readable and shortfall <= sum(node not in holdings for node in self.nodes)
+        return Redundancy(self.spare - shortfall, is_readable, is_complete, len(holdings))
 
     def surely_missing(self, holdings: Holdings, stripe: Stripe) -> int:
         """How many fragments the stripe lacks, even if every silent node has one."""

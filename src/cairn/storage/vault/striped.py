@@ -7,7 +7,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.storage.vault.fragment import FragmentStore, checked_part, split_name
 from cairn.storage.vault.mender import Mender
 from cairn.storage.vault.peers import NodeList, Peers
-from cairn.storage.vault.placement import spares
+from cairn.storage.vault.placement import Redundancy, spares
 from cairn.storage.vault.reader import Reader
 from cairn.storage.vault.writer import STRAGGLER_GRACE_S, Writer
 
@@ -55,7 +55,17 @@ class StripedVault:
         return set().union(*await self._ask_everyone(lambda store: store.names(folder)))
 
     async def mend(self, folder: str, names: Sequence[str]) -> int:
+        found = await self.measure(folder, names)
+        return sum(each.spare < spares(len(self._writing.nodes())) for each in found.values())
+
+    async def measure(self, folder: str, names: Sequence[str]) -> dict[str, Redundancy]:
+        """Mend the blobs, and say how each then stands. It goes by listings, and reads nothing."""
         return await self._mender.mend(folder, names)
+
+    async def read_fragments(self, name: str, nodes: Sequence[str]) -> set[str]:
+        """Have these nodes unlist a blob's damaged fragments. Returns those that did not answer."""
+        split_name(name)
+        return await self._mender.read_fragments(name, nodes)
 
     async def audit(self, name: str) -> int:
         split_name(name)

@@ -1,0 +1,42 @@
+"""Removals and `cairn status` go by the fragments that are there, and not by the running nodes."""
+
+from asyncio import to_thread
+
+from tests.node.fragments import Uploads, damage_uploads, upload_fragments
+from tests.node.notes import healthy, says, status_when
+
+
+async def test_a_removal_first_finds_damage_that_nothing_has_read(start_cairn):
+    server = start_cairn(nodes=3, shards=2)
+    uploads = await Uploads().make(server, 12)
+    first, _, last = server.nodes()
+    damage_uploads(first)
+    await to_thread(server.run, "node", "remove", last.name)
+    await to_thread(server.run, "verify")
+    await uploads.check(server)
+
+
+async def test_a_lost_upload_is_reported_and_blocks_nothing(start_cairn):
+    server = start_cairn(nodes=3, shards=2)
+    await Uploads().make(server, 2)
+    await healthy(server)
+    first, second, last = server.nodes()
+    damage_uploads(first)
+    damage_uploads(second)
+    assert "is missing" in (await to_thread(server.run, "verify", check=False)).stdout
+    status = await status_when(server, lambda s: s["ready"] and says("cannot be read")(s), 30)
+    assert (status["healthy"], status["can_lose"]) == (False, 0)
+    await to_thread(server.run, "node", "remove", last.name)
+
+
+async def test_no_spare_is_promised_before_a_refill_while_another_node_is_down(start_cairn):
+    server = start_cairn(nodes=5, shards=2)
+    await Uploads().make(server, 12)
+    await healthy(server)
+    first, *_, last = server.nodes()
+    server.kill(last)
+    await status_when(server, lambda status: status["ready"])
+    server.erase(first)
+    server.restart(first)
+    status = await status_when(server, lambda status: status["can_lose"])
+    assert (status["can_lose"], len(upload_fragments(first))) == (1, 12)
