@@ -3,7 +3,7 @@ import pytest
 import cairn.rooms.indexers  # noqa: F401
 from sim.servers.authority import Authority
 
-pytest_plugins = ["tests.rigs.cairn", "tests.rigs.synapse"]
+pytest_plugins = ["tests.known_bugs.rigs.marks", "tests.rigs.cairn", "tests.rigs.synapse"]
 
 
 @pytest.fixture(scope="session")

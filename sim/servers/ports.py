@@ -25,6 +25,14 @@ def free_port() -> int:
     raise OSError("no free port is left")
 
 
+def free_ports(count: int) -> int:
+    """The first of `count` such ports in a row."""
+    while True:
+        first = free_port()
+        if all(port in _RANGE and _claim(port) for port in range(first + 1, first + count)):
+            return first
+
+
 def release_port(port: int) -> None:
     if claim := _claims.pop(port, None):
         claim.close()

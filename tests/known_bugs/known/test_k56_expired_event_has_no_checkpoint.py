@@ -1,0 +1,35 @@
+"""Past the anchor horizon, a server that asks for a compacted event gets no checkpoint, and the
+same answer as for an ID that never existed.
+
+Past the anchor horizon, a server that asks for a compacted event gets no checkpoint. In the
+control: the anchors stay.
+"""
+
+import json
+
+from tests.known_bugs.rigs.basics import q
+from tests.known_bugs.rigs.cuts import COMPACTED, EXPIRING, compact, squeeze
+from tests.known_bugs.rigs.graphs import Federation, Graph, Local
+from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
+
+
+@known_bug("no-checkpoint")
+def test_k56_expired_event_has_no_checkpoint(world):
+    home = world.cairn(settings=EXPIRING, shards=2, budget="1GB").start()
+    remote, alice = Federation(world, home), Local(home)
+    peer = remote.peer()
+    room = Graph(peer)
+    alice.join(room)
+    event_id = alice.say(room, "old")
+    (compact if CONTROL else squeeze)(home, alice, (room, event_id))
+    status, reply = peer.ask("GET", f"/v1/event/{q(event_id)}")
+    answer, never = (
+        reply.get(COMPACTED, {}),
+        peer.ask("GET", f"/v1/event/{q('$' + 'x' * 43)}")[1].get(COMPACTED, {}),
+    )
+    print("expected: a signed answer with a checkpoint of the room")
+    print(
+        f"got:      {status}, status {answer.get('status')}, fields {sorted(answer)}; an ID "
+        f"that never existed gets {never.get('status')}"
+    )
+    bug_unless(room.id in json.dumps(answer) and "checkpoint" in json.dumps(answer))

@@ -1,0 +1,94 @@
+"""Encodings, waiting and threads."""
+
+import base64
+import hashlib
+import itertools
+import json
+import os
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import quote
+
+CAIRN = Path(sys.executable).with_name("cairn")
+NAME = "home.test"
+"""The name of a server that no other has to reach."""
+SETTINGS = {"processes.fronts": "1", "processes.shard_workers": "1"}
+count = itertools.count(1)
+_last_ms, _clock_lock = 0, threading.Lock()
+
+
+def q(text):
+    return quote(text, safe="")
+
+
+def b64(data, alphabet=None):
+    return base64.b64encode(data, alphabet).rstrip(b"=").decode()
+
+
+def canon(value):
+    """Unlike the simulator's, this encodes integers past 64 bits."""
+    return json.dumps(value, sort_keys=True, separators=(",", ":"), ensure_ascii=False).encode()
+
+
+def junk(size):
+    return base64.b64encode(os.urandom(size * 3 // 4)).decode()
+
+
+def digest(data):
+    return hashlib.sha256(data).hexdigest()
+
+
+def mb(size):
+    return f"{size / 1e6:.1f} MB"
+
+
+def now_ms():
+    """Never the same twice, so that events are dated in the order in which they were made."""
+    global _last_ms
+    with _clock_lock:
+        _last_ms = max(_last_ms + 1, int(time.time() * 1000))
+        return _last_ms
+
+
+def until(check, seconds=30, rest=0.2):
+    """The first true result of `check`, or its last when the time is up."""
+    deadline = time.monotonic() + seconds
+    while not (result := check()) and time.monotonic() < deadline:
+        time.sleep(rest)
+    return result
+
+
+def need(value, what):
+    """For a step that only sets the scene."""
+    if not value:
+        raise RuntimeError(f"the test's own steps failed: {what}")
+    return value
+
+
+def parallel(work, items, threads=8):
+    with ThreadPoolExecutor(threads) as pool:
+        return list(pool.map(work, items))
+
+
+def later(work, *args, **options):
+    return ThreadPoolExecutor(1).submit(work, *args, **options)
+
+
+def sh(*argv):
+    done = subprocess.run(list(map(str, argv)), capture_output=True, text=True, check=False)
+    need(done.returncode == 0, f"{argv}: {done.stdout}{done.stderr}")
+    return done.stdout
+
+
+def outcome_of(command, timeout):
+    """A command's exit code, or None if it had to be stopped, and its output."""
+    try:
+        text = command.communicate(timeout=timeout)[0]
+        return command.returncode, text.strip()
+    except subprocess.TimeoutExpired:
+        command.kill()
+        return None, command.communicate()[0].strip()
