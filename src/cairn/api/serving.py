@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from cairn.api.http import Request
+from cairn.cluster.abandonment import abandoned_if
 from cairn.cluster.front import Front
 from cairn.net.http.admission_queue import Lane
 from cairn.net.http.request import HttpRequest
@@ -23,11 +24,17 @@ def http_server(owner: Front, answer: Callable[[Request], Awaitable[Answer]]) ->
 
     def lane_of(request: FrontRequest) -> Lane:
         if request.path.endswith(LONG_POLL):
-            # Any other handler runs to its end, so that no write is left half done.
+            # No other handler is cancelled, so that no write is left half done.
             request.is_dispensable = request.method == "GET"
             return syncs
         if request.path.startswith(_FEDERATION):
             return transactions if request.method == "PUT" else reads
         return reads if request.method == "GET" else sends
 
-    return HttpServer(FrontRequest, answer, (sends, transactions, syncs, reads), lane_of)
+    async def serve(request: FrontRequest) -> Answer:
+        if request.lane is not sends:
+            return await answer(request)
+        with abandoned_if(lambda: not request.connection.is_open):
+            return await answer(request)
+
+    return HttpServer(FrontRequest, serve, (sends, transactions, syncs, reads), lane_of)

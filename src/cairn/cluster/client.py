@@ -8,6 +8,7 @@ from typing import Concatenate, ParamSpec, TypeVar
 
 from msgspec import Raw
 
+from cairn.cluster.abandonment import is_abandoned, see_through
 from cairn.cluster.admission_queue import HELD
 from cairn.cluster.ownership.directory import View
 from cairn.cluster.shard.operations import OPERATIONS, Operation, shard_of
@@ -99,7 +100,10 @@ class Cluster:
         index = shard_of(args[0], self.shard_count)  # type: ignore[arg-type]
         call_id = os.urandom(12) if operation.is_once else b""
         body = pack((index, call_id, operation.encode_arguments(args, kwargs)))
-        return operation.decode_result(await self.send(index, operation.name, body))
+        reply = await self.send(index, operation.name, body)
+        if operation.is_once:
+            see_through()
+        return operation.decode_result(reply)
 
     async def send(self, index: int, name: str, body: Raw) -> Raw:
         """The body holds the call's ID, so a command happens once wherever it is sent."""
@@ -113,7 +117,7 @@ class Cluster:
                 connection = self.dialer.connections.get(address)
                 if connection is None or not connection.is_open:
                     connection = await self.dialer.connect(address)
-                    if (now := elapsed_s()) > deadline:
+                    if (now := elapsed_s()) > deadline or is_abandoned():
                         raise Unavailable(f"Shard {index} was not reached in time")
                 patience_s = deadline - now if is_awaited else LONGEST_CALL_S
                 return await connection.call(name, body, patience_s=patience_s)
@@ -123,7 +127,7 @@ class Cluster:
                 self._failed_at = monotonic_s()
                 await RETRY.wait(failures := failures + 1)
                 # After the rest: a process that was paused in it may have outlived its receipt.
-                if (now := elapsed_s()) > deadline:
+                if (now := elapsed_s()) > deadline or is_abandoned():
                     raise
 
     async def call_all(

@@ -25,6 +25,7 @@ from cairn.cluster.ownership.heartbeat import BEAT_INTERVAL_S, Heartbeat
 from cairn.cluster.ownership.load_report import LoadMeter
 from cairn.cluster.ownership.viewing import Viewpoint, current_view
 from cairn.cluster.relay import Relay
+from cairn.cluster.roll_call import RollCall
 from cairn.cluster.settings import Seconds, Section, Settings
 from cairn.cluster.shard.operations import OPERATIONS, Operation
 from cairn.cluster.shard.receipts import run_once
@@ -123,6 +124,7 @@ class Worker:
         self._tending: dict[int, asyncio.Task[None]] = {}
         self._tasks = Tasks()
         self._queues = {kind: CallQueue(kind) for kind in (INGEST, READS)}
+        self._roll_call = RollCall(self._start_early_calls)
         self._meter = LoadMeter()
         self._is_draining = self._is_link_slow = False
         self._silent_until = self._behind_at = -inf
@@ -281,6 +283,11 @@ class Worker:
         queue, start = self._queues[HELD[operation.name][0]], partial(self._on_call, operation)
         queue.enter(operation.name, _decode_call(body)[0], start, caller, number, body)
 
+    def _start_early_calls(self) -> None:
+        for controller in self.controllers:
+            if controller.holding:
+                controller.early_calls.start()
+
     def _on_call(
         self,
         operation: Operation[Any, Any],
@@ -291,7 +298,11 @@ class Worker:
     ) -> None:
         index, call_id, encoded = _decode_call(body)
         holding = (controller := self.controllers[index]).holding
-        if holding is None and number and controller.should_serve() and self.has_lease():
+        if holding is None:
+            is_early = bool(number) and controller.should_serve()
+        else:
+            is_early = not self._roll_call.is_present(caller, controller.opened_at)
+        if is_early and self.has_lease():
             controller.early_calls.add(self._handler_of(operation), caller, number, body)
             has_run()
             return
@@ -301,6 +312,7 @@ class Worker:
 
         def work() -> Raw:
             try:
+                shard.call.check_caller()
                 if call_id:
                     return run_once(shard, call_id, operation, args)
                 return pack(operation.function(shard, *args))

@@ -70,6 +70,7 @@ class ShardController:
         self._dismissal: asyncio.Future[list[None]] | None = None
         self._needed_at = monotonic_s()
         self._complain_at = 0.0
+        self.opened_at = -inf
         self.commits_from = -inf
         """When it was last opened here, or when every earlier owner's lease was over if later."""
         self._behind_since = -inf
@@ -244,7 +245,7 @@ class ShardController:
         store = Overlay(self._engine, self.replica.prefix)
         shard = Shard(self._host, self.index, claim.epoch, store)
         self.holding = Holding(shard, self.replica, directory.encode(claim), head, last.sequence)
-        self._behind_since = inf
+        self.opened_at, self._behind_since = elapsed_s(), inf
         self._hold_commits(self.holding)
         shard.local(Eras)
         shard.local(OutboxSender).resume(self._cluster)

@@ -76,6 +76,12 @@ class Call:
     cleanups: list[Callable[[], None]] = field(default_factory=list)
     """Run when the operation has ended and its writes are committed."""
     is_background: bool = False
+    has_written: bool = False
+
+    def check_caller(self) -> None:
+        """One who has hung up repeats the call, and may since have made newer ones."""
+        if self.caller is not None and not self.caller.is_open and not self.has_written:
+            raise Unavailable("The caller has given up")
 
 
 @dataclass(slots=True)
@@ -162,7 +168,10 @@ class Shard:
             self._slice_end = 0.0
         if future.cancelled():
             raise Unavailable("The shard is closing")
-        return future.result()
+        result = future.result()
+        if fiber is not self._alone:
+            self.call.check_caller()
+        return result
 
     def atomically(self, write: Callable[[*Ts], T], *args: *Ts) -> T:
         """Commit all that `write` does or none of it, in memory as on disk.
@@ -397,7 +406,7 @@ class Shard:
         if self.store.write_count != self._step_writes:
             if self.store.pending_bytes > CROWDED_BYTES + MAX_STEP_BYTES:
                 raise RuntimeError("An operation wrote too much without a pause")
-            self._step_writes = self.store.write_count
+            self._step_writes, self.call.has_written = self.store.write_count, True
         if self._alone is not None:
             self._alone = None
             self._wake_queued()

@@ -8,8 +8,10 @@ number, which lets its reply wait too.
 
 import asyncio
 import logging
+import socket
 import struct
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from typing import Any, cast
 
 import msgspec
@@ -36,6 +38,7 @@ Counted, so that our own stall blames no peer."""
 
 _CALL, _REPLY, _REFUSAL, _UNAVAILABLE, _PING, _PONG = range(6)
 _HEADER = struct.Struct(">BI")
+_NO_LINGER = struct.pack("ii", 1, 0)
 NOTHING = Raw(msgspec.msgpack.encode(None))
 
 UNHURRIED: set[str] = set()
@@ -142,6 +145,10 @@ class Connection(asyncio.Protocol):
     def close(self) -> None:
         self._is_wanted = False
         if self.is_open:
+            if self._calls and (link := self._transport.get_extra_info("socket")):
+                # Or the kernel would go on sending them, and deliver them when the link heals.
+                with suppress(OSError):
+                    link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
             self._transport.abort()
             self.connection_lost(None)
 
@@ -187,7 +194,8 @@ class Connection(asyncio.Protocol):
                 self.close()
                 return
             for message in messages:
-                self._dispatch(*message)
+                if self.is_open:
+                    self._dispatch(*message)
 
     def _dispatch(self, kind: int, number: int, name: str, body: Raw) -> None:
         if kind == _CALL:

@@ -6,20 +6,24 @@
     server.provide(files, read_fragment)                       # in one process
     data = await dialer.call(address, read_fragment, "a/b")    # in another
 
-An address is `host:port` or `unix:PATH`.
+An address is `host:port` or `unix:PATH`. A dialer's new connection to an address ends its earlier
+ones at the far end too, so a call that was given up cannot arrive after its successor.
 """
 
 import asyncio
 import contextlib
+import itertools
 import logging
+import os
 import ssl
 from collections.abc import Awaitable, Callable
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 from weakref import WeakSet
 
+import msgspec
 from msgspec import Raw
 
-from cairn.net.rpc.connection import Connection, Handler, pack
+from cairn.net.rpc.connection import NOTHING, Connection, Handler, pack
 from cairn.net.rpc.signature import Signature
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
@@ -33,7 +37,7 @@ S = TypeVar("S")
 
 CONNECT_TIMEOUT_S = 2.0
 DETOUR_CHECK_S = 10.0
-RELAY = "relay"
+RELAY, ROLL_CALL, _GREETING = "relay", "roll call", "greeting"
 _UNIX = "unix:"
 
 
@@ -47,7 +51,9 @@ def remote(function: Callable[Concatenate[S, P], Awaitable[R]]) -> Remote[S, P, 
 
 class Server:
     def __init__(self) -> None:
-        self.handlers: dict[str, Handler] = {}
+        self.handlers: dict[str, Handler] = {_GREETING: self._on_greeting}
+        self._latest: dict[tuple[bytes, str], tuple[int, Connection]] = {}
+        """Each dialer's connection to each of our addresses, with its number."""
         self._listeners: list[asyncio.Server] = []
         self._connections: WeakSet[Connection] = WeakSet()
         """Weak, as one whose handshake fails is never told of it."""
@@ -78,6 +84,14 @@ class Server:
         self._connections.add(connection)
         return connection
 
+    def _on_greeting(self, connection: Connection, _: int, body: Raw) -> None:
+        dialer, address, number = msgspec.msgpack.decode(body, type=tuple[bytes, str, int])
+        if known := self._latest.get(caller := (dialer, address)):
+            (connection if known[0] > number else known[1]).close()
+        if connection.is_open:
+            self._latest[caller] = number, connection
+            connection.on_close.append(lambda _: self._latest.__delitem__(caller))
+
     def _handler(self, subject: S, function: Remote[S, Any, Any]) -> Handler:
         async def answer(connection: Connection, number: int, body: Raw) -> None:
             try:
@@ -98,12 +112,13 @@ class Dialer:
     def __init__(self, tls: ssl.SSLContext | None) -> None:
         self.tls = tls
         self.connect_timeout_s = CONNECT_TIMEOUT_S
-        self.handlers: dict[str, Handler] = {}
+        self.handlers: dict[str, Handler] = {ROLL_CALL: lambda far, n, _: far.reply(n, NOTHING)}
         """What the far end may call in return."""
         self.connections: dict[str, Connection] = {}
         self.detour_to: Callable[[str], str | None] = lambda address: None
         """Names a worker through which to try an address that does not answer."""
         self._dialing: dict[str, asyncio.Task[Connection]] = {}
+        self._name, self._numbers = os.urandom(12), itertools.count()
         self._tasks = Tasks()
 
     async def call(
@@ -168,6 +183,7 @@ class Dialer:
                 raise
             connection = await self._open_through(detour, address)
             self._tasks.spawn(self._end_detour(address, connection))
+        connection.notify(_GREETING, pack((self._name, address, next(self._numbers))), False)
         self.connections[address] = connection
         return connection
 
