@@ -110,6 +110,7 @@ class _Pipe(asyncio.Transport):
     """One end of a connection. Across a partition, bytes wait as they do in TCP."""
 
     def __init__(self, process):
+        super().__init__()
         self.process, self.arriving, self.is_closed = process, deque(), False
         process.pipes.append(self)
 
