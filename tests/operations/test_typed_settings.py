@@ -8,6 +8,7 @@ from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.quantities import parse_seconds, parse_size
 from cairn.node.settings_checks import CHECKS
 from cairn.node.settings_file import known_sections, load_settings
+from cairn.protocol.signing import SigningKey, encode_base64
 
 
 def load(tmp_path, content):
@@ -57,6 +58,44 @@ def test_usual_spellings_are_read(tmp_path):
 def test_a_doubtful_setting_is_refused_with_its_cause(tmp_path, content, message):
     with pytest.raises(SetupError, match=message):
         load(tmp_path, content)
+
+
+def old_key(name, key, expired_ts):
+    return (
+        f'[federation.old_keys]\n"{name}" = {{key = "{key}", expired_ts = {expired_ts}}}'.encode()
+    )
+
+
+def test_an_old_key_must_be_a_whole_public_key(tmp_path):
+    key = SigningKey.from_text("a.test", "ed25519 a " + "c2VlZA" * 7 + "A")
+    public, seed, when = encode_base64(key.public_key), key.to_text().split()[2], 17 * 10**11
+    assert load(tmp_path, old_key("ed25519:a", public, when))
+    for entry, message in [
+        (("ed25519:a", public[:-3], when), "not a public key"),
+        (("ed25519:a", key.to_text(), when), "that is private"),
+        (("ed25519:a", seed, when), "that is private"),
+        (("a", public, when), "key ID"),
+        (("ed25519:a", public, when // 1000), "milliseconds"),
+    ]:
+        with pytest.raises(SetupError, match=message) as refusal:
+            load(tmp_path, old_key(*entry))
+        assert seed not in str(refusal.value)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["compact", "--room", ""],
+        ["compact", "--room="],
+        ["verify", "--against", ""],
+        ["restore", "--from", "backups", "--at", ""],
+        ["user", "add", "ada", "--password", ""],
+        ["status", "--dir", ""],
+    ],
+)
+def test_an_unset_variable_does_not_stand_for_the_default(arguments):
+    result = CliRunner().invoke(main, arguments)
+    assert (result.exit_code, "is empty" in result.output) == (2, True)
 
 
 def test_values_with_a_meaning_pass(tmp_path):

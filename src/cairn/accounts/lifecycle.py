@@ -21,7 +21,7 @@ LEAVE_ROOMS = "leave rooms"
 
 
 def user_in_use() -> MatrixError:
-    return MatrixError(400, "M_USER_IN_USE", "That username is taken")
+    return MatrixError(400, "M_USER_IN_USE", "An account with that username already exists")
 
 
 @command

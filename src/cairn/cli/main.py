@@ -1,7 +1,9 @@
 """The `cairn` command. Each module of `commands` gives the subcommand of its name as `command`."""
 
 import importlib
+import itertools
 import pkgutil
+import re
 from typing import Any
 
 import click
@@ -23,6 +25,13 @@ class _Commands(click.Group):
             return None
         command: click.Command = importlib.import_module(f"{commands.__name__}.{cmd_name}").command
         return command
+
+    def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
+        """Empty text, as from a script's unset variable, must not stand for the default."""
+        for before, given in itertools.pairwise(["cairn", *args]):
+            if not given or re.fullmatch("--[^=]+=", given):
+                raise click.UsageError(f"The value after {given or before} is empty.", ctx)
+        return super().parse_args(ctx, args)
 
     def invoke(self, ctx: click.Context) -> Any:
         try:

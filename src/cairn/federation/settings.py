@@ -1,22 +1,40 @@
 """The `[federation]` table of the settings file."""
 
 import ipaddress
+import re
 from typing import ClassVar
 
 import msgspec
+from nacl.bindings import crypto_core_ed25519_is_valid_point
 
 from cairn.cluster.settings import Seconds, Section
+from cairn.protocol.canonical import MAX_INTEGER
 from cairn.protocol.identifiers import split_server_name
+from cairn.protocol.signing import decode_base64
 
 Network = ipaddress.IPv4Network | ipaddress.IPv6Network
 
 _MINUTE, _HOLD = Seconds(60), Seconds(1.5)
+_EARLIEST_MS = 10**11
+"""1973. Any date of today in seconds is less."""
 
 
 class OldKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     key: str
     """The public key, in unpadded base64."""
     expired_ts: int
+
+    def __post_init__(self) -> None:
+        # The message leaves the value out, as it may be a private key. Fifteen in sixteen bare
+        # seeds are no point of the curve.
+        is_whole = re.fullmatch(r"[\w+/-]{43}=?", self.key, re.ASCII)
+        if not (is_whole and crypto_core_ed25519_is_valid_point(decode_base64(self.key) or b"")):
+            raise ValueError(
+                "The key is not a public key. Give the public_key that cairn key list --json "
+                "shows, and never what cairn key export prints: that is private"
+            )
+        if not _EARLIEST_MS <= self.expired_ts <= MAX_INTEGER:
+            raise ValueError("expired_ts is in milliseconds, such as 1700000000000")
 
 
 class FederationSettings(Section, frozen=True):
@@ -43,6 +61,8 @@ class FederationSettings(Section, frozen=True):
         self.allowed_networks()
         for name in (*self.hosts, *self.hosts.values(), *self.notaries):
             split_server_name(name)
+        if not all(re.fullmatch(r"ed25519:\w+", name, re.ASCII) for name in self.old_keys):
+            raise ValueError('Each of old_keys is named by its key ID, such as "ed25519:a"')
 
     def allowed_networks(self) -> list[Network]:
         given = self.allow_networks

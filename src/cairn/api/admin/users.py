@@ -36,6 +36,12 @@ class Changes(msgspec.Struct):
     threepids: list[object] | None = None
 
 
+class NewUser(msgspec.Struct, forbid_unknown_fields=True):
+    user_id: str
+    password: str
+    admin: bool = False
+
+
 class Reset(msgspec.Struct):
     new_password: str
     logout_devices: bool = True
@@ -86,12 +92,20 @@ async def put_user(request: Request, user_id: str) -> Reply:
     _check_not_demoting_self(admin, user_id, changes.admin)
     is_new = await front.cluster.call(read_account, user_id) is None
     if is_new:
-        if new_user_id(front, localpart_of(user_id)) != user_id:
-            raise invalid_param("A username must be in lower case")
-        await register(front, user_id, changes.password, None)
+        await _create(front, user_id, changes.password, bool(changes.admin))
         changes.password = None
     await _apply(front, user_id, changes)
     return Response(await _details(front, user_id), 201 if is_new else 200)
+
+
+@route("POST", "/_cairn/admin/v1/users")
+async def post_user(request: Request) -> Reply:
+    """Unlike Synapse's call, it never changes an account that exists."""
+    await require_admin(request)
+    new = await request.json(NewUser)
+    _check_local(request.front, new.user_id)
+    await _create(request.front, new.user_id, new.password, new.admin)
+    return Response(await _details(request.front, new.user_id), 201)
 
 
 @route("POST", V1 + "/reset_password/{user_id}")
@@ -149,9 +163,19 @@ async def post_delete_devices(request: Request, user_id: str) -> Reply:
 
 async def _require_admin_for(request: Request, user_id: str) -> str | None:
     admin = await require_admin(request)
-    if not is_user_id(user_id) or not request.front.is_local(user_id):
-        raise invalid_param("That is not the ID of a user of this server")
+    _check_local(request.front, user_id)
     return admin
+
+
+def _check_local(front: Front, user_id: str) -> None:
+    if not is_user_id(user_id) or not front.is_local(user_id):
+        raise invalid_param("That is not the ID of a user of this server")
+
+
+async def _create(front: Front, user_id: str, password: str | None, is_admin: bool) -> None:
+    if new_user_id(front, localpart_of(user_id)) != user_id:
+        raise invalid_param("A username must be in lower case")
+    await register(front, user_id, password, None, is_admin)
 
 
 def _check_not_demoting_self(admin: str | None, user_id: str, stays_admin: bool | None) -> None:

@@ -2,13 +2,12 @@
 
 import secrets
 import sys
-from http import HTTPStatus
 from pathlib import Path
-from urllib.parse import quote
 
 import click
 
 from cairn.cli import options
+from cairn.cli.batches import ADMIN
 from cairn.cli.connect import AdminClient
 
 
@@ -27,12 +26,10 @@ def add(name: str, password: str | None, admin: bool, directory: Path, as_json: 
     """Create the account NAME."""
     client = AdminClient(directory)
     user_id = name if name.startswith("@") else f"@{name}:{client.charter.server_name}"
-    path = f"/_synapse/admin/v2/users/{quote(user_id, safe='')}"
-    if client.request("GET", path)[0] == HTTPStatus.OK:
-        raise click.ClickException(f"{user_id} already exists.")
     password = password or _read_password()
     made_up = {} if password else {"password": secrets.token_urlsafe(15)}
-    client.call("PUT", path, {"password": password, "admin": admin, **made_up})
+    account = {"user_id": user_id, "password": password, "admin": admin, **made_up}
+    client.call("POST", f"{ADMIN}/users", account)
     if as_json:
         options.print_json({"user_id": user_id, **made_up})
     else:
