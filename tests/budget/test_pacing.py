@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.api.admission import admitted, lane_of
+from cairn.api.http import Request
 from cairn.cluster.budget import pacing
 from cairn.cluster.budget.pacing import BURST_S, Bucket, Lane, Pacing, share_of
 from cairn.cluster.ownership.directory import View
@@ -35,6 +36,8 @@ async def closed():
         ("/_matrix/client/v3/rooms/r/redact/e/1", Lane.ESSENTIALS),
         ("/_matrix/client/v3/user/u/filter", Lane.ESSENTIALS),
         ("/_matrix/client/v3/logout", None),
+        ("/_matrix/client/v3/refresh", None),
+        ("/_matrix/client/v3/user/u/openid/request_token", None),
     ],
 )
 def test_whatever_stores_has_a_lane(path, lane):
@@ -61,6 +64,29 @@ async def test_a_closed_lane_refuses_with_a_retry(closed, monkeypatch):
     with pytest.raises(MatrixError) as refusal:
         await closed[1].take("anyone", 1, 1)
     assert (refusal.value.status, "retry_after_ms" in refusal.value.extra) == (429, True)
+
+
+async def test_a_large_write_waits_for_room_again_once_its_body_has_come(monkeypatch):
+    monkeypatch.setattr(pacing, "HOLD_S", 0.05)
+    cluster, written = SimpleNamespace(view=View(pace=(0, 1 << 30, 0))), []
+    front = SimpleNamespace(name="front", cluster=cluster, tasks=Tasks())
+    front.service = {Pacing: Pacing(front)}.get
+
+    class Slow(Request):
+        header, peer_address, chunks = {}.get, None, None
+
+        async def gather_body(self, limit):
+            cluster.view = View(pace=(0, 0, 0))
+            return bytes(480_000)
+
+    async def write():
+        written.append(await request.body())
+
+    (request := Slow()).front = front
+    with pytest.raises(MatrixError, match="budget is full"):
+        await admitted(request, Lane.WRITES, write)
+    assert written == []
+    front.tasks.cancel()
 
 
 class Leaping(selectors.SelectSelector):

@@ -66,12 +66,13 @@ async def test_uploads_are_refused_at_their_share_and_cost_no_message(start_cair
     assert max(samples) < 30 * MB
     assert await is_kept(users[0], room, sent[0])
     uploads = server.report("budget", "owners")["uploads"]
-    assert uploads["owners"] == {user.user_id: 5 * MB for user in stored}
+    charged = 5 * MB + 3 * (4096 + 4 * 256) + 4 * len("application/json")  # Blocks and rows.
+    assert uploads["owners"] == {user.user_id: charged + 8 * len(user.user_id) for user in stored}
 
     heaviest = stored[0].user_id
     assert server.report("budget", "free", heaviest)["freed"] == {}
     freed = server.report("budget", "free", heaviest, "--class", "uploads")["freed"]
-    assert freed == {"uploads": 5 * MB}
+    assert freed == {"uploads": uploads["owners"][heaviest]}
     assert heaviest not in server.report("budget", "owners")["uploads"]["owners"]
 
     async def is_taken():

@@ -12,15 +12,16 @@ T = TypeVar("T")
 ROWS_BYTES = 1000
 """What even an empty write stores: an event's envelope and its indexes."""
 MOST_IN_ADVANCE = LARGE_BYTES
-"""A length is only a claim until the request has succeeded, and then the rest is charged."""
+"""A length is only a claim until the body has come. Then the request waits for the rest."""
 
 _EXCEPTIONS = re.compile(
     r"(?P<essential>/_matrix/client/[^/]+/(rooms/[^/]+/redact/|user/[^/]+/filter))"
     r"|/_(synapse|cairn)/|/_matrix/key/"
     r"|/_matrix/media/[^/]+/upload"  # reserved chunk by chunk
     r"|/_matrix/federation/v1/(get_missing_events/|user/keys/|publicRooms)"
-    r"|/_matrix/client/[^/]+/(login|logout|keys/(query|claim)|publicRooms|user_directory/"
-    r"|account/(password|deactivate)|delete_devices|[^/]+/sync|rooms/[^/]+/typing/)"
+    r"|/_matrix/client/[^/]+/(login|logout|refresh|keys/(query|claim)|publicRooms|user_directory/"
+    r"|account/(password|deactivate)|delete_devices|[^/]+/sync|rooms/[^/]+/typing/"
+    r"|user/[^/]+/openid/)"
 )
 """What is not an ordinary write. Apart from the essentials, these store nothing that grows."""
 
@@ -37,15 +38,23 @@ async def admitted(request: Request, lane: Lane, handle: Callable[[], Awaitable[
     """Holds the request while there is no room, and in the end refuses it with a retry."""
     bucket, length = request.front.service(Pacing).lanes[lane], request.header("content-length")
     size = ROWS_BYTES + (int(length) if length and length.isdigit() else MOST_IN_ADVANCE)
-    advance = min(size, MOST_IN_ADVANCE)
-    if not bucket.try_take(size, advance):
-        # A token, or the start of a server's signature, which names it.
-        sender = (request.header("authorization") or "").partition(",")[0]
-        await bucket.take(sender[:300], size, advance)
+    # A token, or the start of a server's signature, which names it.
+    sender = (request.header("authorization") or "").partition(",")[0][:300]
+    await bucket.take(sender, size, taken := min(size, MOST_IN_ADVANCE))
+
+    async def take_the_rest(body_bytes: int) -> None:
+        nonlocal size, taken
+        if (size := ROWS_BYTES + body_bytes) > taken:
+            await bucket.take(sender, size, size - taken)
+            taken = size
+
+    request.on_body = take_the_rest
     try:
         reply = await handle()
     except BaseException:
-        bucket.give_back(advance)
+        bucket.give_back(taken)
         raise
-    bucket.give_back(advance - size)
+    finally:
+        request.on_body = None
+    bucket.give_back(taken - size)
     return reply

@@ -13,7 +13,7 @@ from msgspec import Raw
 
 from cairn.api.admin.monitoring import HEALTH
 from cairn.api.dispatch import UNAVAILABLE_RETRY_MS, dispatch, refusal
-from cairn.api.http import MAX_JSON_BYTES, Request
+from cairn.api.http import Request
 from cairn.api.router import Router
 from cairn.cluster.client import CALL_PATIENCE_S, Moved
 from cairn.cluster.front import Front
@@ -61,7 +61,7 @@ class _Forwarded(Request):
     def peer_address(self) -> str:
         return self._envelope.peer_address
 
-    async def body(self, limit: int = MAX_JSON_BYTES) -> bytes:
+    async def gather_body(self, limit: int) -> bytes:
         whole = bytearray()
         async for chunk in self.chunks():
             whole += chunk

@@ -57,6 +57,8 @@ class Request(ABC):
     """The user or server that it is from, once that is known."""
     is_dispensable = False
     """Its task is cancelled if the client leaves."""
+    on_body: Callable[[int], Awaitable[None]] | None = None
+    """Awaited with the body's true length, before the handler gets it."""
     _query: dict[str, list[str]] | None = None
 
     @abstractmethod
@@ -68,12 +70,19 @@ class Request(ABC):
         """The client's IP address."""
 
     @abstractmethod
-    async def body(self, limit: int = MAX_JSON_BYTES) -> bytes:
+    async def gather_body(self, limit: int) -> bytes:
         """The whole body, or `M_TOO_LARGE` as soon as it is known to pass the limit."""
 
     @abstractmethod
     def chunks(self) -> AsyncIterator[bytes]:
         """The body as it arrives."""
+
+    async def body(self, limit: int = MAX_JSON_BYTES) -> bytes:
+        """`gather_body`, once there is room to store it."""
+        body = await self.gather_body(limit)
+        if self.on_body is not None:
+            await self.on_body(len(body))
+        return body
 
     @property
     def query(self) -> dict[str, list[str]]:

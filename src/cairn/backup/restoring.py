@@ -40,11 +40,14 @@ async def check_backup(point: Point, files: BlobFiles, scratch: Path | None, tel
         raise Damaged("The backup's shards name other blobs than it lists.")
 
 
-async def restore_backup(access: Access, point: Point, files: BlobFiles, tell: Tell) -> Restore:
+async def restore_backup(
+    access: Access, point: Point, files: BlobFiles, tell: Tell, budget_bytes: int | None = None
+) -> Restore:
     restore = Restore(point.taken_ms, max(clock.now_ms(), point.taken_ms + 1))
     size = pairing.Size(point.archived_bytes(), point.catalogued_bytes())
     try:
-        await patiently(lambda: pairing.accept(access, _terms(point, restore), size))
+        terms = _terms(point, restore)
+        await patiently(lambda: pairing.accept(access, terms, size, budget_bytes))
     except Refused as refusal:
         raise SetupError(str(refusal)) from refusal
     await patiently(lambda: pairing.adopt_terms(access))

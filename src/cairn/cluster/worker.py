@@ -98,6 +98,7 @@ class Worker:
         self.log = log
         self.cluster = Cluster(identity.node, identity.shard_count, dialer)
         self._engine = engine
+        self._ledger_addresses = ledgers
         self._proxy = ProxyRoute(log, dialer, supervisor_of)
         self._ledgers = LedgerWriter(log, self.cluster, ledgers, self._holdings)
         self._committer = Committer(log, self._proxy, self._ledgers)
@@ -176,6 +177,10 @@ class Worker:
     def budget_bytes(self) -> int:
         """Less the log's part, which is most of a small cluster's budget."""
         return max(0, self.cluster.view.budget_bytes - self.identity.log_reserve_bytes)
+
+    @property
+    def storage_nodes(self) -> int:
+        return max(1, len(self._ledger_addresses()))
 
     def has_lease(self) -> bool:
         return elapsed_s() < self._heartbeat.lease_end

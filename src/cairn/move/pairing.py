@@ -123,24 +123,32 @@ async def stored_terms(log: Log) -> Terms | None:
     return directory.decode(value, type=Terms) if value else None
 
 
-def needed_bytes(size: Size, charter: Charter) -> int:
-    """About how much disk a cluster of this shape takes to hold the data."""
+def data_bytes(size: Size, charter: Charter) -> int:
+    """About what the vault and the engines of a cluster of this shape take to hold the data."""
     nodes = len(charter.roster.staying())
     vault = (size.archived_bytes + size.blob_bytes) * nodes // (nodes - spares(nodes))
-    engines = size.archived_bytes * ENGINE_BYTES_PER_ARCHIVED_BYTE * min(nodes, 2)
+    return vault + size.archived_bytes * ENGINE_BYTES_PER_ARCHIVED_BYTE * min(nodes, 2)
+
+
+def needed_bytes(size: Size, charter: Charter) -> int:
     least = MIN_ETCD_NODE_BUDGET_BYTES if charter.has_etcd else MIN_EMBEDDED_BUDGET_BYTES
-    return vault + engines + nodes * least // 2
+    return data_bytes(size, charter) + len(charter.roster.staying()) * least // 2
 
 
-async def accept(access: Access, terms: Terms, size: Size) -> None:
-    """Bind this standby cluster to one old cluster for good. That one may offer again."""
+async def accept(access: Access, terms: Terms, size: Size, new_budget: int | None = None) -> None:
+    """Bind this standby cluster to one old cluster for good. That one may offer again.
+
+    A cluster that refuses keeps the budget that it had.
+    """
     log, charter = access.log, access.charter
     if terms.format != directory.FORMAT_VERSION:
         raise Refused("The clusters run releases with different formats. Upgrade the older one.")
     standing, earlier = await read_standing(log), await stored_terms(log)
     if earlier and not (standing.is_arriving and earlier.cluster_id == terms.cluster_id):
         raise Refused(f"The new cluster is not empty: it holds data of {earlier.server_name}.")
-    budget_bytes = int(await read_key(log, directory.BUDGET_KEY) or charter.budget_bytes)
+    stored_budget = await read_key(log, directory.BUDGET_KEY)
+    budget_bytes = new_budget or int(stored_budget or charter.budget_bytes)
+    rows = [(directory.BUDGET_KEY, b"%d" % new_budget)] if new_budget else []
     if (needed := needed_bytes(size, charter)) > budget_bytes:
         raise Refused(
             f"The new cluster's budget of {format_size(budget_bytes)} is too small: "
@@ -148,13 +156,13 @@ async def accept(access: Access, terms: Terms, size: Size) -> None:
         )
     if earlier:
         terms = msgspec.structs.replace(terms, first_epoch=earlier.first_epoch)
-        await log.commit([Change(put=[(TERMS_KEY, directory.encode(terms))])])
+        await log.commit([Change(put=[*rows, (TERMS_KEY, directory.encode(terms))])])
         return
     free = directory.encode(Tenure(terms.first_epoch))
-    rows = [(directory.tenure_key(index), free) for index in range(terms.shard_count)]
+    rows += [(directory.tenure_key(index), free) for index in range(terms.shard_count)]
     rows.append((TERMS_KEY, directory.encode(terms)))
     if not await carry_out(log, Swap(None, Arrival(charter.cluster_id)), rows):
-        await accept(access, terms, size)
+        await accept(access, terms, size, new_budget)
 
 
 async def adopt_terms(access: Access) -> bool:

@@ -1,19 +1,20 @@
 """Keeping what is moving in inside the new cluster's budget."""
 
+import sys
+
 from humanfriendly import format_size
+from msgspec.structs import replace
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.allowances import least_log_reserve
 from cairn.cluster.front import Front
-from cairn.cluster.ownership.directory import BUDGET_KEY
 from cairn.cluster.shard.blobs import folder_of
 from cairn.cluster.site import Site
 from cairn.move.pairing import Size
 from cairn.move.source import Source
 from cairn.net.rpc.peers import remote
 from cairn.services.budget.holdings import Survey
+from cairn.services.budget.loss import least_budget, measured
 from cairn.services.budget.meter import Meter
-from cairn.storage.log import read_key
 
 TOLERANCE = 1.1
 """Two clusters store the same data in slightly different sizes."""
@@ -27,22 +28,27 @@ async def read_names(source: Source, index: int) -> set[str]:
 
 
 async def capacity(access: Access) -> int:
-    """The bytes that a cluster's budget holds, before parity."""
-    budget_bytes = int(await read_key(access.log, BUDGET_KEY) or access.charter.budget_bytes)
-    return int((budget_bytes - least_log_reserve(access.charter)) / access.vault.parity_cost())
+    """The room that a cluster has for history and the floor, before parity."""
+    async with measured(access) as meter:
+        return int(meter.gauge().room() / access.vault.parity_cost()) if meter else sys.maxsize
 
 
 async def shortage(front: Front, size: Size, old_capacity: int) -> str | None:
     """In words, if the new cluster would cut history that the old one has room for."""
-    if await capacity(front.service(Site).access) >= old_capacity:
-        return None
     meter = Meter.of(front)
     stored = size.archived_bytes + size.blob_bytes
     meter.surveys = [Survey(0, stored, size.archived_bytes // 2, 0, size.reserved)]
-    gauge = await meter.read()
-    if (lasting := gauge.lasting()) <= TOLERANCE * gauge.room():
+    gauge, parity = await meter.read(), front.service(Site).access.vault.parity_cost()
+    kept = min(gauge.lasting(), int(old_capacity * parity))
+    if kept <= TOLERANCE * gauge.room():
         return None
+
+    def is_enough(budget_bytes: int) -> bool:
+        charter = replace(meter.charter(), budget_bytes=budget_bytes)
+        return meter.supposing(charter).gauge().room() >= kept
+
     return (
         f"The new cluster's budget has room for {format_size(gauge.room())} of history and "
-        f"accounts, and they take {format_size(lasting)} there, so it would drop messages. {ADVICE}"
+        f"accounts, and they take {format_size(kept)} there, so it would drop messages. "
+        f"Keeping them takes {least_budget(is_enough)}. {ADVICE}"
     )

@@ -17,12 +17,15 @@ from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.runtime.clock import now_ms
+from cairn.storage.vault.placement import DISK_BLOCK_BYTES
 
 ORIGINAL = ""
 """The variant that is the file itself. The others are its thumbnails."""
 USE_RESOLUTION_MS = 3_600_000
 LEAST_CHARGE_BYTES = 4096
 """No file takes less disk than a block."""
+ROWS_BYTES = 256
+"""In the tables that list a chunk and its file, beside the file's texts."""
 
 MEDIA_CACHE = BudgetClass(
     "media cache", lambda settings: settings.of(MediaSettings).cache_share, is_in_vault=True
@@ -42,7 +45,9 @@ class File(msgspec.Struct, array_like=True):
     used_ms: int = 0
     """When an upload was made, or a cached file last read."""
     promised: int = 0
-    """Bytes that are reserved for the rest of an unfinished file."""
+    """Bytes that are reserved for the rest of an unfinished file, or held by an empty one."""
+    overhead: int = 0
+    """What its class is charged beside its bytes: part-filled blocks, and rows. Before parity."""
 
     @property
     def size(self) -> int:
@@ -165,12 +170,12 @@ def account_for(shard: Shard, uploader: str, size: int) -> None:
 def count_older_media(shard: Shard) -> None:
     """Files stored before format 4 have no reservation, only the counts that quotas kept."""
     usage = media_usage(shard, shard.index)
-    charge(shard, MEDIA_CACHE, budget.EVERYONE, usage.cached - held(shard, MEDIA_CACHE))
-    if usage.uploaded != held(shard, budget.UPLOADS):
+    charge(shard, MEDIA_CACHE, budget.EVERYONE, max(0, usage.cached - held(shard, MEDIA_CACHE)))
+    if usage.uploaded > held(shard, budget.UPLOADS):
         quota = media_quota(shard)
         for user_id in quota.users(shard):
             uncounted = quota.used(shard, user_id) - held(shard, budget.UPLOADS, user_id)
-            charge(shard, budget.UPLOADS, user_id, uncounted)
+            charge(shard, budget.UPLOADS, user_id, max(0, uncounted))
             shard.pause()
 
 
@@ -178,9 +183,18 @@ def charge_for(chunk_size: int) -> int:
     return max(chunk_size, LEAST_CHARGE_BYTES)
 
 
+def overhead_of_chunk(shard: Shard, file: File) -> int:
+    """A blob can waste a block on every node. The first also brings the file's rows."""
+    texts = () if file.chunks else (file.content_type, file.name or "", file.uploader * 2)
+    rows = ROWS_BYTES + len("".join(texts).encode())
+    on_disk = shard.host.storage_nodes * DISK_BLOCK_BYTES + rows * budget.ROW_COST
+    return int(on_disk / shard.host.vault.parity_cost())
+
+
 def release(shard: Shard, file: File) -> int:
-    freed = sum(charge_for(size) for _, size in file.chunks)
-    account_for(shard, file.uploader, -freed - file.promised)
+    freed = sum(charge_for(size) for _, size in file.chunks) + file.promised
+    account_for(shard, file.uploader, -freed)
+    charge(shard, *class_and_owner(file.uploader), -file.overhead)
     for blob, _ in file.chunks:
         condemn_blob(shard, blob)
     return freed

@@ -14,10 +14,12 @@ from cairn.accounts.media.files import (
     class_and_owner,
     list_file,
     media_quota,
+    overhead_of_chunk,
     release,
 )
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.budget.reservations import (
+    charge,
     has_room,
     make_room,
     most_for_one,
@@ -62,13 +64,16 @@ def write_chunk(
     shard: Shard, index: int, draft: Draft, number: int, data: bytes, is_last: bool
 ) -> File | None:
     """Add the next chunk. After the last, return the file that is stored under the name."""
-    size = charge_for(len(data)) if data else 0
+    size = charge_for(len(data)) if data or not number else 0
     file = _draft_at(shard, draft, number)
+    overhead = overhead_of_chunk(shard, file) if size else 0
     if (lacking := max(size, 0 if number else draft.size) - file.promised) > 0:
-        _make_room(shard, file.uploader, lacking)
+        _make_room(shard, file.uploader, lacking, overhead)
         file = _draft_at(shard, draft, number)
         account_for(shard, file.uploader, lacking)
         file.promised += lacking
+        _add_overhead(shard, file, overhead)
+        overhead = 0
         file.used_ms = now_ms()
         DRAFTS.put(shard, draft.draft_id, value=file)
         shard.pause()
@@ -80,10 +85,12 @@ def write_chunk(
         publish_blob(shard, blob, len(data))
         file.chunks.append((blob, len(data)))
         file.promised -= size
+        _add_overhead(shard, file, overhead)
     if is_last:
         DRAFTS.delete(shard, draft.draft_id)
-        account_for(shard, file.uploader, -file.promised)
-        file.promised = 0
+        kept = 0 if file.chunks else size
+        account_for(shard, file.uploader, kept - file.promised)
+        file.promised = kept
         return _finish(shard, draft.medium, draft.variant, file)
     file.used_ms = now_ms()
     DRAFTS.put(shard, draft.draft_id, value=file)
@@ -141,12 +148,18 @@ def _draft_at(shard: Shard, draft: Draft, number: int) -> File:
     return file
 
 
-def _make_room(shard: Shard, uploader: str, size: int) -> None:
+def _add_overhead(shard: Shard, file: File, size: int) -> None:
+    charge(shard, *class_and_owner(file.uploader), size)
+    file.overhead += size
+
+
+def _make_room(shard: Shard, uploader: str, size: int, overhead: int) -> None:
     budget_class, owner = class_and_owner(uploader)
     if uploader:
         media_quota(shard).check(shard, uploader, size)
-    if size > (most := most_for_one(shard, budget_class)):
+    if size > (most := max(0, most_for_one(shard, budget_class) - overhead)):
         raise too_large(f"This server's disk budget has no space for a file over {most} bytes")
+    size += overhead
     if make_room(shard, budget_class, owner, size):
         return
     if not uploader:

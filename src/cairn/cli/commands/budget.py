@@ -14,12 +14,13 @@ from cairn.cli.batches import ADMIN, room_path
 from cairn.cli.confirming import confirm_loss, yes_option
 from cairn.cli.connect import AdminClient, with_access
 from cairn.cli.quantities import duration_ms, format_time
-from cairn.cluster.budget.total import set_budget
+from cairn.cluster.budget.total import is_raise, set_budget
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.reports import gather_reports
 from cairn.cluster.quantities import parse_size
 from cairn.monitoring.disk_room import disk_room_warnings
 from cairn.move.state import read_standing
+from cairn.services.budget.loss import loss_at
 
 
 @click.group("budget")
@@ -48,7 +49,7 @@ def set_size(size: int, directory: Path, yes: bool) -> None:
     client = AdminClient(directory)
     # A standby passes HTTP requests on to the cluster that is moving into it.
     if not (client.charter.is_standby and with_access(directory, partial(_set_on_standby, size))):
-        confirm_loss(yes, lambda: _loss_at(size, client.call("GET", f"{ADMIN}/budget")))
+        confirm_loss(yes, lambda: with_access(directory, partial(_loss_at, size)))
         client.call("PUT", f"{ADMIN}/budget", {"budget_bytes": size})
     click.echo(f"The budget is {format_size(size)}.")
     for warning in disk_room_warnings(client.charter, with_access(directory, gather_reports), size):
@@ -131,18 +132,8 @@ async def _set_on_standby(size: int, access: Access) -> bool:
     return True
 
 
-def _loss_at(size: int, report: dict[str, Any]) -> str | None:
-    """An estimate: the room for messages shrinks in proportion to the space for data."""
-    messages, room = report["layers"]["messages"], report["room_bytes"]
-    space = report["space_bytes"]
-    smaller = room * max(0, space + size - report["budget_bytes"]) // max(1, space)
-    lasting = room - (report["usable_bytes"] - report["disk_bytes"])
-    if size >= report["budget_bytes"] or (lost := min(messages, lasting - smaller)) <= 0:
-        return None
-    return (
-        f"A budget of {format_size(size)} drops the oldest messages: about {format_size(lost)} "
-        f"of the {format_size(messages)} that are stored."
-    )
+async def _loss_at(size: int, access: Access) -> str | None:
+    return None if await is_raise(access, size) else await loss_at(access, budget_bytes=size)
 
 
 def _describe(rule: dict[str, Any]) -> str:

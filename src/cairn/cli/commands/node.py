@@ -3,15 +3,18 @@
 import itertools
 import os
 import socket
+from collections.abc import Callable
 from pathlib import Path
 
 import click
 
 from cairn.cli import options
+from cairn.cli.confirming import confirm_side_effect, yes_option
 from cairn.cli.connect import with_access
 from cairn.cli.progress import show_progress
+from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
-from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.cluster.settings import Settings
 from cairn.node import changes
 from cairn.node.directories import RunDirectory
@@ -19,6 +22,8 @@ from cairn.node.launcher import borrow
 from cairn.node.ports import local_node
 from cairn.node.settings_file import apply_overrides, load_settings_apart
 from cairn.node.start import run_node
+from cairn.runtime.errors import Unavailable
+from cairn.services.budget.loss import loss_at
 
 
 @click.group("node")
@@ -65,6 +70,7 @@ wait_option = click.option(
 @options.internal_port_option
 @export_option
 @wait_option
+@yes_option
 def add(
     node: str | None,
     front: bool,
@@ -74,6 +80,7 @@ def add(
     internal_port: int,
     export: Path | None,
     wait: bool | None,
+    yes: bool,
 ) -> None:
     """Add a node. Under cairn up, give only a name, or nothing."""
     charter = Home.around(directory).read_charter()
@@ -87,6 +94,8 @@ def add(
         entry = NodeEntry(name, host, internal_port, port, federation_port, not front)
     else:
         raise click.UsageError("Give the new machine's host name.")
+    if charter.has_etcd:
+        _confirm_nodes(directory, yes, lambda nodes: [*nodes, entry])
     with_access(directory, lambda access: changes.add_node(access, entry))
     _welcome(directory, name, export, wait)
 
@@ -94,8 +103,10 @@ def add(
 @command.command()
 @click.argument("names", nargs=-1, required=True)
 @options.directory_option
-def remove(names: tuple[str, ...], directory: Path) -> None:
+@yes_option
+def remove(names: tuple[str, ...], directory: Path, yes: bool) -> None:
     """Move nodes' data to the others, then drop them. They may be dead."""
+    _confirm_nodes(directory, yes, lambda nodes: [n for n in nodes if n.name not in names])
     with show_progress() as progress:
         with_access(directory, lambda access: changes.remove_nodes(access, list(names), progress))
     click.echo(f"Removed {', '.join(names)}. The cluster no longer needs the data there.")
@@ -126,6 +137,28 @@ def lost(names: tuple[str, ...], directory: Path) -> None:
     with show_progress() as progress:
         with_access(directory, lambda access: changes.give_up_on(access, list(names), progress))
     click.echo(f"The cluster is serving. Now replace or remove: {', '.join(names)}")
+
+
+def _confirm_nodes(
+    directory: Path, yes: bool, edit: Callable[[list[NodeEntry]], list[NodeEntry]]
+) -> None:
+    """Each storage node takes part of the budget for its log, and their number sets the parity."""
+
+    async def describe(access: Access) -> str | None:
+        present = access.charter.roster
+        roster = Roster(present.version, edit(present.nodes))
+        if len(roster.storage()) in (0, len(present.storage())):
+            return None
+        try:
+            return await loss_at(access, roster=roster)
+        except Unavailable as error:
+            raise SetupError(
+                f"The cluster did not answer ({error}), so it is unknown whether this costs "
+                "history. See cairn status, or go on regardless with --yes."
+            ) from error
+
+    remedy = "Raise it first with cairn budget set"
+    confirm_side_effect(yes, lambda: with_access(directory, describe), remedy)
 
 
 def _check_export(export: Path | None) -> None:

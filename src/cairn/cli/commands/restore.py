@@ -5,22 +5,23 @@ from pathlib import Path
 
 import click
 import uvloop
+from msgspec.structs import replace
 
+from cairn.backup.fitting import loss_on_restore
 from cairn.backup.restoring import check_backup, restore_backup
 from cairn.backup.shards import Tell, patiently
 from cairn.backup.store import BlobFiles, Point, Store
 from cairn.cli import options
+from cairn.cli.confirming import confirm_side_effect, yes_option
 from cairn.cli.progress import show_progress
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.health import examine
 from cairn.cluster.deployment.home import Home, SetupError, write_whole
-from cairn.cluster.ownership.directory import BUDGET_KEY
 from cairn.node.directories import RunDirectory
 from cairn.node.founding import MAX_STORAGE_NODES, Founding, found, local_nodes, parse_budget
 from cairn.node.launcher import run_with_storage
 from cairn.runtime.errors import Unavailable
-from cairn.storage.log import Change
 
 
 @click.command("restore")
@@ -39,6 +40,7 @@ from cairn.storage.log import Change
 @options.budget_option
 @options.directory_option
 @options.json_option
+@yes_option
 def command(
     origin: Path,
     at: str | None,
@@ -48,6 +50,7 @@ def command(
     budget: str | None,
     directory: Path,
     as_json: bool,
+    yes: bool,
 ) -> None:
     """Restore a backup into a new directory, or into a cluster made with --standby.
 
@@ -55,18 +58,24 @@ def command(
     """
     logging.basicConfig(format="%(message)s")
     store, home = Store(origin), Home(directory)
-    with store.reading(), show_progress() as tell:
+    with store.reading():
         point = store.choose(at)
         files = store.blobs_of(point.cluster_id)
         budget_bytes = None if budget is None else parse_budget(budget)
         if not dry_run and home.charter_file.exists():
             _check_empty(home, nodes, engine)
-        uvloop.run(check_backup(point, files, None, tell))
+        with show_progress() as tell:
+            uvloop.run(check_backup(point, files, None, tell))
         summary = f"Backup {point.name} of {point.server_name} is whole."
         if not dry_run:
             if not home.charter_file.exists():
                 _create(home, point, nodes or 1, engine or options.DEFAULT_ENGINE, budget_bytes)
-            next_step = uvloop.run(_fill(home, point, files, budget_bytes, tell))
+            charter = home.read_charter()
+            charter = replace(charter, budget_bytes=budget_bytes or charter.budget_bytes)
+            remedy = "Run this again with a larger --budget"
+            confirm_side_effect(yes, lambda: loss_on_restore(point, charter), remedy)
+            with show_progress() as tell:
+                next_step = uvloop.run(_fill(home, point, files, budget_bytes, tell))
             summary = f"Restored backup {point.name}. {next_step}"
         kept = store.point_names()
     if as_json:
@@ -119,9 +128,7 @@ async def _fill(
             if budget_bytes is not None:
                 charter = access.charter
                 check_budget(budget_bytes, len(charter.roster.storage()), charter.has_etcd)
-                change = Change(put=[(BUDGET_KEY, b"%d" % budget_bytes)])
-                await patiently(lambda: access.log.commit([change]))
-            await restore_backup(access, point, files, tell)
+            await restore_backup(access, point, files, tell, budget_bytes)
             if not is_stopped:
                 tell("Waiting for the shards to open")
                 await _await_service(access)

@@ -1,7 +1,6 @@
 """`cairn up`."""
 
 import asyncio
-import contextlib
 import logging
 import shlex
 import shutil
@@ -10,13 +9,12 @@ from pathlib import Path
 
 import click
 import uvloop
+from humanfriendly import format_size
 
 from cairn.cli import options
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.health import examine
 from cairn.cluster.deployment.home import Charter, Home, SetupError
-from cairn.cluster.ownership.directory import BUDGET_KEY
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.binary import find_etcd, stored_obstacle
@@ -26,9 +24,7 @@ from cairn.node.ports import check_ports, open_lanes
 from cairn.node.settings import HttpSettings, ProcessSettings
 from cairn.node.settings_file import load_settings_apart
 from cairn.node.sizing import worker_counts
-from cairn.runtime.errors import Unavailable
 from cairn.storage.errors import UnknownFormat
-from cairn.storage.log import Change
 
 POLL_S = 0.3
 EXPLAIN_EVERY_S = 20.0
@@ -70,8 +66,12 @@ def command(
     if home.charter_file.exists():
         charter = home.read_charter()
         _check_unchanged(charter, nodes, engine, server_name, shards)
-        if budget_bytes is not None:
-            check_budget(budget_bytes, len(charter.roster.storage()), charter.has_etcd)
+        if budget_bytes not in (None, charter.budget_bytes):
+            click.echo(
+                f"The budget stays {format_size(charter.budget_bytes)}: --budget counts only "
+                "when a cluster is created. Change it with cairn budget set.",
+                err=True,
+            )
     else:
         founding = Founding(
             server_name=server_name or "localhost",
@@ -91,7 +91,7 @@ def command(
     welcome = _welcome(charter, directory, f"{http.plain_host}:{port}", federation_port)
 
     async def run() -> None:
-        await Launcher(home, settings, lanes).run(_announce(home, budget_bytes, welcome))
+        await Launcher(home, settings, lanes).run(_announce(home, welcome))
 
     click.echo(f"Starting {charter.server_name} from {home.path}")
     uvloop.run(run())
@@ -126,7 +126,7 @@ def _check_unchanged(
             )
 
 
-async def _announce(home: Home, budget_bytes: int | None, welcome: str) -> None:
+async def _announce(home: Home, welcome: str) -> None:
     access = Access(home)
     clock = asyncio.get_running_loop().time
     explain_at = clock() + EXPLAIN_EVERY_S
@@ -136,10 +136,6 @@ async def _announce(home: Home, budget_bytes: int | None, welcome: str) -> None:
                 explain_at = clock() + EXPLAIN_EVERY_S
                 click.echo(f"Still starting. {' '.join(obstacles)}", err=True)
             await asyncio.sleep(POLL_S)
-        while budget_bytes not in (None, access.charter.budget_bytes):
-            with contextlib.suppress(Unavailable):
-                await access.log.commit([Change(put=[(BUDGET_KEY, b"%d" % budget_bytes)])])
-                break
         click.echo(welcome)
     except UnknownFormat:
         pass  # The nodes say so, and stop.

@@ -67,7 +67,7 @@ class HttpRequest:
             return forwarded.rpartition(",")[2].strip()
         return host
 
-    async def body(self, limit: int = MAX_BODY_BYTES) -> bytes:
+    async def gather_body(self, limit: int) -> bytes:
         if self._body is None:
             if not self.is_whole or self.unread_bytes > SMALL_BYTES:
                 await self._gather(limit)

@@ -11,6 +11,7 @@ from cairn.services.budget import forecast
 from cairn.services.budget.freeing import cut_history, evict_cache, free_anchors
 from cairn.services.budget.meter import MIN_SETTLING_S, Meter, floor_of
 from cairn.services.budget.policy import ANCHOR_SHARE, Gauge
+from cairn.services.budget.repacking import repack
 from cairn.services.budget.report import budget_report
 from cairn.storage.log import Change
 
@@ -21,6 +22,8 @@ REVIEW_INTERVAL_S = 600.0
 STILL_FALLING = 0.01
 NOTICEABLE_SHARE = 0.005
 """Of the space. A smaller change on the disks is no reason to ask every shard what it holds."""
+SUSPECT_EXCESS = 0.1
+"""Of the room. A server that has grown to its line seldom passes it by this much."""
 LONGEST_REST = 20
 """Between surveys, in settling times."""
 
@@ -68,6 +71,7 @@ class Governor:
         self._meter = self._throttle.meter
         self._surveyed_at = 0.0
         self._surveyed = Gauge(0, 0)
+        self._repacked_for = 0
         front.tasks.repeat(self._govern, TICK_S)
         front.tasks.repeat(self._review, REVIEW_INTERVAL_S)
 
@@ -87,10 +91,21 @@ class Governor:
             self._throttle.is_shrinking = False
             return
         try:
-            if not await cut_history(self._front, self._meter, wanted):
+            if wanted > SUSPECT_EXCESS * gauge.room() and await self._repack():
+                return
+            if not (await cut_history(self._front, self._meter, wanted) or await self._repack()):
                 self._throttle.is_shrinking = False
         finally:
             await self._settle()
+
+    async def _repack(self) -> bool:
+        """False if that was done already. Snapshots that were taken under a larger budget hold
+        rows which no cut frees, and they would be paid for in messages."""
+        if self._repacked_for == (budget_bytes := self._throttle.budget_bytes):
+            return False
+        await repack(self._front.cluster, LONGEST_REST * self._meter.settling_s())
+        self._repacked_for = budget_bytes
+        return True
 
     async def _divide_if_harmless(self) -> None:
         """It is for good, so a reading that may be too low, as after a start, does not count."""

@@ -4,7 +4,7 @@ from collections import Counter
 
 from msgspec import Struct
 
-from cairn.cluster.budget.classes import CLASSES, SCRATCH, UPLOADS, shared_classes
+from cairn.cluster.budget.classes import CLASSES, SCRATCH, UPLOADS, ShareSettings, shared_classes
 from cairn.cluster.budget.lending import LENDER, capacity
 from cairn.cluster.budget.reservations import DELETERS, held, holders
 from cairn.cluster.commit.archiver import Archived
@@ -57,6 +57,12 @@ def survey(shard: Shard, index: int) -> Survey:
         segment_bytes=manifest.segment_bytes(),
         reserved=held_by_class(shard),
     )
+
+
+@operation
+def share_settings(shard: Shard, index: int) -> ShareSettings:
+    """As the cluster runs with them, which a command cannot tell from its own copy."""
+    return shard.settings.of(ShareSettings)
 
 
 @operation

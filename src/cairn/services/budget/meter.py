@@ -4,16 +4,18 @@ The disks say how much is used. The shards say how much they would use at rest w
 up, which leaves out narrow stripes, dead nodes' engines, scratch space and garbage.
 """
 
+import copy
 import math
 from collections import Counter, deque
 
-import msgspec
+from msgspec.structs import replace
 
 from cairn.accounts.media.files import MEDIA_CACHE
 from cairn.cluster.budget.classes import CLASSES, ROW_COST, SCRATCH, shared_classes
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, log_reserve
+from cairn.cluster.deployment.home import Charter
 from cairn.cluster.deployment.reports import gather_reports
 from cairn.cluster.front import Front
 from cairn.cluster.ownership import directory
@@ -74,10 +76,22 @@ class Meter:
         self._engines, self._logs = SlidingMinimum(), SlidingMinimum()
         self._disturbed_at = -math.inf
         """When a node was last silent."""
+        self._supposed: Charter | None = None
 
     @classmethod
     def of(cls, front: Front) -> "Meter":
         return cls(front.cluster, front.service(Site).access, front.settings)
+
+    def supposing(self, charter: Charter) -> "Meter":
+        """The last readings, as they would be with that budget and those nodes."""
+        other = copy.copy(self)
+        other._supposed = charter
+        return other
+
+    def charter(self) -> Charter:
+        # The node's copy of the budget lags, and an old budget's overhead can dwarf a new one.
+        budget_bytes = self._cluster.view.budget_bytes or self._access.charter.budget_bytes
+        return self._supposed or replace(self._access.charter, budget_bytes=budget_bytes)
 
     async def read(self) -> Gauge:
         """Asks only the nodes. What the shards hold is as of the last `survey`."""
@@ -115,7 +129,7 @@ class Meter:
 
     def divided_gauge(self) -> Gauge:
         parts, (space, swelling), parity = self.parts(), self._space(), self._parity_cost()
-        nodes, reserved = self._nodes(), self.reserved()
+        nodes, reserved, listed = self._nodes(), self.reserved(), self._listed()
         snapshots = [each.snapshot_bytes for each in self.surveys]
         # Segments grow to about their snapshot's size, and further only during a burst or a move.
         archived, segments = 2 * sum(snapshots), sum(each.segment_bytes for each in self.surveys)
@@ -127,7 +141,7 @@ class Meter:
         return Gauge(
             space=space,
             data=self.data() + swelling,
-            normal=min(parts["vault"], self._listed()) + engines,
+            normal=min(parts["vault"] if self._supposed is None else listed, listed) + engines,
             reserved=reserved.total(),
             unproven=engines - least + burst,
             cached=reserved[MEDIA_CACHE.name],
@@ -193,14 +207,12 @@ class Meter:
 
     def _space(self) -> tuple[int, int]:
         """The space for data, and how much of it swollen logs have taken for now."""
-        charter = self._access.charter
-        # The node's copy of the budget lags, and an old budget's overhead can dwarf a new one.
-        budget_bytes = self._cluster.view.budget_bytes or charter.budget_bytes
-        charter = msgspec.structs.replace(charter, budget_bytes=budget_bytes)
-        lasting = self._nodes() * log_reserve(charter, self._logs.least() // self._nodes())
-        present = sum(log_reserve(charter, size) for size in self._log_sizes())
-        overhead = lasting + len(self._disks) * allowances(charter).process_logs
-        return max(0, budget_bytes - overhead), max(0, present - lasting)
+        charter, sizes = self.charter(), self._log_sizes()
+        lasting = self._nodes() * log_reserve(charter, self._logs.least() // len(sizes))
+        present = sum(log_reserve(charter, size) for size in sizes)
+        machines = len(self._disks) + self._nodes() - len(sizes)
+        overhead = lasting + machines * allowances(charter).process_logs
+        return max(0, charter.budget_bytes - overhead), max(0, present - lasting)
 
     def _log_sizes(self) -> list[int]:
         nodes = self._access.charter.roster.storage()
@@ -235,13 +247,17 @@ class Meter:
     def _engine_sizes(self) -> tuple[int, int]:
         """Their least in the window, and their normal size: the present one, unless disturbed."""
         least = self._engines.least()
-        return least, self._engines.latest() if self.is_calm() else least
+        normal = self._engines.latest() if self.is_calm() else least
+        copies = min(self._nodes(), 2) / min(len(self._log_sizes()), 2)
+        return int(least * copies), int(normal * copies)
 
     def _nodes(self) -> int:
-        return len(self._access.charter.roster.storage())
+        return len((self._supposed or self._access.charter).roster.storage())
 
     def _parity_cost(self) -> float:
-        return self._access.vault.parity_cost()
+        if self._supposed is None:
+            return self._access.vault.parity_cost()
+        return self._nodes() / (self._nodes() - spares(self._nodes()))
 
     def _narrow_cost(self) -> float:
         """Of a stripe that is written while the largest minority is down."""

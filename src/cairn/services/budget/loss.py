@@ -1,0 +1,82 @@
+"""What a change of budget or of nodes would cost in history, and the budget that costs none."""
+
+from bisect import bisect_left
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+
+from humanfriendly import format_size
+from msgspec.structs import asdict, replace
+
+from cairn.cluster.budget.classes import ShareSettings
+from cairn.cluster.client import Cluster
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.roster import Roster
+from cairn.cluster.ownership import directory
+from cairn.cluster.ownership.viewing import POLL_INTERVAL_S
+from cairn.cluster.settings import Settings
+from cairn.runtime.tasks import Tasks
+from cairn.services.budget.holdings import share_settings
+from cairn.services.budget.meter import Meter
+from cairn.services.budget.policy import Gauge
+
+STEP_BYTES = 10**6
+MOST_STEPS = 10**10
+HEADROOM = 1.05
+"""Over an estimate, in a budget that is recommended."""
+
+
+def least_budget(is_enough: Callable[[int], bool]) -> str:
+    steps = bisect_left(range(MOST_STEPS), True, key=lambda steps: is_enough(steps * STEP_BYTES))
+    return str(format_size(int(steps * HEADROOM + 1) * STEP_BYTES))
+
+
+@asynccontextmanager
+async def measured(access: Access) -> AsyncIterator[Meter | None]:
+    """For a command, outside the cluster. None for a sealed one, which cuts nothing."""
+    cluster, tasks = Cluster("", access.charter.shard_count, access.dialer), Tasks()
+
+    async def look() -> None:
+        cluster.adopt(directory.parse_view((await access.log.read([directory.VIEW_SPAN]))[0]))
+
+    await look()
+    if cluster.view.seal is not None:
+        yield None
+        return
+    tasks.repeat(look, POLL_INTERVAL_S)
+    try:
+        shares = asdict(await cluster.call(share_settings, 0))
+        meter = Meter(cluster, access, Settings({ShareSettings.table: shares}))
+        await meter.read()
+        await meter.survey()
+        yield meter
+    finally:
+        tasks.cancel()
+
+
+async def loss_at(
+    access: Access, *, roster: Roster | None = None, budget_bytes: int | None = None
+) -> str | None:
+    """In words, if there is any. A budget that is given also sets the shares aside."""
+    async with measured(access) as meter:
+        if meter is None:
+            return None
+        message_bytes, present = (await meter.layers())["messages"], meter.charter()
+
+    def gauge_at(size: int) -> Gauge:
+        then = meter.supposing(replace(present, roster=roster or present.roster, budget_bytes=size))
+        return then.divided_gauge() if budget_bytes else then.gauge()
+
+    now, size = meter.supposing(present).gauge(), budget_bytes or present.budget_bytes
+
+    def is_enough(size: int) -> bool:
+        then = gauge_at(size)
+        return then.lasting() - then.room() <= max(0, now.lasting() - now.room())
+
+    if is_enough(size) or not message_bytes:
+        return None
+    return (
+        f"A budget of {format_size(size)} then drops the oldest messages: about "
+        f"{format_size(min(message_bytes, gauge_at(size).excess()))} of the "
+        f"{format_size(message_bytes)} that are stored. "
+        f"Keeping them takes {least_budget(is_enough)}."
+    )
