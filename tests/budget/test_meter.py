@@ -45,10 +45,10 @@ def cluster(monkeypatch):
     async def call_all(operation):
         return surveys
 
-    async def repack(cluster, patience_s):
-        pass
+    async def is_repacked_already(_):
+        return False
 
-    monkeypatch.setattr(governor, "repack", repack)
+    monkeypatch.setattr(governor.Governor, "_repack", is_repacked_already)
     monkeypatch.setattr(meter, "gather_reports", gather_reports)
     monkeypatch.setattr(meter, "allowances", lambda charter: SimpleNamespace(process_logs=0))
     monkeypatch.setattr(meter, "log_reserve", lambda charter, size: size)
