@@ -1,8 +1,12 @@
 """A write that fails half way commits nothing, and no event can keep closing its shard."""
 
+
 import pytest
 
+from cairn.accounts.device_lists import device_changed
+from cairn.cluster.shard import shard as shards
 from cairn.protocol.errors import MatrixError, forbidden
+from cairn.rooms.client import companions
 from cairn.rooms.compaction.operations import verify_room
 from cairn.rooms.model import Unknown, Verdict
 from cairn.rooms.registry import open_room
@@ -11,7 +15,8 @@ from cairn.rooms.store.schema import PINS
 from cairn.rooms.write import failures
 from cairn.runtime.errors import Unavailable
 from tests.rigs.local import LocalCluster
-from tests.rooms.room_rig import Branch, new_room, receive, say, whole_timeline
+from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import ADA, Branch, new_room, receive, say, whole_timeline
 
 
 @pytest.fixture
@@ -95,3 +100,49 @@ def test_an_indexer_that_fails_before_writing_holds_up_nothing(on_shard, plant):
         assert verify_room(shard, room.room_id).problems == []
 
     on_shard(write, after_a_restart)
+
+
+@pytest.fixture
+def small_steps(monkeypatch):
+    monkeypatch.setattr(shards, "CROWDED_BYTES", 64 << 10)
+    monkeypatch.setattr(shards, "MAX_STEP_BYTES", 64 << 10)
+    yield
+    failures.failures.clear()
+
+
+async def test_a_room_with_many_invitees_can_outgrow_device_tracking(tmp_path, small_steps):
+    def fill(shard):
+        branch = Branch(room := new_room(shard))
+        receive(room, *(branch.member(f"@{n:0230}:far.test", "invite", ADA) for n in range(400)))
+        for number in range(companions.SMALL_ROOM_MEMBERS):
+            receive(room, branch.member(f"@member{number}:far.test"))
+        return room
+
+    def is_tracked(shard):
+        return companions.everyone_tracked(room, has_left=True), companions.shared_rooms(shard, ADA)
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        room = await local.on_shard(0, fill)
+        await eventually(lambda: local.on_shard(0, lambda shard: is_tracked(shard) == ([], [])))
+        assert room.shard.is_open
+
+
+async def test_a_device_change_reaches_any_number_of_rooms(tmp_path, small_steps, monkeypatch):
+    monkeypatch.setattr(companions, "ROOMS_PER_STEP", 100)
+
+    def change(shard):
+        for number in range(600):
+            companions.set_shared(shard, ADA, f"!{number:0230}:far.test", True)
+            shard.pause()
+        since = shard.position
+        device_changed(shard, ADA, "PHONE", {})
+        return since
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        room = await local.on_shard(0, new_room)
+        since = await local.on_shard(0, change)
+
+        def is_noted(shard):
+            return companions.device_changes(room, since, shard.position)
+
+        await eventually(lambda: local.on_shard(0, is_noted))

@@ -21,6 +21,7 @@ from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.outsiders import spend
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import PLACED
+from cairn.rooms.write import failures
 from cairn.runtime import clock
 from cairn.runtime.backoff import Backoff
 
@@ -74,12 +75,18 @@ def verdict_on(
                     delivery.hidden_parents += (parent,)
     if room.head.has_left_out:
         restore(room, event.auth_events)
+    writes = room.shard.store.write_count
     try:
         outcome = room.receive_in_turn(event, states, delivery)
     except MatrixError as refusal:
         if is_passing(refusal):
             raise
         return Received(Verdict.REJECTED, 0, refusal.message)
+    except Exception as failure:
+        # This closes the shard, whose next owner would take the event from the inbox again.
+        if room.shard.is_open and room.shard.store.write_count != writes:
+            failures.note(failures.write_of(event), failure)
+        raise
     if isinstance(outcome, Received) and outcome.state_after is not None:
         is_whole = set(absent_parents(room, event)).issubset(delivery.hidden_parents)
         passed_over[room.room_id, event.event_id] = outcome.state_after, is_whole
@@ -169,15 +176,15 @@ def sort_event(room: Room, origin: str, event: Event) -> None:
 
 
 async def _keep_releasing(shard: Shard, room_id: str, ready: deque[Waiter]) -> None:
-    failures = 0
+    faults = 0
     while ready:
         try:
             await shard.run(partial(_release_all, shard, room_id, ready))
         except Exception as error:
             logger.warning("Events in %s cannot be judged just now: %r", room_id, error)
             ready.rotate(-1)
-            failures += 1
-            await AFTER_FAULT.wait(failures)
+            faults += 1
+            await AFTER_FAULT.wait(faults)
 
 
 def _release_all(shard: Shard, room_id: str, ready: deque[Waiter]) -> None:

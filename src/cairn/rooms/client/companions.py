@@ -28,6 +28,8 @@ SMALL_ROOM_MEMBERS = 16
 CACHED = MemoryClass("rooms shared with users", 48 * MIB)
 _ID_BYTES = 320
 """The most that a user's or a room's ID takes in memory."""
+ROOMS_PER_STEP = 1000
+"""A device change reaches so many rooms in the step that makes it. More take pauses."""
 PRESENT = ("join", "invite")
 
 _RETENTION = Retention(Keep.FLOOR, "A row for each member of an encrypted or small room.")
@@ -123,8 +125,19 @@ def everyone_tracked(room: Room, *, has_left: bool) -> list[DeviceChange]:
 
 
 def _spread(shard: Shard, change: Change) -> None:
-    for room_id in shared_rooms(shard, change.user_id):
+    if len(room_ids := shared_rooms(shard, change.user_id)) > ROOMS_PER_STEP:
+        post(shard, spread_slowly, change.user_id)
+        return
+    for room_id in room_ids:
         post(shard, note_device_change, room_id, change.user_id)
+
+
+@postable("rooms.client.companions.spread_slowly")
+@operation
+def spread_slowly(shard: Shard, user_id: str) -> None:
+    for room_id in shared_rooms(shard, user_id):
+        post(shard, note_device_change, room_id, user_id)
+        shard.pause()
 
 
 LISTENERS.append(_spread)
@@ -145,7 +158,8 @@ def track_members(room: Room, changes: list[StateChange]) -> None:
                 shard.tasks.spawn(_enrol_soon(shard))
         return
     if room.member_count("join") > SMALL_ROOM_MEMBERS and not room.state_number(ENCRYPTION_KEY):
-        _outgrow(room)
+        OUTGROWN.put(shard, room.room_id, value=True)
+        post(shard, untrack_members, room.room_id)
         return
     for change in changes:
         if change.key[0] == names.MEMBER and change.old_membership != change.new_membership:
@@ -159,12 +173,28 @@ def _track(room: Room, user_id: str, old: str | None, new: str | None) -> None:
         post(room.shard, set_shared, user_id, room.room_id, new == "join")
 
 
-def _outgrow(room: Room) -> None:
-    OUTGROWN.put(room.shard, room.room_id, value=True)
-    for change in list(DEVICE_CHANGES.after(room, 0)):
-        DEVICE_CHANGES.delete(room, change.user_id.encode())
-        if not change.has_left:
-            post(room.shard, set_shared, change.user_id, room.room_id, False)
+@postable("rooms.client.companions.untrack_members")
+@operation
+def untrack_members(shard: Shard, room_id: str) -> None:
+    """A small room may have had any number of invitees, which is too much for its event's step.
+
+    If the room is encrypted meanwhile, the rows that are still true stay.
+    """
+    if (room := open_room(shard, room_id)) is not None:
+        for listed in DEVICE_CHANGES.after(room, 0):
+            _untrack(room, listed.user_id)
+            shard.pause()
+
+
+def _untrack(room: Room, user_id: str) -> None:
+    membership = room.membership(user_id)
+    if (change := DEVICE_CHANGES.get(room, user_id.encode())) is None:
+        return
+    is_outgrown = OUTGROWN.get(room.shard, room.room_id) is not None
+    if is_outgrown or not (change.has_left or membership in PRESENT):
+        DEVICE_CHANGES.delete(room, user_id.encode())
+    if not change.has_left and (is_outgrown or membership != "join"):
+        post(room.shard, set_shared, user_id, room.room_id, False)
 
 
 @job(600.0)
