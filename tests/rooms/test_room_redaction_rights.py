@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.sight import is_withheld
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
 from cairn.runtime.clock import now_ms
@@ -150,5 +151,18 @@ def test_so_is_one_whose_target_is_not_where_the_rooms_version_has_it(on_shard):
         built = branch.event(FRIEND, REDACTION, {"redacts": target})
         receive(room, redaction := msgspec.structs.replace(built, redacts=None))
         assert outcome(room, redaction, target) == (False, False)
+
+    on_shard(check)
+
+
+def test_our_members_cannot_redact_a_server_acl(on_shard):
+    def check(shard):
+        room, acls = new_room(shard), []
+        for denied in ("one.test", "two.test"):
+            act(room, "m.room.server_acl", {"allow": ["*"], "deny": [denied]})
+            acls.append(room.extremities[-1])
+        for acl in acls:
+            with pytest.raises(MatrixError, match="Send a new one"):
+                act(room, REDACTION, {"redacts": acl}, None)
 
     on_shard(check)

@@ -7,7 +7,8 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden
 from cairn.protocol.events import Event
 from cairn.protocol.local_checks import check_local_event
-from cairn.protocol.names import CREATE_KEY
+from cairn.protocol.names import CREATE_KEY, SERVER_ACL_KEY
+from cairn.rooms.store.record import KEPT
 from cairn.rooms.stored_room import StoredRoom
 
 
@@ -24,6 +25,10 @@ def _check_redaction(room: StoredRoom, sender: str, target_id: str) -> None:
         return  # The auth rules refuse it, in words that say nothing of the target.
     if target_id == room.head.create_id:
         raise forbidden("The create event cannot be redacted")
+    target = room.events.find(target_id)
+    if target and target.flags & KEPT and room.graph.node(target.number).key == SERVER_ACL_KEY:
+        # Even an old one, which state resolution can bring back.
+        raise forbidden("A redacted server ACL would shut out every server. Send a new one instead")
     if not room.power_levels().may(sender, "redact") and room.sender_of(target_id) != sender:
         raise forbidden(
             "You may redact only events that this server knows to be your own. "
