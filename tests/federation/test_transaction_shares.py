@@ -31,7 +31,7 @@ def front():
     async def call(operation, *arguments):
         if operation is version_of:
             return "11", True
-        shard, _, events, _ = arguments
+        shard, _, events, *_ = arguments
         # As a connection does.
         asyncio.get_running_loop().call_soon(front.sent.append, (shard, len(events)))
         await asyncio.sleep(0)

@@ -80,6 +80,11 @@ ROOM_VERSIONS = {str(number): _version(number) for number in range(1, 13)}
 DEFAULT_ROOM_VERSION = ROOM_VERSIONS["12"]
 
 
+def reads_alike(one: RoomVersion, other: RoomVersion) -> bool:
+    """Whether an event that was checked in one has been checked in the other."""
+    return one is other or one.event_ids is other.event_ids is EventIds.CHOSEN
+
+
 def room_version(identifier: object) -> RoomVersion:
     """The version with this name, which may come from untrusted JSON."""
     if isinstance(identifier, str) and identifier in ROOM_VERSIONS:

@@ -145,6 +145,8 @@ class _Run:
             outcomes: dict[str, Event | None] = dict.fromkeys(held)
             # With no version, they were kept for a join that failed.
             if version := await self._call(version_of, self._room_id):
+                if not version[1]:
+                    return False
                 outcomes = await self._verify_page(held, ROOM_VERSIONS[version[0]], verifier)
             await recover_targets(self._front, [*filter(None, outcomes.values())])
             await self._call(settle_unverified, self._room_id, origin, outcomes)

@@ -7,14 +7,14 @@ from cairn.federation.inbound.gaps import unplaced
 from cairn.federation.inbound.inbox import NO_ORIGIN, Inbox
 from cairn.federation.inbound.left_out_store import forget_left_out
 from cairn.federation.inbound.receiving import hold
-from cairn.federation.inbound.releasing import release_children
+from cairn.federation.inbound.releasing import release_children, sort_trays
 from cairn.federation.inbound.unverified_report import REFUSED_JOINS
 from cairn.protocol.errors import forbidden, retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.versions import room_version
 from cairn.rooms.model import Missing, Verdict
-from cairn.rooms.registry import open_room, require_room, room_for_import
-from cairn.rooms.remote.intents import end_join, join_under_way
+from cairn.rooms.registry import open_room, room_for_import
+from cairn.rooms.remote.intents import end_join, intend_join, join_under_way
 
 
 @operation
@@ -23,6 +23,17 @@ def join_status(shard: Shard, room_id: str, user_id: str) -> tuple[bool, bool, b
     room = open_room(shard, room_id)
     is_member = room is not None and room.membership(user_id) == "join"
     return is_member, bool(room and room.is_joined), join_under_way(shard, room_id) is not None
+
+
+@operation
+def begin_join(shard: Shard, room_id: str, join_id: str, version: str) -> bool:
+    """Take the room's join lock. False if another join holds it."""
+    if open_room(shard, room_id) is not None:
+        room_for_import(shard, room_id, room_version(version))
+    else:
+        # This drops what came for a join that failed, read in the version that its server named.
+        sort_trays(shard, room_id)
+    return intend_join(shard, room_id, join_id, version)
 
 
 @operation
@@ -62,12 +73,12 @@ def finish_import(shard: Shard, room_id: str, version: str, join: Event) -> None
 
 
 @operation
-def add_own_join(shard: Shard, room_id: str, join: Event, resident: str) -> bool:
+def add_own_join(shard: Shard, room_id: str, version: str, join: Event, resident: str) -> bool:
     """Store a join that another server has let into a room that we were in already.
 
     False means that it waits in the inbox for its parents.
     """
-    room = require_room(shard, room_id)
+    room = room_for_import(shard, room_id, room_version(version))
     with room.writing():
         outcome = room.receive(join)
         if isinstance(outcome, Missing):

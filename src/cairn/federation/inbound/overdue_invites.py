@@ -11,6 +11,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.federation.inbound.receiving import receive_events
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.identifiers import server_of
+from cairn.protocol.versions import reads_alike, room_version
 from cairn.rooms.registry import require_room
 from cairn.rooms.remote.expected_invites import EXPECTED, all_expected, forget, is_judged
 from cairn.runtime.clock import now_ms
@@ -23,7 +24,10 @@ LIFETIME_MS = 7 * DAY_MS
 def offer_overdue_invites(shard: Shard) -> None:
     for expected in all_expected(shard):
         event, age_ms = expected.event, now_ms() - expected.since_ms
-        if age_ms > LIFETIME_MS or is_judged(require_room(shard, event.room_id), event):
+        room = require_room(shard, event.room_id)
+        # Format 4 took the version that the sender named.
+        is_sound = reads_alike(room.version, room_version(expected.membership.room_version))
+        if age_ms > LIFETIME_MS or not is_sound or is_judged(room, event):
             forget(shard, event)
         elif age_ms > OVERDUE_MS and not expected.is_offered:
             with suppress(MatrixError):  # The inbox is full, and it is offered again next time.

@@ -80,6 +80,8 @@ class _Delivery(NamedTuple):
     verifier: Verifier
     results: JsonObject
     ahead: _Ahead | None
+    assumed: dict[str, str] | None = None
+    """By room, the versions in which events were read, where that is not yet final."""
 
 
 class Receiver:
@@ -195,7 +197,9 @@ class Receiver:
             shares[self._cluster.shard_of(room_id)].receipts[room_id] = of_room
         for each in parsed:
             shares[self._cluster.shard_of(each[0].room_id)].pdus.append(each)
-        delivery = _Delivery(origin, verifier, results, ahead)
+        read_in = {unverified.room_id: version for unverified, version, _ in parsed}
+        assumed = {r: v.identifier for r, v in read_in.items() if self._versions.get(r) is not v}
+        delivery = _Delivery(origin, verifier, results, ahead, assumed)
         smallest_first = sorted(shares, key=lambda index: len(shares[index].pdus))
         await _all([self._store(index, shares[index], delivery) for index in smallest_first])
         return results
@@ -257,19 +261,21 @@ class Receiver:
         return ROOM_VERSIONS.get(known.room_version) if known else None
 
     async def _store(self, index: int, share: _Share, delivery: _Delivery) -> None:
-        origin, _, results, ahead = delivery
+        origin, _, results, ahead, assumed = delivery
         events, receipts = await self._verify(share.pdus, delivery), share.receipts
         if not events and not receipts:
             return
         await recover_targets(self._front, events)
-        if ahead and events:
+        if ahead and assumed:
+            await ahead.stored
+        elif ahead and events:
             escort = _escort_for(events, origin, ahead.edus)
             is_aside = await self._cluster.call(set_aside, index, escort, events, receipts)
             await ahead.stored
             if is_aside:
                 self._front.tasks.spawn(self._let_through(index, escort))
                 return
-        errors = await self._cluster.call(receive_events, index, origin, events, receipts)
+        errors = await self._cluster.call(receive_events, index, origin, events, receipts, assumed)
         for event in events if errors else ():
             error = errors.get(event.event_id)
             if error and not (error == NOT_IN_ROOM and await self._ends_invite(event)):

@@ -16,7 +16,7 @@ from cairn.federation.inbound.releasing import (
     sort_event,
     verdict_on,
 )
-from cairn.protocol.errors import MatrixError
+from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.names import SERVER_ACL
 from cairn.rooms.client.receipts import ByRoom, receive_receipts
@@ -50,19 +50,25 @@ def receive_events(
     origin: str,
     events: list[Event],
     receipts: ByRoom | None = None,
+    assumed: dict[str, str] | None = None,
 ) -> dict[str, str]:
     """Errors by event ID. A rejected event is no error: it is stored, as its children need it.
 
     Receipts come last, since one of the events may be their reader's join.
+    `assumed` has the versions in which events were read, by room, where that was not yet final.
     """
-    errors = _receive_all(shard, origin, events, is_acknowledged=False)
+    errors = _receive_all(shard, origin, events, is_acknowledged=False, assumed=assumed)
     if receipts:
         receive_receipts(shard, receipts)
     return errors
 
 
 def _receive_all(
-    shard: Shard, origin: str, events: list[Event], is_acknowledged: bool
+    shard: Shard,
+    origin: str,
+    events: list[Event],
+    is_acknowledged: bool,
+    assumed: dict[str, str] | None = None,
 ) -> dict[str, str]:
     errors: dict[str, str] = {}
     by_room: dict[str, deque[Event]] = {}
@@ -73,6 +79,8 @@ def _receive_all(
         try:
             while waiting:
                 room = open_room(shard, room_id)
+                if assumed and room_id in assumed:
+                    _require_version(shard, room_id, assumed[room_id])
                 with room.writing() if room else nullcontext():
                     _receive_some(shard, room, origin, waiting, errors, is_acknowledged)
                 shard.pause()
@@ -83,6 +91,11 @@ def _receive_all(
     if put_off:
         raise put_off
     return errors
+
+
+def _require_version(shard: Shard, room_id: str, assumed: str) -> None:
+    if (found := version_of(shard, room_id)) and found[0] != assumed:
+        raise retry_later("The room's version has only just become known", 100)
 
 
 @operation

@@ -58,7 +58,11 @@ def digest_of(
 
 
 def stored_id(room: Room, number: int) -> str:
-    return compute_event_id(room.events.read(number)[1], room.version)
+    event_id, json = room.events.read(number)
+    try:
+        return compute_event_id(json, room.version)
+    except KeyError:  # Format 4 could store an invite in another version's form, with no ID in it.
+        return event_id
 
 
 def in_storage_order(room: Room, numbers: Iterable[int]) -> Iterator[int]:

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 
 from cairn.protocol.events import Event, compute_event_id, load_event
 from cairn.protocol.names import MEMBER
@@ -90,5 +91,8 @@ def _timeline(room: Room) -> Iterator[str]:
 
 
 def _stored_event(room: Room, number: int) -> Event:
-    json = room.events.read(number)[1]
-    return load_event(json, compute_event_id(json, room.version), room.version)
+    event_id, json = room.events.read(number)
+    with suppress(KeyError):
+        if event_id in ("", computed := compute_event_id(json, room.version)):
+            return load_event(json, computed, room.version)
+    raise MissingEventError(f"The body of {event_id} does not give that ID in the room's version")

@@ -15,6 +15,7 @@ from cairn.protocol.errors import MatrixError, forbidden, not_found
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.membership import join_rule_of
+from cairn.protocol.versions import reads_alike, room_version
 from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.restricted import admitting_rooms, local_authoriser
 from cairn.rooms.client.previews import STRIPPED_TYPES
@@ -148,6 +149,8 @@ def consider_invite(shard: Shard, room_id: str, invite: Event, membership: Membe
     """Note an invite that we are about to sign. True if the room will show it to the user."""
     refuse_if_blocked(shard, room_id)
     room, is_expected = open_room(shard, room_id), False
+    if room is not None and not reads_alike(room.version, room_version(membership.room_version)):
+        raise MatrixError(400, "M_INCOMPATIBLE_ROOM_VERSION", "The room has another version")
     if room is not None and room.is_joined:
         check_acl(room, server_of(invite.sender))
         is_expected = expect(room, invite, membership)

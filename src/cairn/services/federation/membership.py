@@ -164,10 +164,19 @@ class _Handshake:
             if not is_busy:
                 event, version = await self._make(server)
                 is_early = await self._overtakes_leave(event)
-                intent = (self._room_id, event.event_id, version.identifier)
-                if not is_early and await self._call(intend_join, *intent):
+                if not is_early and await self._begin(server, event, version):
                     return await self._join_in_turn(server, event, version)
             await asyncio.sleep(TURN_POLL_S)
+
+    async def _begin(self, server: str, join: Event, version: RoomVersion) -> bool:
+        try:
+            return await self._call(
+                joining.begin_join, self._room_id, join.event_id, version.identifier
+            )
+        except MatrixError as error:
+            if error.errcode != "M_INCOMPATIBLE_ROOM_VERSION":
+                raise
+            raise Unreachable(server, "It named another version than the room has") from None
 
     async def _overtakes_leave(self, join: Event) -> bool:
         """A resident that has yet to hear of a leave would judge the user as still a member."""
@@ -194,7 +203,7 @@ class _Handshake:
             answer = await fetch_state(self._front, server, "PUT", uri, self._sign(event, version))
             join = await self._countersigned(server, event, answer, version)
             if is_resident:
-                await self._add_join(server, join)
+                await self._add_join(server, join, version)
             else:
                 await self._import(server, join, answer, version)
         finally:
@@ -252,8 +261,8 @@ class _Handshake:
             reason = await self._call(note_refused_join, self._room_id, sorted(servers))
             raise _Unverifiable(HTTPStatus.BAD_GATEWAY, "M_UNKNOWN", reason)
 
-    async def _add_join(self, server: str, join: Event) -> None:
-        if await self._call(joining.add_own_join, self._room_id, join, server):
+    async def _add_join(self, server: str, join: Event, version: RoomVersion) -> None:
+        if await self._call(joining.add_own_join, self._room_id, version.identifier, join, server):
             return
         for _ in range(int(GAP_PATIENCE_S / TURN_POLL_S)):
             await asyncio.sleep(TURN_POLL_S)
