@@ -1,6 +1,5 @@
 """A write that fails half way commits nothing, and no event can keep closing its shard."""
 
-
 import pytest
 
 from cairn.accounts.device_lists import device_changed
