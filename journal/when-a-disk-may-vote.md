@@ -55,6 +55,5 @@ from a script that is not in the repository.
 etcd deletes released write-ahead files only every 30 s, so the supervisor does it every second.
 Their size, 64 MB, is not a setting, and it fixes the smallest budget of a cluster.
 
-**Left open.** Changes of membership cannot be guarded like writes. The leader's supervisor makes
-them all, but if it is paused between its check and its call, and wakes while a new leader is in the
-middle of admitting another node, the voters can fall to N − 2 until both have joined.
+**Since then.** [A late removal](bugs/a-late-removal-emptied-two-seats.md) can no longer empty a second seat,
+and [a joining node](bugs/a-joining-node-counted-as-a-lost-disk.md) no longer counts as a lost disk.

@@ -1,6 +1,7 @@
 import random
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -115,3 +116,14 @@ def test_scans_down_across_many_deleted_rows(kind, tmp_path):
     engine.write((key, None) for key, value in rows if (key, value) not in kept)
     assert engine.scan(b"000100", b"000999", 9, reverse=True) == [rows[700], rows[500]]
     assert engine.scan(b"000100", b"000400", 9, reverse=True) == []
+
+
+def test_a_failure_is_known_even_if_the_disk_keeps_the_stamp(kind, tmp_path, monkeypatch):
+    def refuse(*_):
+        raise OSError("Input/output error")
+
+    engine = open_engine(kind, tmp_path, ALLOWANCE)
+    with monkeypatch.context() as dead_disk:
+        dead_disk.setattr(Path, "unlink", refuse)
+        engine._home.condemn("a write failed")
+    assert is_condemned(tmp_path)

@@ -10,6 +10,7 @@ from cairn.cluster.deployment.certificates import MEMBER_NAME, issue
 from cairn.cluster.deployment.fragments import connect_vault
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.cluster.ownership.directory import WORKER_PREFIX
 from cairn.net.rpc.peers import Dialer
 from cairn.storage.log import Log
 from cairn.storage.vault.striped import StripedVault
@@ -66,7 +67,7 @@ class Access:
 
         own = self.credentials
         tls = EtcdTls(own.authority, own.certificate, own.key, MEMBER_NAME)
-        return EtcdLog(self._log_addresses, tls, allowances(self.charter).log)
+        return EtcdLog(self._log_addresses, tls, allowances(self.charter).log, WORKER_PREFIX)
 
     @cached_property
     def vault(self) -> StripedVault:

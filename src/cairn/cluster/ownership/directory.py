@@ -31,6 +31,7 @@ COPYING_KEY = b"c/copying"
 """Changes often while a move or a backup needs every record to go through the log."""
 HEAD_SPAN = Span(b"h/", prefix_end(b"h/"))
 ENSEMBLE_SPAN = Span(b"l/", prefix_end(b"l/"))
+RECORD_SPAN = Span(b"r/", prefix_end(b"r/"))
 WORKER_PREFIX = b"c/w/"
 EXPELLED_SPAN = Span(b"c/x/", prefix_end(b"c/x/"))
 """The last heartbeats of workers that were removed while their leases may have been running."""

@@ -1,5 +1,6 @@
 """The calls with which a supervisor runs its own member of etcd."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import grpc
@@ -8,6 +9,8 @@ from aetcd import rpc
 from cairn.cluster.deployment.certificates import MEMBER_NAME, Credentials
 from cairn.node.etcd.seats import Add, Readdress, Remove, Seat, Step
 from cairn.runtime.errors import Unavailable
+from cairn.storage.log import Change, Span
+from cairn.storage.logs.etcd_requests import commit_request, read_request
 
 CALL_TIMEOUT_S = 3.0
 QUICK_TIMEOUT_S = 0.7
@@ -21,6 +24,7 @@ _CHANNEL_OPTIONS = (
     ("grpc.use_local_subchannel_pool", 1),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 100),
+    ("grpc.max_receive_message_length", 1 << 30),
 )
 
 
@@ -47,6 +51,13 @@ class Control:
         else:
             reply = await _call(self._keys.Range, request)
         return next((row.value for row in reply.kvs), None)
+
+    async def read_spans(self, spans: Sequence[Span], revision: int) -> Any:
+        return await _call(self._keys.Txn, read_request(spans, revision=revision))
+
+    async def commit(self, change: Change) -> bool:
+        reply = await _call(self._keys.Txn, commit_request([change]))
+        return bool(reply.responses[0].response_txn.succeeded)
 
     async def seats(self) -> list[Seat]:
         reply = await _call(self._cluster.MemberList, rpc.MemberListRequest())

@@ -17,6 +17,7 @@ from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry
 from cairn.cluster.ownership.links import ROUND_S, LinkWatch
 from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
+from cairn.node.etcd import audit
 from cairn.node.etcd import standing as calls
 from cairn.node.etcd.control import Control
 from cairn.node.etcd.leading import LOOK_INTERVAL_S
@@ -65,7 +66,10 @@ class Member:
         self._entry = access.entry()
         self._process = EtcdProcess(access, directory, on_line)
         self._control = Control(self._entry.log_address, access.credentials)
-        self._warden = Warden(access, self._control, lambda: self.is_voting)
+        self._auditor = audit.Auditor(access, self._control, self._step_aside)
+        self._warden = Warden(
+            access, self._control, lambda: self.is_voting, self._auditor.require_sound
+        )
         self._phase = Phase.OUTSIDE
         self._tasks = Tasks()
         self._patience_s = FIRST_PATIENCE_S
@@ -88,6 +92,7 @@ class Member:
         serve_ledger(server, ledger, self._access.log, self._tasks)
         self._tasks.repeat(self._live_once, RETRY_S)
         self._tasks.repeat(self._keep_small, UPKEEP_INTERVAL_S)
+        self._tasks.repeat(self._audit, audit.INTERVAL_S)
         self._tasks.repeat(self._warden.tend, UPKEEP_INTERVAL_S)
         self._tasks.repeat(self._warden.hand_over_if_slow, LOOK_INTERVAL_S)
         self._tasks.repeat(self._yield_lead_if_slow, ROUND_S)
@@ -99,6 +104,7 @@ class Member:
             await self._process.resign()
         self._tasks.cancel()
         await self._process.kill()
+        await self._auditor.close()
         await self._control.close()
 
     async def standing(self) -> Standing:
@@ -199,6 +205,7 @@ class Member:
         self._phase = Phase.LEARNING
         self._say("catching up")
         # The old seat's removal has committed, so a quorum holds all that this copy acknowledged.
+        self._auditor.forget()
         await self._process.start_empty(admission.peers, is_founding=False)
         await self._process.persist(lambda: self._earn_vote(admission))
         await self._process.persist(lambda: self._control.read(ROSTER_KEY))
@@ -253,6 +260,14 @@ class Member:
                 await self._process.make_seed()
             await self._process.start_from_disk()
         await self._process.persist(lambda: self._control.read(ROSTER_KEY))
+
+    async def _audit(self) -> None:
+        if self.is_voting:
+            await self._auditor.require_sound()
+
+    def _step_aside(self, reason: str) -> None:
+        logger.error("This node is copying the log afresh: %s", reason)
+        self._process.condemn(reason)
 
     async def _keep_small(self) -> None:
         if self.is_voting:

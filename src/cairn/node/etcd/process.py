@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import re
 import shutil
 import signal
@@ -110,6 +111,13 @@ class EtcdProcess:
                 raise UnusableCopy(f"the log cannot be read: {error}") from None
             return self._copy[1]
 
+    def condemn(self, reason: str) -> None:
+        """End etcd, and offer its copy no more."""
+        self._failed_starts = FAILED_STARTS_OF_A_DAMAGED_COPY
+        self._failure = reason, monotonic_s()
+        if self._child is not None:
+            self._child.send(signal.SIGKILL)
+
     def allow_retrial(self) -> None:
         """For when the others cannot go on without this copy. What stopped etcd may have passed."""
         if monotonic_s() > self._failure[1] + RETRIAL_REST_S:
@@ -117,6 +125,8 @@ class EtcdProcess:
 
     async def start_empty(self, peers: Mapping[str, str], *, is_founding: bool) -> None:
         await asyncio.to_thread(shutil.rmtree, self.data, ignore_errors=True)
+        if os.path.exists(self.data):  # etcd would start from what is left, in its old seat.
+            raise Unavailable(f"{self.data} cannot be erased")
         self._failed_starts = 0
         await self._start(peers, f"--initial-cluster-state={'new' if is_founding else 'existing'}")
 

@@ -39,6 +39,29 @@ class Add:
 Step = Remove | Readdress | Add
 
 
+@dataclass(frozen=True, slots=True)
+class Removal:
+    """Stored in the log before a seat is removed, since etcd takes no guard on that call.
+
+    A warden that stalls may make the call at any later time. But etcd removes a seat only once, so
+    the call is harmless if every later warden first finishes the removal itself.
+    """
+
+    serial: int = 0
+    member_id: int = 0
+    voters: tuple[int, ...] = ()
+
+
+def next_removal(last: Removal, seats: Sequence[Seat], step: Remove) -> Removal:
+    voters = tuple(seat.member_id for seat in seats if not seat.is_learner)
+    return Removal(last.serial + 1, step.member_id, voters)
+
+
+def is_unfinished(removal: Removal, seats: Sequence[Seat]) -> bool:
+    """One from before the membership was rebuilt is void, even if its seat became the seed."""
+    return {removal.member_id, *removal.voters} <= {seat.member_id for seat in seats}
+
+
 def admission_step(seats: Sequence[Seat], addresses: Sequence[str], joiner: str) -> Step:
     """The next step to a learner's seat for the joiner. Any present learner has given up."""
     if learner := next((seat for seat in seats if seat.is_learner), None):

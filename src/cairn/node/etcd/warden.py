@@ -1,32 +1,38 @@
-"""The duties of the supervisor whose member leads. Being the only one, it needs no shared lock."""
+"""The duties of the supervisor whose member leads. One that lost the lead may act a moment late."""
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Any
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
-from cairn.cluster.ownership.directory import VIEW_SPAN, decode, parse_view
+from cairn.cluster.ownership.directory import VIEW_SPAN, decode, encode, parse_view
 from cairn.node.etcd.control import Control, has_alarm
 from cairn.node.etcd.leading import LOOKS_TO_HAND_OVER, better_leader
 from cairn.node.etcd.seats import (
     Add,
+    Removal,
+    Remove,
     Seat,
     Step,
     admission_step,
     is_durable,
+    is_unfinished,
+    next_removal,
     padding_step,
     tidying_step,
 )
 from cairn.node.etcd.standing import Admission, Phase, ask_each, standing
 from cairn.runtime.errors import Unavailable
+from cairn.storage.log import Change
 from cairn.storage.logs.etcd import is_leader
 
 logger = logging.getLogger(__name__)
 
+REMOVAL_KEY = b"n/removal"
 ADMISSION_GRACE_S = 2.0
 """How long a node has to take up the learner's seat before another may claim it."""
 COMPACT_INTERVAL_S = 20.0
@@ -34,7 +40,16 @@ COMPACT_EARLY_SHARE = 1 / 8
 
 
 class Warden:
-    def __init__(self, access: Access, control: Control, is_voting: Callable[[], bool]) -> None:
+    def __init__(
+        self,
+        access: Access,
+        control: Control,
+        is_voting: Callable[[], bool],
+        require_sound: Callable[[], Awaitable[None]],
+    ) -> None:
+        self._require_sound = require_sound
+        self._removal: bytes | None = None
+        """What the log held when stock was last taken."""
         self._access = access
         self._control = control
         self._is_voting = is_voting
@@ -56,7 +71,7 @@ class Warden:
             step = None
             while not isinstance(step, Add):
                 step = admission_step(seats, _addresses(roster), node.log_peer_address)
-                await self._take(step)
+                await self._take(step, seats)
                 roster, seats = await self._take_stock()
             self._reserved_until = self._clock() + ADMISSION_GRACE_S
             own = next(seat for seat in seats if seat.address == node.log_peer_address)
@@ -81,7 +96,7 @@ class Warden:
         async with self._lock:
             roster, seats = await self._take_stock()
             if step := tidying_step(seats, _addresses(roster)):
-                await self._take(step)
+                await self._take(step, seats)
             elif has_alarm(status, "CORRUPT"):
                 await self._end_reseeding(roster, seats)
 
@@ -102,11 +117,17 @@ class Warden:
                         await self._control.hand_over(seat.member_id)
 
     async def _take_stock(self) -> tuple[Roster, list[Seat]]:
-        """The read comes first, as it brings this member's list of seats up to date."""
+        """The reads come first, as they bring this member's list of seats up to date."""
         stored = await self._control.read(ROSTER_KEY)
+        self._removal = await self._control.read(REMOVAL_KEY)
         seats = await self._control.seats()
         if not (self._is_voting() and is_leader(await self._control.status())):
             raise Unavailable("This node does not lead the log")
+        if is_unfinished(removal := self._last_removal(), seats):
+            await self._require_sound()
+            logger.info("Finishing the removal of the log's member %x", removal.member_id)
+            await self._control.take(Remove(removal.member_id))
+            raise Unavailable("The log's members were changing")
         return decode(stored, type=Roster) if stored else self._access.charter.roster, seats
 
     async def _check_turn(self, node: NodeEntry, roster: Roster, seats: list[Seat]) -> None:
@@ -124,7 +145,7 @@ class Warden:
         phases = list((await self._phases(roster.storage())).values())
         is_complete = all(phase is Phase.VOTING for phase in phases)
         if is_complete and (step := padding_step(seats, _addresses(roster), len(phases))):
-            await self._take(step)
+            await self._take(step, seats)
 
     async def _compact(self, status: Any) -> None:
         """Nothing reads or watches old revisions.
@@ -145,7 +166,18 @@ class Warden:
         answers = await ask_each(nodes, lambda at: self._access.dialer.call(at, standing))
         return {name: answer.phase for name, answer in answers.items()}
 
-    async def _take(self, step: Step) -> None:
+    def _last_removal(self) -> Removal:
+        return decode(self._removal, type=Removal) if self._removal else Removal()
+
+    async def _take(self, step: Step, seats: list[Seat]) -> None:
+        """The step rests on this member's word, and a learner will be sent its database."""
+        await self._require_sound()
+        # While writes are barred nothing is committed, so no number of voters is too few.
+        if isinstance(step, Remove) and not has_alarm(await self._control.status(), "CORRUPT"):
+            removal = encode(next_removal(self._last_removal(), seats, step))
+            change = Change([(REMOVAL_KEY, self._removal)], [(REMOVAL_KEY, removal)])
+            if not await self._control.commit(change):
+                raise Unavailable("Another node has changed the log's members")
         logger.info("Changing the log's members: %s", step)
         await self._control.take(step)
 

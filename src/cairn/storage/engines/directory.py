@@ -10,11 +10,13 @@ from cairn.runtime.errors import Unavailable
 from cairn.storage.errors import EngineCorrupt
 
 _STAMP = "format"
+_failed: set[Path] = set()
+"""Of this process's engines. A dead disk keeps the stamp that should have been removed."""
 
 
 def is_condemned(path: Path) -> bool:
     """Whether the open engine in this directory has failed, and needs to be reopened."""
-    return not (path / _STAMP).exists()
+    return path in _failed or not os.path.exists(path / _STAMP)
 
 
 class EngineDirectory:
@@ -23,6 +25,7 @@ class EngineDirectory:
         self.data = path / "data"
         self._format_name = format_name
         self._stamp = path / _STAMP
+        self._path = path
         self.has_failed = False
         self._lock = os.open(path, os.O_RDONLY)
         try:
@@ -30,6 +33,10 @@ class EngineDirectory:
         except BlockingIOError:
             self.release()
             raise Unavailable(f"Another process is using the engine in {path}") from None
+        if not os.access(path, os.W_OK):
+            self.release()
+            raise Unavailable(f"{path} cannot be written to, so its engine may have failed")
+        _failed.discard(path)
         if not (self.data.is_dir() and self._is_stamped()):
             self.empty()
 
@@ -39,11 +46,13 @@ class EngineDirectory:
             shutil.rmtree(self.data)
         self.data.mkdir()
         self._stamp.write_bytes(self._format_name)
+        _failed.discard(self._path)
         self.has_failed = False
 
     def condemn(self, reason: object) -> EngineCorrupt:
         """The error to raise. It removes a file rather than add one, as the disk may be full."""
         self.has_failed = True
+        _failed.add(self._path)
         with suppress(OSError):
             self._stamp.unlink()
         return EngineCorrupt(str(reason))

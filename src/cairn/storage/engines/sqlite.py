@@ -2,17 +2,21 @@
 
 It keeps no journal and never syncs while it runs, so a crash can leave the file in any state.
 Closing records the file's hash, and a file without a matching hash is thrown away: an empty engine
-is a prefix of the writes too. SQLite has no checksums, so each row carries one.
+is a prefix of the writes too. Each page has a checksum for what happens while it runs, since damage
+to a page's header or to a key would hide rows. Each row has one too, for damage in the cache.
 """
 
 import asyncio
 import hashlib
 import logging
 from collections.abc import Iterable
+from contextlib import closing
+from functools import cache
 from typing import Any
 from zlib import crc32
 
 import apsw
+import apsw.sqlite_extra
 import xxhash
 
 from cairn.storage.engine import Row, Write
@@ -23,6 +27,7 @@ logger = logging.getLogger(__name__)
 MAX_CACHE_BYTES = 128 << 20
 PAGE_BYTES = 8192
 """A row of over a quarter of a page takes a whole one besides, and events have about 1 kB."""
+PAGE_CHECKSUM_BYTES = 8
 VACUUM_STEP_PAGES = 64
 ROWS_PER_COMMIT = 1024
 """Bounds the pages that one commit writes, and so the stall."""
@@ -31,8 +36,18 @@ _SCAN = "SELECT key, value, crc FROM rows WHERE key >= ? AND key < ? ORDER BY ke
 _FORWARD, _BACKWARD = _SCAN.format("ASC"), _SCAN.format("DESC")
 
 
+@cache
+def _checking_vfs() -> str:
+    """SQLite's own cksumvfs. Loading it makes it the default, which other databases do not want."""
+    default = apsw.vfs_names()[0]
+    with closing(apsw.Connection(":memory:")) as loader:
+        apsw.sqlite_extra.load(loader, "cksumvfs")
+    apsw.set_default_vfs(default)
+    return "cksmvfs"
+
+
 class SqliteEngine:
-    FORMAT = b"sqlite 1\n"
+    FORMAT = b"sqlite 2\n"
 
     def __init__(self, home: EngineDirectory, disk_allowance_bytes: int) -> None:
         self._home = home
@@ -45,12 +60,13 @@ class SqliteEngine:
         cache_bytes = min(max(disk_allowance_bytes // 8, 1 << 20), MAX_CACHE_BYTES)
         self._is_open = True
         self._uncommitted_rows = 0
-        self._db = apsw.Connection(str(self._file))
+        self._db = apsw.Connection(str(self._file), vfs=_checking_vfs())
         self._cursor = self._db.cursor()
+        self._query(f"PRAGMA page_size = {PAGE_BYTES}")
+        self._db.reserve_bytes("main", PAGE_CHECKSUM_BYTES)
         # A transaction spans many writes, so that a busy page is written once for them all.
         self._query(
-            f"""PRAGMA page_size = {PAGE_BYTES};
-            PRAGMA auto_vacuum = INCREMENTAL; PRAGMA locking_mode = EXCLUSIVE;
+            f"""PRAGMA auto_vacuum = INCREMENTAL; PRAGMA locking_mode = EXCLUSIVE;
             PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA temp_store = MEMORY;
             PRAGMA secure_delete = ON; PRAGMA cache_size = -{cache_bytes >> 10};
             CREATE TABLE IF NOT EXISTS rows (key BLOB PRIMARY KEY, crc, value) WITHOUT ROWID;
@@ -99,8 +115,9 @@ class SqliteEngine:
             return
         self._is_open = False
         try:
-            self._cursor.execute("COMMIT")
-            self._receipt.write_bytes(self._hash_file())
+            if not self._home.has_failed:
+                self._cursor.execute("COMMIT")
+                self._receipt.write_bytes(self._hash_file())
         except (apsw.Error, OSError) as error:
             logger.warning("The engine did not close cleanly: %s", self._home.condemn(error))
         self._db.close(force=True)

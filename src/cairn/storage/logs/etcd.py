@@ -2,12 +2,16 @@
 
 etcd drops a proposal that was on its way to a leader that died, and says nothing until the call
 times out. So while a call is slow we watch the member, and give up on the call as soon as the
-member falls silent or a new leader is elected. Calls are never retried here.
+member falls silent or a new leader is elected. Commits are never retried here.
+
+A read is answered only once a second member has confirmed it. See `corroboration`.
 """
 
 import asyncio
+import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import grpc
@@ -15,10 +19,14 @@ from aetcd import rpc
 
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.randomness import chance
 from cairn.storage.engine import Row
 from cairn.storage.log import Change, Span
+from cairn.storage.logs.corroboration import NOW, Reading, corroborate
 from cairn.storage.logs.etcd_requests import commit_request, read_request, rows_of
 from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
+
+logger = logging.getLogger(__name__)
 
 REQUIRED_FLAGS = ("--max-txn-ops=16384", f"--max-request-bytes={10 << 20}")
 """What every member needs to take the largest commit."""
@@ -32,6 +40,10 @@ SLUGGISH_CALL_S, AVOID_S = 1.0, 10.0
 REFUSAL_PAUSE_S = 0.05
 """Paces callers that retry at once."""
 
+READ_ATTEMPTS = 2
+"""The revision at which two members are compared may be compacted meanwhile."""
+
+_Rows = list[list[Row]]
 _ONLY_WITH_LEADER = (("hasleader", "true"),)
 _CHANNEL_OPTIONS = (
     ("grpc.enable_http_proxy", 0),
@@ -68,6 +80,16 @@ class _Member:
         self.channel = grpc.aio.secure_channel(endpoint, credentials, [*_CHANNEL_OPTIONS, *name])
         self.transact = rpc.KVStub(self.channel).Txn
         self._status = rpc.MaintenanceStub(self.channel).Status
+        self._list = rpc.ClusterStub(self.channel).MemberList
+
+    async def voters(self) -> list[str] | None:
+        """Each one's endpoint, which is empty if it has never run."""
+        try:
+            reply = await self._list(rpc.MemberListRequest(), timeout=STATUS_TIMEOUT_S)
+        except grpc.aio.AioRpcError:
+            return None
+        urls = [next(iter(each.clientURLs), "") for each in reply.members if not each.isLearner]
+        return [url.removeprefix("https://") for url in urls]
 
     async def status(self) -> Any:
         """None unless the member can serve."""
@@ -85,9 +107,21 @@ def is_leader(status: Any) -> bool:
 
 class EtcdLog:
     def __init__(
-        self, endpoints: Callable[[], Sequence[str]], tls: EtcdTls, quota_bytes: int
+        self,
+        endpoints: Callable[[], Sequence[str]],
+        tls: EtcdTls,
+        quota_bytes: int,
+        fleeting: bytes | None = None,
     ) -> None:
-        """`endpoints` gives each member's `host:port`, the preferred one first."""
+        """`endpoints` gives each member's `host:port`, the preferred one first.
+
+        Keys with the prefix `fleeting` are written again so often that they need no confirming.
+        """
+        self._fleeting = fleeting
+        self._witness = chance.choice(endpoints())
+        self._voters: list[str] = []
+        """As etcd lists them. Asked for when no witness answers, as `endpoints` may be old."""
+        self._lacks_witness = False
         self._endpoints = endpoints
         self._tls = tls
         self._quota_bytes = quota_bytes
@@ -100,7 +134,7 @@ class EtcdLog:
         self._check_at = 0.0
         self._avoid_until: dict[str, float] = {}
         self._watcher: asyncio.Task[None] | None = None
-        self._reading: asyncio.Task[Any] | None = None
+        self._reading: asyncio.Task[_Rows] | None = None
         self._spans: list[Span] = []
 
     async def commit(self, changes: Sequence[Change]) -> list[bool]:
@@ -117,21 +151,67 @@ class EtcdLog:
             self._reading.add_done_callback(lambda task: task.cancelled() or task.exception())
         first = len(self._spans)
         self._spans += spans
-        responses = (await asyncio.shield(self._reading))[first : first + len(spans)]
-        return rows_of(responses)
+        return (await asyncio.shield(self._reading))[first : first + len(spans)]
 
     async def glance(self, spans: Sequence[Span]) -> list[list[Row]]:
         return rows_of((await self._transact(read_request(spans, is_local=True))).responses)
 
-    async def _read_together(self, spans: list[Span]) -> Any:
+    async def _read_together(self, spans: list[Span]) -> _Rows:
         self._reading = None
-        known = self._revision
+        # Two nodes survive no bad disk, and the second may not have started.
+        if len(self._endpoints()) <= 2 or len(self._voters) == 1:
+            return (await self._read_current(spans)).rows
+        try:
+            async with asyncio.timeout(ANSWER_TIMEOUT_S + WATCH_INTERVAL_S):
+                for _ in range(READ_ATTEMPTS):
+                    if (rows := await self._read_twice(spans)) is not None:
+                        return rows
+        except TimeoutError:
+            pass
+        self._lacks_witness, self._check_at = True, 0.0
+        await asyncio.sleep(REFUSAL_PAUSE_S)
+        raise Unavailable("No second member of etcd has confirmed a read")
+
+    async def _read_twice(self, spans: list[Span]) -> _Rows | None:
+        first = self._current
+        others = sorted({*self._endpoints(), *self._voters} - {first, ""})
+        others.sort(key=lambda each: (each < self._witness, each))
+        poll = await corroborate(partial(self._ask, spans, first), first, others, self._is_same)
+        if not poll.agreeing:
+            return None
+        for odd in poll.others:
+            logger.warning("The member of etcd at %s gave a wrong answer", odd.member)
+            self._avoid_until[odd.member], self._check_at = monotonic_s() + AVOID_S, 0.0
+        self._witness = next(each.member for each in poll.agreeing if each.member != first)
+        return poll.agreeing[0].rows
+
+    async def _ask(
+        self, spans: list[Span], first: str, endpoint: str, revision: int
+    ) -> Reading[_Rows]:
+        if endpoint == first and revision == NOW:
+            return await self._read_current(spans)
+        request = read_request(spans, revision=revision)
+        try:
+            reply = await self._member(endpoint).transact(request, metadata=_ONLY_WITH_LEADER)
+        except (grpc.aio.AioRpcError, grpc.aio.UsageError):
+            raise Unavailable(f"etcd at {endpoint} did not answer") from None
+        return Reading(endpoint, revision or reply.header.revision, rows_of(reply.responses))
+
+    def _is_same(self, one: _Rows, other: _Rows) -> bool:
+        def lasting(spans: _Rows) -> _Rows:
+            prefix = self._fleeting
+            return [[r for r in rows if not (prefix and r[0].startswith(prefix))] for rows in spans]
+
+        return one == other or lasting(one) == lasting(other)
+
+    async def _read_current(self, spans: list[Span]) -> Reading[_Rows]:
+        known, endpoint = self._revision, self._current
         reply = await self._transact(read_request(spans))
         # Before 3.4.42, 3.5.28 and 3.6.9, a leader that was paused can answer from its past.
         if reply.header.revision < known:
             self._check_at = 0.0
             raise Unavailable("etcd gave an answer that is older than an earlier one")
-        return reply.responses
+        return Reading(endpoint, reply.header.revision, rows_of(reply.responses))
 
     def is_crowded(self) -> bool:
         return self._used_bytes > self._quota_bytes // 2
@@ -180,6 +260,9 @@ class EtcdLog:
             if now >= self._check_at or any(now - c.started > SLOW_CALL_S for c in self._calls):
                 self._check_at = now + STATUS_INTERVAL_S
                 await self._choose_member()
+                if self._lacks_witness or len(self._voters) == 1:
+                    self._lacks_witness = False
+                    self._voters = await self._member(self._current).voters() or []
             await asyncio.sleep(WATCH_INTERVAL_S)
 
     async def _choose_member(self) -> None:

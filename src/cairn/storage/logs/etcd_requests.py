@@ -32,11 +32,11 @@ def commit_request(changes: Sequence[Change]) -> Any:
     return request
 
 
-def read_request(spans: Sequence[Span], is_local: bool = False) -> Any:
+def read_request(spans: Sequence[Span], is_local: bool = False, revision: int = 0) -> Any:
     request = rpc.TxnRequest()
     for span in spans:
         wanted = request.success.add().request_range
-        wanted.serializable = is_local
+        wanted.serializable, wanted.revision = is_local, revision
         wanted.key, wanted.limit = span.start or _LEAST_KEY, span.limit
         wanted.range_end = span.end if span.end > wanted.key else wanted.key
         if wanted.range_end == _LEAST_KEY:

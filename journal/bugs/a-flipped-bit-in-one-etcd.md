@@ -1,0 +1,24 @@
+# A flipped bit in one etcd lost acknowledged events
+
+**Found by** an independent storage tester, a model: `storage/flipped_bit_in_one_log_copy`.
+
+**How it showed.** One bit of a shard's ensemble was flipped in the standby's database. After a takeover, 250 of 300 events were gone for good, and status said healthy.
+
+**Cause.** bbolt has no checksums, and a process believed its own member alone. The new owner fenced the wrong epoch, found no records, and dropped the ensemble.
+
+**Fix.** Every `EtcdLog.read` is confirmed by a second member (`storage/logs/corroboration.py`). That covers the twins: manifests, heads, tenures, records, the roster, the budget and key rotations, and rows hidden by a flipped key.
+Each supervisor audits its member every 3 s, and the leader does before any change of members (`node/etcd/audit.py`). An outvoted member rejoins.
+
+**Cost.** Each read of the log goes to two members at once, and a third call follows if a write came between them. A frozen witness costs one read 0.1 s. An audit is three reads. No format changes.
+
+**Lost.**
+- Confirming only the reads of a takeover leaves every other reader to be remembered.
+- Asking the witness at the first member's revision is cheaper. But a damaged member skips writes whose guards it misjudges, so its revision can name an earlier state, which the witness would confirm.
+- Checksums in values find no hidden row, and change every guard.
+- etcd's own checks raise the alarm that stops all writes.
+
+**Limits.** The outcome of a guard is still one member's word, until its next audit. Its guards hold confirmed values, so damage makes them fail, and the reread that follows is confirmed.
+A record that is damaged on the leader within its minute in etcd can reach a joiner. A single node's embedded log has no second copy to ask.
+If the only two members differ over damage done at rest, no node joins until the operator empties one.
+
+**Tests.** `tests/node/test_node_damaged_database.py` flips a bit under real members, and `tests/storage/test_corroboration.py` has the rule.

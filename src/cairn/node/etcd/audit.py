@@ -1,0 +1,89 @@
+"""Comparing this node's database of etcd with the others'.
+
+Readers are safe without this, as they ask two members. But a damaged member misjudges guards, and
+a damaged leader would give its database to each joiner, until the damage had a majority.
+"""
+
+import asyncio
+import operator
+from collections.abc import Callable
+from typing import Any
+
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.ownership.directory import RECORD_SPAN
+from cairn.node.etcd.control import Control
+from cairn.runtime.errors import Unavailable
+from cairn.storage.log import Span
+from cairn.storage.logs.corroboration import Reading, corroborate
+
+INTERVAL_S = 3.0
+_SPANS = (Span(b"", RECORD_SPAN.start), Span(RECORD_SPAN.end, b"\xff" * 8))
+"""Records can be large, and stay for a minute. The shard's head has their digest."""
+
+_Rows = frozenset[tuple[bytes, int, bytes]]
+"""Each key, the revision that last wrote it, and its value."""
+
+
+class Auditor:
+    def __init__(self, access: Access, own: Control, on_damage: Callable[[str], None]) -> None:
+        self._access = access
+        self._address = access.entry().log_address
+        self._controls = {self._address: own}
+        self._on_damage = on_damage
+        self._witness = ""
+        self._last: Reading[_Rows] | None = None
+        self._has_changed_by_itself = False
+        self._turn = asyncio.Lock()
+
+    def forget(self) -> None:
+        """The member has a new database."""
+        self._last, self._has_changed_by_itself = None, False
+
+    async def require_sound(self) -> None:
+        """Raises `Unavailable` unless another member agrees with this one, or no other votes."""
+        async with self._turn:
+            nodes = self._access.charter.roster.storage()
+            others = [node.log_address for node in nodes if node.log_address != self._address]
+            others.sort(key=lambda address: (address != self._witness, address < self._address))
+            poll = await corroborate(self._ask, self._address, others, operator.eq, is_audit=True)
+        agreeing = {each.member for each in poll.agreeing}
+        odd = {each.member for each in poll.others}
+        self._witness = min(agreeing - {self._address}, default="")
+        if self._address in agreeing:
+            self._has_changed_by_itself = False
+            return
+        is_disputed = self._address in odd and len(odd | agreeing) > 1
+        if is_disputed and (agreeing or self._has_changed_by_itself):
+            reason = "its copy of the log differs from the others', so its disk may be failing"
+            self._on_damage(reason)
+            raise Unavailable(reason)
+        if is_disputed:
+            raise Unavailable(
+                f"the copies of the log at {' and '.join(sorted(odd))} differ, and no third can "
+                "decide. Stop the node whose disk is at fault, empty its log/etcd, and start it"
+            )
+        if sum(not seat.is_learner for seat in await self._controls[self._address].seats()) > 1:
+            raise Unavailable("no other member has confirmed the leader's copy of the log")
+
+    async def close(self) -> None:
+        for address, control in self._controls.items():
+            if address != self._address:
+                await control.close()
+
+    async def _ask(self, address: str, revision: int) -> Reading[_Rows]:
+        if address not in self._controls:
+            self._controls[address] = Control(address, self._access.credentials)
+        reply: Any = await self._controls[address].read_spans(_SPANS, revision)
+        found = (row for each in reply.responses for row in each.response_range.kvs)
+        rows = frozenset((row.key, row.mod_revision, row.value) for row in found)
+        reading = Reading(address, revision or reply.header.revision, rows)
+        if address == self._address and not revision:
+            self._compare_with_last(reading)
+        return reading
+
+    def _compare_with_last(self, reading: Reading[_Rows]) -> None:
+        """A row that changes with no write settles a dispute between the only two members."""
+        if (last := self._last) and last.revision <= reading.revision:
+            new = reading.rows - last.rows
+            self._has_changed_by_itself |= any(written <= last.revision for _, written, _ in new)
+        self._last = reading

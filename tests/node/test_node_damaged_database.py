@@ -1,0 +1,80 @@
+"""A flipped bit in one member's database of etcd is never believed, and never spreads."""
+
+import asyncio
+import os
+
+import pytest
+
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home
+from cairn.node.etcd.audit import INTERVAL_S
+from cairn.runtime.retrying import persist
+from cairn.storage.log import Change, read_key
+from cairn.storage.logs.etcd import is_leader
+from tests.node.notes import healthy
+from tests.node.test_node_log_restarts import supervisors_paused
+from tests.node.test_node_old_disks import control_of
+from tests.rigs.waiting import eventually
+
+KEY, VALUE = b"t/row", b"a value that is nowhere else"
+
+
+async def store_row(server):
+    access = Access(Home(server.data))
+    await persist(lambda: access.log.commit([Change(put=[(KEY, VALUE)])]), 0.1, 60)
+    await access.close()
+
+
+async def value_on(server, node):
+    control = control_of(server, node)
+    try:
+        return await persist(lambda: control.read(KEY), 0.1, 120)
+    finally:
+        await control.close()
+
+
+async def damage(server, node):
+    """etcd maps its file, so it reads the bit at once. It may also be moving the row's page."""
+    path = node.directory / "log/etcd/member/snap/db"
+    while await value_on(server, node) == VALUE:
+        with path.open("r+b") as file:
+            content, at = file.read(), -1
+            while (at := content.find(VALUE, at + 1)) >= 0:
+                os.pwrite(file.fileno(), bytes([VALUE[0] ^ 1]), at)
+        await asyncio.sleep(0.05)
+
+
+async def is_sound(server, node):
+    return await value_on(server, node) == VALUE
+
+
+async def test_a_damaged_member_is_outvoted_and_then_copies_the_log_afresh(start_cairn):
+    server = start_cairn(nodes=3, shards=3)
+    await store_row(server)
+    nodes = server.nodes()
+    with supervisors_paused(server):
+        await damage(server, nodes[0])
+        for node in nodes:
+            access = Access(Home(server.data), node.name)
+            for _ in range(5):
+                assert await persist(lambda log=access.log: read_key(log, KEY), 0.1, 60) == VALUE
+            await access.close()
+    await eventually(lambda: is_sound(server, nodes[0]), 120)
+    await healthy(server)
+
+
+@pytest.mark.parametrize("leads", [True, False])
+async def test_damage_to_one_of_the_only_two_members_never_reaches_the_third(start_cairn, leads):
+    server = start_cairn(nodes=3, shards=3)
+    await store_row(server)
+    *pair, joiner = nodes = server.nodes()
+    server.kill(joiner)
+    await asyncio.sleep(2 * INTERVAL_S)  # Each member has now seen the row in an audit.
+    await value_on(server, pair[0])
+    roles = {is_leader(await control_of(server, node).status()): node for node in pair}
+    with supervisors_paused(server):
+        await damage(server, roles[leads])
+    server.restart(joiner)
+    await eventually(lambda: is_sound(server, roles[leads]), 120)
+    await healthy(server)
+    assert [await value_on(server, node) for node in nodes] == [VALUE] * 3
