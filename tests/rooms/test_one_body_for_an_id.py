@@ -88,6 +88,7 @@ def test_the_true_copy_wins_over_a_blank_one(on_shard, way):
                 room.backfill([true])
             room.receive(blank)
         assert whole_timeline(room)[0][-1].event == true
+        assert compact_room(shard, room.room_id, 0).checkpoint.extremities == (true.event_id,)
         assert verify_room(shard, room.room_id).problems == []
 
     on_shard(check)

@@ -19,6 +19,7 @@ from cairn.rooms.compaction import expiry
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.model import END, START, Missing, Unknown
 from cairn.rooms.store.timeline import between
+from cairn.rooms.write.settling import settle as settle_room
 from tests.protocol.json_strategies import SEEDED
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import (
@@ -72,10 +73,12 @@ def shuffled_room(graph, shard):
         room.receive(crossable[0])
         for event in chance.sample(crossable, len(crossable) * 2 // 3):
             if chance.random() < 0.3:
-                before = room.extremities, room.current
+                before = set(room.extremities)
                 at = crossable.index(event)
                 backfill(room, graph, events, crossable[max(0, at - 6) : at][::-1])
-                assert (room.extremities, room.current) == before
+                settle_room(room)
+                assert before >= set(room.extremities)
+                assert state_ids(room) == graph.oracle.resolve(room.extremities)
             elif isinstance(room.receive(event), Missing):
                 cross_gap(room, graph, events, event)
             check_order(room, events)

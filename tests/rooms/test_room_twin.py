@@ -29,11 +29,11 @@ PLAIN, COMPACTING = 0, 1
 
 
 class Expected:
-    """Verdicts and extremities by Synapse's rules, over the oracle's states."""
+    """Verdicts by Synapse's rules. An extremity is accepted, and no known descendant of it is."""
 
     def __init__(self, graph, events):
         self.oracle, self.events = graph.oracle, events
-        self.verdicts, self.tips, self.covers = {}, set(), {}
+        self.verdicts, self.tips = {}, set()
 
     def has_parents_of(self, event):
         return self.verdicts.keys() >= set(event.prev_events)
@@ -42,17 +42,13 @@ class Expected:
         name = event.event_id
         if name in self.verdicts:
             return
-        verdict = self._verdict(event)
-        known = [parent for parent in event.prev_events if parent in self.verdicts]
-        covered = set(known).union(*(self.covers.get(parent, ()) for parent in known))
-        if verdict is Verdict.ACCEPTED:
-            self.tips -= covered
-            accepted = (each for each, its in self.verdicts.items() if its is Verdict.ACCEPTED)
-            if not self.tips or all(name not in self.events[each].prev_events for each in accepted):
-                self.tips.add(name)
-        else:
-            self.covers[name] = covered & self.tips
-        self.verdicts[name] = verdict
+        self.verdicts[name] = self._verdict(event)
+        accepted = {each for each, its in self.verdicts.items() if its is Verdict.ACCEPTED}
+        behind = set()
+        for each in reversed(self.events):
+            if each in accepted or (each in behind and each in self.verdicts):
+                behind.update(self.events[each].prev_events)
+        self.tips = accepted - behind
 
     def _verdict(self, event):
         oracle, name = self.oracle, event.event_id

@@ -24,7 +24,7 @@ from cairn.rooms.model import (
 )
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import expired, importing, ingest, local_events
-from cairn.rooms.write.settling import Writing
+from cairn.rooms.write.settling import Writing, settle
 
 _NO_STATES: Mapping[str, StateVersion] = {}
 
@@ -53,6 +53,7 @@ class Room(StoredRoom):
         delivery: Delivery | None = None,
     ) -> Received | Missing:
         """Like `receive`, but other writers may have the room while a long fork is resolved."""
+        settle(self)
         return self.resolvers.letting_others_write(
             lambda: ingest.receive(self, event, parent_states, False, delivery)
         )
@@ -63,7 +64,7 @@ class Room(StoredRoom):
         parent_states: Mapping[str, StateVersion] = _NO_STATES,
         unproven: Sequence[Event] = (),
     ) -> dict[str, Received | Missing]:
-        """Put ancestors, in any order, into their gaps. The current state does not change.
+        """Put ancestors, in any order, into their gaps. None becomes an extremity by this alone.
 
         Events that lead to no gap, or only to one behind the cut, are left out of the result.
         `missing_for(events)` says beforehand what to fetch. Pauses between events.

@@ -30,7 +30,10 @@ ORIGINALS_KEPT_MS = 5 * 86_400_000
 def merge_extremities(shard: Shard) -> None:
     """Otherwise a room where none of our users speak would keep every extremity it ever had."""
     rooms = shard.local(OpenRooms).recent.values()
-    for room in [room for room in rooms if room.head.tips[1:] or room.head.parked]:
+    for room in [r for r in rooms if r.head.tips[1:] or r.head.parked or r.head.closing]:
+        if room.head.closing:
+            with room.writing():
+                pass  # It finishes what an earlier owner began.
         disagree = len(room.head.tip_states()) > 1
         room.forked_s = room.forked_s + 1 if disagree else 0
         if _count_tips(room) > MAX_CITED_PARENTS or room.forked_s > MAX_FORKED_S:

@@ -11,7 +11,7 @@ from cairn.federation.inbound.arrivals import arrival_in
 from cairn.federation.inbound.built_on import is_built_on
 from cairn.federation.inbound.edu_barriers import Escorted
 from cairn.federation.inbound.inbox import ROW_BYTES, Inbox
-from cairn.federation.inbound.left_out_store import completed, note_omissions, remove_banned
+from cairn.federation.inbound.left_out_store import completed, note_omissions
 from cairn.federation.inbound.releasing import (
     absent_parents,
     judge,
@@ -118,16 +118,12 @@ def cross(
         waiter = backlog.waiters.get(event_id) if backlog else None
         if backlog is None or waiter is None or not (is_bypass or backlog.is_first(waiter)):
             return True
-        whole, bans = {}, []
+        whole = {}
         for state in set(parent_states.values()):
             whole[state] = completed(room, state, lacking.get(state, []))
-            point = Point(whole[state], room.current, room.last_number)
-            bans += note_omissions(room, lacking.get(state, []), point)
-        ready = judge(room, waiter, {p: whole[state] for p, state in parent_states.items()})
-        try:
-            remove_banned(room, bans)
-        finally:
-            release(room, ready)
+            point = Point(whole[state], room.current, room.last_number, event_id)
+            note_omissions(room, lacking.get(state, []), point)
+        release(room, judge(room, waiter, {p: whole[state] for p, state in parent_states.items()}))
     return not waiter.copies
 
 

@@ -18,7 +18,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.federation.inbound.inbox import NO_ORIGIN, Inbox
 from cairn.federation.inbound.quotas import class_for
-from cairn.federation.inbound.restoring import Point, put_back
+from cairn.federation.inbound.restoring import Point, is_in_force, put_back
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
@@ -153,7 +153,7 @@ def note_omissions(room: Room, lacking: list[str], point: Point) -> list[Event]:
     bans = []
     for event_id in lacking:
         each = LEFT_OUT.get(room.shard, room.room_id, event_id)
-        if each is not None and each.point is None:
+        if each is not None and (each.point is None or not is_in_force(room, each.point)):
             claim = _claim(room, each)
             _count(room, each, -1)
             each.point = point

@@ -12,11 +12,13 @@ import msgspec
 from cairn.federation.inbound.arrivals import ARRIVALS, arrival_in
 from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.names import MEMBER, StateKey
-from cairn.rooms.model import EMPTY_STATE, StateVersion
+from cairn.rooms.model import ACCEPTED, EMPTY_STATE, StateVersion
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import Parked, Tip
+from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.write import parking
 from cairn.rooms.write.amended_states import Restored, note_restored
+from cairn.rooms.write.provisional import given_for
 from cairn.rooms.write.settling import settle
 
 Entries = Mapping[StateKey, int]
@@ -31,10 +33,29 @@ class Point(msgspec.Struct, array_like=True, frozen=True):
     """What was current before. None if the peer's state replaced it."""
     last_number: int = 0
     """Of the events from before."""
+    event_id: str = ""
+    """The event that was taken across the gap. Empty in rows from before format 5."""
+
+
+def is_in_force(room: Room, point: Point) -> bool:
+    """Whether some extremity rests on that state: not if it was refused, or has been replaced."""
+    if not point.event_id:
+        return True
+    record = room.events.find(point.event_id)
+    if record is None or (cursor := room.events.cursor(record)) is None:
+        return point.last_number < room.head.horizon
+    if (given := given_for(room, record.number)) is not None:
+        return given.counts
+    slot = cursor[:NUMBER_BYTES]
+    has_gap = room.order.is_behind_cut(cursor) or bool(room.order.gaps(slot, cursor, 1))
+    return has_gap and record.verdict is ACCEPTED
 
 
 def put_back(room: Room, entries: Entries, point: Point) -> bool:
     """False if no extremity has come of that state yet. Needs `writing()`."""
+    if not is_in_force(room, point):
+        record = room.events.find(point.event_id)
+        return record is None or given_for(room, record.number) is None
     states = {each.state for each in _later(room, point)}
     if not states:
         return False

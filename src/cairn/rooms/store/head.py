@@ -130,6 +130,14 @@ class Head(Struct, array_like=True):
     """How often events have been restored. See `write.amended_states`."""
     gap_opened_ms: int = 0
     """When an event last joined the end without a parent. All that it lacks was made by then."""
+    closing: list[int] = []
+    """Events of which a missing parent has just arrived. See `write.closing`."""
+    is_restating: bool = False
+    """The first of them and its descendants are being judged again."""
+    revived: list[int] = []
+    """Those that this has accepted after all, until the extremities show it."""
+    heirs: dict[int, int] = {}
+    """Where IDs are chosen: for events that lack a parent, an extremity that descends from each."""
 
     def tip_states(self) -> set[StateVersion]:
         """The states whose resolution is the current one."""

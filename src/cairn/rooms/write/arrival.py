@@ -26,6 +26,7 @@ from cairn.rooms.write import precedents
 from cairn.rooms.write.amended_states import amended_after
 
 _NO_AUTH: Mapping[StateKey, int] = MappingProxyType({})
+_NO_STATES: Mapping[str, StateVersion] = MappingProxyType({})
 
 
 class Arrival(Struct, gc=False):
@@ -45,6 +46,8 @@ class Arrival(Struct, gc=False):
     parents: Sequence[Record] = ()
     absent_parents: Sequence[str] = ()
     """Those that have no place here."""
+    supplied: Mapping[str, StateVersion] = _NO_STATES
+    """A peer's word for the states after those, or under this event's own ID, before it."""
     children: Sequence[int] = ()
     """Events that were placed without this one."""
     before: StateVersion = 0
@@ -101,8 +104,20 @@ def find_parents(
             absent.append(event_id)
             if event_id in supplied:
                 states.add(supplied[event_id])
-    arrival.parents, arrival.absent_parents = parents, absent
+    arrival.parents, arrival.absent_parents, arrival.supplied = parents, absent, supplied
+    if absent and arrival.event.event_id in supplied:
+        return {supplied[arrival.event.event_id]}
     return None if absent and not all(each in supplied for each in absent) else states
+
+
+def state_before(room: StoredRoom, states: set[StateVersion]) -> StateVersion:
+    """For an event whose parents have these states."""
+    if len(states) <= 1:
+        return next(iter(states), 0)
+    if states == room.head.tip_states():
+        return room.head.current
+    lag = room.lags.union(states)
+    return room.resolvers.resolve(states) if lag is None else room.lags.name(lag)
 
 
 def _state_after(room: StoredRoom, record: Record) -> StateVersion:

@@ -29,6 +29,7 @@ from cairn.rooms.write.arrival import (
     check_state,
     find_parents,
     identify,
+    state_before,
 )
 from cairn.rooms.write.passed_over import note_passed_over
 from cairn.rooms.write.placing import admit, admit_outlier
@@ -48,7 +49,7 @@ def receive(
     delivery: Delivery | None = None,
 ) -> Received | Missing:
     """A refused event is not stored if it is our own, or if `delivery` says no."""
-    if room.head.target is not None:
+    if room.head.target is not None or room.head.closing:
         settle(room)
     if len(event.prev_events) > MAX_PREV_EVENTS:
         return Received(REJECTED, 0, TOO_MANY_PARENTS)
@@ -219,15 +220,6 @@ def _resolve_parents(room: StoredRoom, arrival: Arrival, states: set[StateVersio
         recalled = room.resolvers.recall(parents) if is_as_before else None
         arrival.before = state_before(room, states) if recalled is None else recalled
     return arrival.lag
-
-
-def state_before(room: StoredRoom, states: set[StateVersion]) -> StateVersion:
-    if len(states) <= 1:
-        return next(iter(states), 0)
-    if states == room.head.tip_states():
-        return room.head.current
-    lag = room.lags.union(states)
-    return room.resolvers.resolve(states) if lag is None else room.lags.name(lag)
 
 
 def _state_for_soft_failure(room: StoredRoom, arrival: Arrival) -> StateVersion:

@@ -10,7 +10,7 @@ from cairn.rooms.model import ACCEPTED, Entry, Received, StateVersion
 from cairn.rooms.store.head import Head, Tip
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import failures, ingest, local_policy, parking, precautions
-from cairn.rooms.write.arrival import authorities, check_auth_events, identify
+from cairn.rooms.write.arrival import authorities, check_auth_events, identify, state_before
 from cairn.rooms.write.settling import settle
 from cairn.runtime.clock import now_ms
 
@@ -58,7 +58,7 @@ def _draft(
         states.add(tip.state)
         event_ids.append(tip.event_id)
         depth = max(depth, tip.depth)
-    before = ingest.state_before(room, states)
+    before = state_before(room, states)
 
     def state_id(key: StateKey) -> str | None:
         newest = room.history.newest(key)
@@ -106,11 +106,17 @@ def send(
 
 
 def choose_parents(head: Head) -> list[Tip]:
-    """Our own line first, so that we never fork ourselves. Then the newest and the oldest."""
+    """Our own line first, so that we never fork ourselves. Then the newest and the oldest.
+
+    If that line has ended inside a gap, some extremity continues it. Citing it beside them all
+    would only bring its old state into the resolution, on every server.
+    """
     tips, own = head.tips, head.own_tip
-    if own is not None and (len(tips) > 1 or tips[0].number != own.number):
-        own = next((tip for tip in tips if tip.number == own.number), own)
-        tips = [own, *(tip for tip in tips if tip is not own)]
+    if own is not None and (len(tips) > 1 or head.parked):
+        cites_all = len(tips) <= MAX_CITED_PARENTS and not head.parked
+        own = next((tip for tip in tips if tip.number == own.number), None if cites_all else own)
+        if own is not None:
+            tips = [own, *(tip for tip in tips if tip is not own)]
     if len(tips) <= MAX_CITED_PARENTS:
         return tips
     half = MAX_CITED_PARENTS // 2

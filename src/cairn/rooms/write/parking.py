@@ -91,10 +91,24 @@ def citable(room: StoredRoom, most: int) -> list[Tip]:
     start = room.events.key(room.head.cut + 1)
     tips = []
     for key, _ in PARKED.scan(room.shard, start, prefix_end(room.prefix), most) if most else ():
-        if (entry := room.entry(int.from_bytes(key[-8:]))) and entry.state_after is not None:
-            event, state = entry.event, amended_after(room, room.events.kept_record(entry.number))
-            tips.append(Tip(entry.number, event.event_id, event.depth, state))
+        tips += _as_tip(room, int.from_bytes(key[-8:]))
     return tips
+
+
+def staying(room: StoredRoom, gone: set[int]) -> list[Tip]:
+    """One parked extremity that is not among these, if the body of any is held. Pauses."""
+    for key, _ in PARKED.under(room.shard, room.prefix):
+        if (number := int.from_bytes(key[-8:])) not in gone and (tips := _as_tip(room, number)):
+            return tips
+        room.shard.pause()
+    return []
+
+
+def _as_tip(room: StoredRoom, number: int) -> list[Tip]:
+    if (entry := room.entry(number)) is None or entry.state_after is None:
+        return []
+    state = amended_after(room, room.events.kept_record(number))
+    return [Tip(number, entry.event.event_id, entry.event.depth, state)]
 
 
 def _group_of(head: Head, row: bytes) -> Parked:

@@ -5,10 +5,9 @@ Most events need no resolver, since they follow the only extremity or all forks 
 """
 
 from cairn.rooms.model import ACCEPTED, REJECTED
-from cairn.rooms.store.record import VERDICT, Record
-from cairn.rooms.store.schema import COVERED, unpack_numbers
+from cairn.rooms.store.record import Record
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import current, failures, parking
+from cairn.rooms.write import current, failures, parking, provisional
 from cairn.rooms.write.arrival import Arrival
 from cairn.rooms.write.storing import Outcome, commit, commit_outlier
 from cairn.runtime.errors import Unavailable
@@ -17,22 +16,21 @@ from cairn.runtime.errors import Unavailable
 def admit(
     room: StoredRoom, arrival: Arrival, moves_tips: bool = True, is_own: bool = False
 ) -> Record:
-    """Give a judged event its place, in the timeline or in the gap that `arrival` names."""
-    event, head, covered = arrival.event, room.head, set()
-    for parent in arrival.parents:
-        covered.add(parent.number)
-        if parent.flags & VERDICT:
-            # A refused event is no extremity, so those behind it still are.
-            covered.update(unpack_numbers(COVERED.get(room.shard, room.events.key(parent.number))))
+    """Give a judged event its place, in the timeline or in the gap that `arrival` names.
+
+    One whose child counts already leaves the extremities to `closing`.
+    """
+    event, head, covered = arrival.event, room.head, provisional.covered_by(room, arrival.parents)
     outcome = Outcome(arrival.before, covered, is_own)
-    if moves_tips and arrival.verdict is ACCEPTED:
+    outcome.is_pushed = moves_tips and arrival.verdict is ACCEPTED
+    if outcome.is_pushed and not (arrival.children and _has_heir(room, arrival)):
+        outcome.is_tip = True
         outcome.tips = staying = []
         for tip in head.tips:
             if tip.number not in covered:
                 staying.append(tip)
         if head.parked:
             outcome.parked = parking.states_without(room, covered)
-        outcome.is_tip = not (staying and arrival.children and _has_heir(room, arrival))
     if outcome.is_tip and not (outcome.tips or outcome.parked) and arrival.before == head.current:
         outcome.sets_state = event.state_key is not None
     elif outcome.is_tip and _only_lags(room, arrival, outcome):
@@ -55,8 +53,8 @@ def admit_outlier(room: StoredRoom, arrival: Arrival) -> Record:
 
 
 def _has_heir(room: StoredRoom, arrival: Arrival) -> bool:
-    records = map(room.events.record, arrival.children)
-    return any(child is None or child.verdict is ACCEPTED for child in records)
+    event_id = arrival.event.event_id
+    return any(provisional.awaiting(room, child, event_id).counts for child in arrival.children)
 
 
 def _only_lags(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> bool:
@@ -81,9 +79,7 @@ def _resolve(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> None:
         outcome.after = room.history.derive(arrival.before, {event.key: number})
     if outcome.tips is None:
         return
-    states = {tip.state for tip in outcome.tips}.union(outcome.parked)
-    if outcome.is_tip:
-        states.add(outcome.after)
+    states = {outcome.after, *(tip.state for tip in outcome.tips), *outcome.parked}
     if states == room.head.tip_states():
         return
     changes, equal = room.resolvers.changes_to_current(states)

@@ -2,9 +2,9 @@
 
 from cairn.rooms.model import ACCEPTED
 from cairn.rooms.store.indexing import INDEXERS
-from cairn.rooms.store.record import MARK, Record
+from cairn.rooms.store.record import Record
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import redactions
+from cairn.rooms.write import extremities, redactions
 
 
 def announce(room: StoredRoom, record: Record) -> None:
@@ -16,14 +16,13 @@ def announce(room: StoredRoom, record: Record) -> None:
         return
     event, cursor = entry.event, entry.cursor
     room.head.position = room.shard.next_position()
-    mark = room.events.new_record(MARK)
-    room.events.save(mark)
+    mark = extremities.mark(room)
     INDEXERS.redacted.run(room, entry, entry)
     if cursor is not None and entry.verdict is ACCEPTED:
         if event.redacts is not None:
             redactions.on_redaction_accepted(room, entry, event.redacts)
         if not room.order.is_behind_cut(cursor):
-            room.order.vacate(mark.number)
+            room.order.vacate(mark)
             INDEXERS.gap_filled.run(room, entry)
     INDEXERS.gap_hidden.run(room)
     room.save_head()

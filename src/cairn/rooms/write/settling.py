@@ -2,6 +2,7 @@
 
 The head names the target, and the trunk moves towards it in slices. Until it arrives the room
 cannot be opened or written to. After a crash, the next to try either finishes the work.
+A writer also finishes first with any gap that has closed.
 """
 
 from collections.abc import Iterator
@@ -13,10 +14,9 @@ from cairn.protocol.names import StateKey
 from cairn.rooms.model import StateVersion
 from cairn.rooms.store.head import IMPORTED, save_head
 from cairn.rooms.store.indexing import INDEXERS
-from cairn.rooms.store.record import MARK
 from cairn.rooms.store.schema import NUMBER_BYTES, STAGED
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import current, failures, parking
+from cairn.rooms.write import closing, current, extremities, failures, parking, provisional
 from cairn.rooms.write.arrival import check_auth_events, find_parents, identify
 from cairn.rooms.write.storing import Outcome, commit
 from cairn.runtime.errors import Unavailable
@@ -55,9 +55,29 @@ class Writing:
 
 
 def settle(room: StoredRoom) -> None:
-    head, target = room.head, room.head.target
-    if target is None:
+    head = room.head
+    while head.target is not None or head.closing:
+        if head.target is not None:
+            _reach(room, head.target)
+        else:
+            _close_gap(room)
+
+
+def _close_gap(room: StoredRoom) -> None:
+    write = room.room_id, "gap before", room.head.closing[0]
+    if failures.is_hopeless(write):
+        closing.skip_next(room)  # The extremities stay as they were while the gap was open.
         return
+    try:
+        closing.check_next(room)
+    except Exception as failure:
+        failures.note(write, failure)
+        raise
+    room.shard.pause()
+
+
+def _reach(room: StoredRoom, target: StateVersion) -> None:
+    head = room.head
     write = room.room_id, target, head.importing
     if failures.is_hopeless(write):
         raise MatrixError(500, "M_UNKNOWN", failures.REASON)
@@ -87,7 +107,7 @@ def _arrive(room: StoredRoom, target: StateVersion) -> None:
     head = room.head
     head.target, head.position = None, room.shard.next_position()
     current.repoint_tips(room, [target])
-    room.events.save(room.events.new_record(MARK))
+    extremities.mark(room)
     save_head(room.shard, room.prefix, head)
     INDEXERS.state_changed.run(room, [])
 
@@ -133,5 +153,8 @@ def _place_join(room: StoredRoom) -> None:
     arrival.before = room.current
     arrival.children = room.order.waiting_children(arrival.fingerprint)
     room.head.join = room.head.importing = None
-    outcome = Outcome(room.current, set(), is_own=True, tips=[], is_tip=True, sets_state=True)
+    room.head.heirs = {}
+    covered = provisional.covered_by(room, arrival.parents)
+    outcome = Outcome(room.current, covered, is_own=True, tips=[], is_tip=True, sets_state=True)
+    outcome.is_import = True
     commit(room, arrival, outcome)

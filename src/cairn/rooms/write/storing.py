@@ -33,10 +33,11 @@ from cairn.rooms.store.record import (
     VERDICT,
     Record,
 )
-from cairn.rooms.store.schema import COVERED, FAR_CHILDREN, pack_numbers
+from cairn.rooms.store.schema import FAR_CHILDREN, pack_numbers
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import current, parking, redactions
+from cairn.rooms.write import current, parking, provisional, redactions
 from cairn.rooms.write.arrival import Arrival
+from cairn.rooms.write.provisional import Given, Word
 
 NEAR = 64
 """A cut finds children this close to their parents by reading on. Farther ones are noted."""
@@ -55,6 +56,9 @@ class Outcome(Struct, gc=False):
     parked: Sequence[StateVersion] = ()
     """The states of the parked extremities that stay."""
     is_tip: bool = False
+    is_pushed: bool = False
+    """It was sent to us and accepted, so it is an extremity unless a child of it counts."""
+    is_import: bool = False
     sets_state: bool = False
     """The current state gains this event, and changes in no other way."""
     only_lags: bool = False
@@ -73,20 +77,22 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
     if arrival.cursor is None:
         is_news = is_shown or bool(arrival.absent_parents)
     else:  # Unlike backfill, this reaches no reader who has already paged past its gap.
-        is_news = outcome.tips is not None and not room.order.is_behind_cut(arrival.cursor)
+        is_news = outcome.is_pushed and not room.order.is_behind_cut(arrival.cursor)
     if is_news or outcome.sets_state or outcome.changes or outcome.target is not None:
         head.position = room.shard.next_position()
     changes = None
     if outcome.sets_state:
         record, changes = _store_as_current(room, arrival, outcome)
     else:
-        record = _store(room, arrival)
+        record = store(room, arrival)
         if outcome.changes:
             changes = current.apply(room, outcome.changes, room.event_id)
     if outcome.tips is None:
-        _note_covered(room, arrival, record.number, outcome)
+        provisional.list_behind(room, record.number, outcome.covered)
     else:
         _move_tips(room, arrival, record.number, outcome, outcome.tips)
+    if arrival.absent_parents or arrival.children or outcome.is_import:
+        _note_gaps(room, arrival, record.number, outcome)
     slot = record
     if record.number != head.last or record.number <= head.cut:
         slot = events.new_record(MARK)
@@ -115,13 +121,13 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
 
 
 def commit_outlier(room: StoredRoom, arrival: Arrival) -> Record:
-    record = _store(room, arrival)
+    record = store(room, arrival)
     room.events.save(record)
     room.save_head()
     return record
 
 
-def _store(room: StoredRoom, arrival: Arrival, is_counted: bool = False) -> Record:
+def store(room: StoredRoom, arrival: Arrival, is_counted: bool = False) -> Record:
     """Store the body, with an outlier's record that the caller saves."""
     event, events, old = arrival.event, room.events, arrival.record
     redacted_by = 0
@@ -157,7 +163,7 @@ def _store_as_current(
     event = arrival.event
     # A new member event that cites the current state cites the one that it replaces.
     is_successor = arrival.cites_current and event.type == MEMBER and arrival.record is None
-    record = _store(room, arrival, is_successor)
+    record = store(room, arrival, is_successor)
     if outcome.only_lags and arrival.lag is not None:
         outcome.after = room.lags.after_step(arrival.before, arrival.lag, event.key, record.number)
     else:
@@ -167,15 +173,20 @@ def _store_as_current(
     return record, current.apply(room, {event.key: record.number}, room.event_id)
 
 
-def _note_covered(room: StoredRoom, arrival: Arrival, number: int, outcome: Outcome) -> None:
-    """A refused event leaves the extremities as they are, until one that is accepted follows it."""
-    head = room.head
-    if arrival.verdict is not ACCEPTED:
-        watched = {tip.number for tip in (*head.tips, head.own_tip) if tip is not None}
-        if head.parked:
-            watched.update(parking.parked_among(room, outcome.covered))
-        if behind := watched & outcome.covered:
-            COVERED.put(room.shard, room.events.key(number), pack_numbers(sorted(behind)))
+def _note_gaps(room: StoredRoom, arrival: Arrival, number: int, outcome: Outcome) -> None:
+    """The one before the event, and those that it may close."""
+    event_id, supplied = arrival.event.event_id, arrival.supplied
+    word = Word.JOIN if outcome.is_import else Word.EVENT if event_id in supplied else Word.PARENTS
+    states = {parent: supplied.get(parent, arrival.before) for parent in arrival.absent_parents}
+    if outcome.is_tip:
+        provisional.note_heir(room, number, number)
+    provisional.save(room, number, Given(arrival.event.prev_events, states, outcome.is_tip, word))
+    for child in arrival.children:
+        given = provisional.awaiting(room, child, event_id)
+        if outcome.is_pushed and not outcome.is_tip:
+            given.pushed.append(event_id)
+        provisional.save(room, child, given)
+    room.head.closing += arrival.children
 
 
 def _move_tips(
@@ -185,13 +196,17 @@ def _move_tips(
     head.tips, head.target = tips, outcome.target
     if head.parked:
         parking.remove(room, outcome.covered)
+    if head.gaps:
+        for parent in arrival.parents:
+            if head.heirs or parent.flags & (VERDICT | DISPLACED):
+                provisional.note_counting(room, outcome.covered, number)
+                break
     if outcome.equal:
         current.repoint_tips(room, outcome.equal)
         if outcome.after in outcome.equal:
             outcome.after = head.current
     tip = Tip(number, event.event_id, event.depth, outcome.after)
-    if outcome.is_tip:
-        tips.append(tip)
+    tips.append(tip)
     if outcome.is_own or (head.own_tip is not None and head.own_tip.number in outcome.covered):
         head.own_tip = tip
     if len(tips) > parking.MAX_TIPS and head.target is None:
@@ -210,7 +225,7 @@ def _place(
         cursor = order.append(record, slot)
     else:
         order.place(record, cursor)
-        if outcome.tips is not None:
+        if outcome.is_pushed:
             order.note_tips(slot)
     if arrival.children:
         order.close_gap(arrival.event.event_id, arrival.fingerprint, arrival.children)

@@ -1,0 +1,138 @@
+"""Events whose state rests on a peer's word, and the extremities that lie behind an event.
+
+An event that is stored without becoming an extremity leaves those behind it as they are. It lists
+them in `COVERED`, for whichever descendant first counts. The list also has the events in between
+that still lack a parent, since that parent may bring more. See `closing` for what happens then.
+"""
+
+import enum
+from collections.abc import Collection, Iterable
+
+from msgspec import Struct
+
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.protocol.identifiers import server_of
+from cairn.protocol.versions import EventIds
+from cairn.rooms.model import ACCEPTED, StateVersion
+from cairn.rooms.store.record import DISPLACED, VERDICT, Record
+from cairn.rooms.store.schema import COVERED, pack_numbers, unpack_numbers
+from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import parking
+
+MAX_HEIRS = 64
+
+
+class Word(enum.IntEnum):
+    """What the peer spoke of."""
+
+    PARENTS = 0
+    """The state after each missing parent."""
+    EVENT = 1
+    """The state before the event itself, which stands until all its parents are here."""
+    JOIN = 2
+    """The answer to our join, which stands for good: it replaced all that we had."""
+
+
+class Given(Struct, array_like=True):
+    parents: tuple[str, ...]
+    states: dict[str, StateVersion]
+    """For each parent that is missing, or has yet to be compared with what was said of it."""
+    counts: bool
+    """The event is an extremity, or some extremity is known to descend from it."""
+    word: Word = Word.PARENTS
+    pushed: list[str] = []
+    """Parents that would have become extremities but for this event."""
+    blocked: list[int] = []
+    """Descendants that cannot be corrected while this event's own state is a peer's word."""
+
+
+GIVEN = Records(
+    165,
+    "states on a peer's word",
+    Given,
+    Retention(Keep.FLOOR, "Until the event's parents arrive, and one for each join by handshake."),
+)
+"""By room and event number."""
+
+
+def given_for(room: StoredRoom, number: int) -> Given | None:
+    return GIVEN.get(room.shard, room.room_id, number)
+
+
+def save(room: StoredRoom, number: int, given: Given) -> None:
+    """The caller saves the head."""
+    if not given.states:
+        room.head.heirs.pop(number, None)
+    if given.states or given.word is Word.JOIN:
+        GIVEN.put(room.shard, room.room_id, number, value=given)
+    else:
+        GIVEN.delete(room.shard, room.room_id, number)
+
+
+def awaiting(room: StoredRoom, number: int, parent_id: str) -> Given:
+    """For a child of a missing parent. One from before format 5 has no row yet."""
+    if (given := given_for(room, number)) is not None and parent_id in given.states:
+        return given
+    record, entry = room.events.record(number), room.entry(number)
+    if given is None:
+        parents = entry.event.prev_events if entry else (parent_id,)
+        given = Given(parents, {}, record is None or record.verdict is ACCEPTED)
+        if entry and entry.event.membership == "join":
+            is_ours = server_of(entry.event.sender) == room.shard.server_name
+            given.word = Word.JOIN if is_ours else Word.PARENTS
+    given.states[parent_id] = room.current if record is None else record.before
+    return given
+
+
+def covered_by(room: StoredRoom, parents: Iterable[Record]) -> set[int]:
+    """These events, and all that they have listed."""
+    covered, pending = set(), []
+    for parent in parents:
+        covered.add(parent.number)
+        if parent.flags & (VERDICT | DISPLACED):
+            pending.append(parent.number)
+    while pending:
+        for number in unpack_numbers(COVERED.get(room.shard, room.events.key(pending.pop()))):
+            if number not in covered:
+                covered.add(number)
+                pending.append(number)
+    return covered
+
+
+def list_behind(room: StoredRoom, number: int, covered: Collection[int]) -> None:
+    """For an event that does not count, as it descends from these."""
+    head = room.head
+    watched = {tip.number for tip in (*head.tips, head.own_tip) if tip is not None}
+    if head.parked:
+        watched.update(parking.parked_among(room, covered))
+    behind = [
+        each
+        for each in covered
+        if each in watched or ((given := given_for(room, each)) and not given.counts)
+    ]
+    add_behind(room, number, behind)
+
+
+def add_behind(room: StoredRoom, number: int, behind: Collection[int]) -> None:
+    if behind:
+        key = room.events.key(number)
+        listed = {*unpack_numbers(COVERED.get(room.shard, key)), *behind}
+        COVERED.put(room.shard, key, pack_numbers(sorted(listed)))
+
+
+def note_counting(room: StoredRoom, covered: Collection[int], heir: int) -> None:
+    """An extremity descends from these: `heir`, or if that is 0, an unknown one."""
+    for number, old in room.head.heirs.items():
+        if old in covered:
+            room.head.heirs[number] = heir
+    for number in covered:
+        if (given := given_for(room, number)) and not given.counts:
+            given.counts = True
+            save(room, number, given)
+            note_heir(room, number, heir)
+
+
+def note_heir(room: StoredRoom, number: int, heir: int) -> None:
+    """It tells a parent from a descendant that has taken its ID, even once bodies have gone."""
+    if room.version.event_ids is EventIds.CHOSEN and len(room.head.heirs) < MAX_HEIRS:
+        room.head.heirs[number] = heir
