@@ -18,9 +18,9 @@ from cairn.cluster.budget.reservations import held, release
 from cairn.cluster.shard.blobs import listed_blobs
 from cairn.cluster.shard.tables import TABLES
 from cairn.protocol.errors import MatrixError
-from cairn.runtime.clock import now_ms
 from cairn.services.accounts.to_device import deliver_each
 from tests.rigs.local import LocalCluster
+from tests.rigs.time_passing import pass_time
 
 ADA = "@ada:cairn.test"
 DAY_MS = 86_400_000
@@ -39,8 +39,7 @@ async def local(tmp_path):
 
 
 def advance(monkeypatch, by_ms):
-    for module in (to_device, cache, files, writing):
-        monkeypatch.setattr(module, "now_ms", lambda: now_ms() + by_ms)
+    pass_time(monkeypatch, by_ms / 1000)
 
 
 async def inbox(local):

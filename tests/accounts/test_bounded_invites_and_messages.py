@@ -19,9 +19,9 @@ from cairn.cluster.budget.lending import LENDER, set_loans
 from cairn.cluster.budget.payers import Payer
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client import previews
-from cairn.runtime import clock
 from cairn.services.accounts.to_device import deliver_each
 from tests.rigs.local import LocalCluster
+from tests.rigs.time_passing import pass_time
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import new_room
 
@@ -37,8 +37,7 @@ async def local(tmp_path):
 
 @pytest.fixture
 def advance(monkeypatch):
-    wall_s = clock.wall_s
-    return lambda days: monkeypatch.setattr(clock, "wall_s", lambda: wall_s() + days * 86_400)
+    return lambda days: pass_time(monkeypatch, days * 86_400)
 
 
 def stripped(**content):

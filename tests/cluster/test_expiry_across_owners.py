@@ -1,9 +1,10 @@
 """What expires must do so even if its shard never stays open for long."""
 
-from cairn.cluster.shard import receipts
+from cairn.cluster.shard import ages, receipts
 from cairn.rooms.actions import transactions
 from tests.cluster import ledger
 from tests.rigs.local import LocalCluster
+from tests.rigs.time_passing import pass_time
 
 
 async def test_stored_replies_age_across_owners(tmp_path, monkeypatch):
@@ -25,9 +26,7 @@ async def test_stored_replies_age_across_owners(tmp_path, monkeypatch):
 
 
 async def test_client_transactions_are_swept_across_owners(tmp_path, monkeypatch):
-    clock, kept = [transactions.now_ms()], {}
-    monkeypatch.setattr(transactions, "now_ms", lambda: clock[0])
-    name = transactions.fingerprint("a")
+    name, kept = transactions.fingerprint("a"), {}
 
     def sweep(shard):
         transactions.expire_transactions(shard)
@@ -38,5 +37,6 @@ async def test_client_transactions_are_swept_across_owners(tmp_path, monkeypatch
         for hour in range(0, 41, 5):
             await local.reopen(0)
             kept[hour] = await local.on_shard(0, sweep)
-            clock[0] += 5 * transactions.HOUR_MS
+            pass_time(monkeypatch, (hour + 5) * 3600)
+            await local.on_shard(0, ages.save_clock)
     assert (kept[20], kept[35]) == ("$a", None)

@@ -4,8 +4,8 @@ from cairn.cluster.budget import reservations
 from cairn.cluster.budget.classes import STRANGERS
 from cairn.federation.key_store import PublicKey, store_keys, stored_keys
 from cairn.federation.stranger_keys import keep_known_servers_keys
-from cairn.runtime import clock
 from tests.rigs.local import LocalCluster
+from tests.rigs.time_passing import pass_time
 from tests.rooms.room_rig import Branch, new_room, receive
 
 KEYS = {"ed25519:a": PublicKey(bytes(32), 5)}
@@ -20,8 +20,7 @@ async def test_a_strangers_keys_expire_and_a_former_members_do_not(tmp_path, mon
         for server in ("gone.test", "stranger.test"):
             await local.call(store_keys, server, KEYS)
         await local.on_shard(1 - local.cluster.shard_of("gone.test"), join_and_leave)
-        later_s = clock.wall_s() + 31 * 86_400
-        monkeypatch.setattr(clock, "wall_s", lambda: later_s)
+        pass_time(monkeypatch, 31 * 86_400)
         for index in range(2):
             await local.on_shard(index, keep_known_servers_keys)
             await local.on_shard(index, reservations.expire_reservations)

@@ -72,6 +72,9 @@ class Owner:
         self.shard.local(OutboxSender).resume(self)
         self.rows = self.record_bytes = 0
 
+    def agreed_ms(self):
+        return time.time_ns() // 10**6
+
     def has_lease(self):
         return True
 

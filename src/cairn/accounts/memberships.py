@@ -15,6 +15,7 @@ from cairn.cluster.budget.classes import DAY_MS, INVITES, STRANGERS, WORKING, Bu
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.budget.reservations import deletes
 from cairn.cluster.client import Cluster
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import job, operation, postable
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -253,7 +254,7 @@ def forget_expired_invites(shard: Shard) -> None:
         known = MEMBERSHIPS.get(shard, user_id, room_id)
         if known is None or known.position != EXPIRED.get(shard, user_id, room_id):
             EXPIRED.delete(shard, user_id, room_id)
-        elif known.recorded_ms < now_ms() - EXPIRED_KEPT_MS:
+        elif known.recorded_ms < aged_ms(shard) - EXPIRED_KEPT_MS:
             _count(shard, user_id, room_id, known, -1)
             MEMBERSHIPS.delete(shard, user_id, room_id)
             EXPIRED.delete(shard, user_id, room_id)
@@ -281,6 +282,6 @@ def _count(shard: Shard, user_id: str, room_id: str, membership: Membership, sig
         payer.charge(shard, sign * membership.size)
         key = payer.class_name, payer.owner, user_id, room_id
         if sign > 0:
-            BY_PAYER.put(shard, *key, value=now_ms())
+            BY_PAYER.put(shard, *key, value=stamp_ms(shard))
         else:
             BY_PAYER.delete(shard, *key)

@@ -18,11 +18,11 @@ from cairn.accounts.stream import announce
 from cairn.cluster.budget import reservations
 from cairn.cluster.budget.classes import DAY_MS, STRANGERS, TO_DEVICE, BudgetClass
 from cairn.cluster.budget.payers import Payer
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, Table, parts_of
 from cairn.protocol.errors import too_large
-from cairn.runtime.clock import now_ms
 
 ALL_DEVICES = "*"
 MAX_STEP_BYTES = 2 << 20
@@ -90,7 +90,7 @@ def is_repeat(shard: Shard, transaction: bytes) -> bool:
 
 
 def remember(shard: Shard, transaction: bytes, payer: Payer) -> None:
-    row = now_ms().to_bytes(8) + msgspec.msgpack.encode(payer)
+    row = stamp_ms(shard).to_bytes(8) + msgspec.msgpack.encode(payer)
     DELIVERED.put(shard, transaction, row)
     payer.charge(shard, len(transaction) + len(row))
 
@@ -130,7 +130,9 @@ def _deliver(
     for device_id, event in messages.items():
         if DEVICES.get(shard, user_id, device_id):
             position = announce(shard, user_id, device_id)
-            MESSAGES.put(shard, user_id, device_id, position, value=Message(now_ms(), event, payer))
+            MESSAGES.put(
+                shard, user_id, device_id, position, value=Message(stamp_ms(shard), event, payer)
+            )
             BY_PAYER.put(shard, payer.class_name, payer.owner, position, value=(user_id, device_id))
             payer.charge(shard, _cost(user_id, device_id, event, payer))
             if _resize(shard, user_id, device_id, len(event)) > MAX_INBOX_BYTES:
@@ -157,7 +159,9 @@ def _find_room(shard: Shard, user_id: str, messages: dict[str, bytes], payer: Pa
         )
         lacking = size
         for loser in [*heaviest, owner]:
-            lacking -= _drop_sent_by(budget_class, shard, loser, now_ms() - PROTECTED_MS, lacking)
+            lacking -= _drop_sent_by(
+                budget_class, shard, loser, aged_ms(shard) - PROTECTED_MS, lacking
+            )
             if lacking <= 0:
                 return
         before = reservations.held(shard, budget_class)
@@ -268,7 +272,7 @@ def _resize(shard: Shard, user_id: str, device_id: str, change: int) -> int:
 
 @job(3600.0)
 def expire_messages(shard: Shard) -> None:
-    now = now_ms()
+    now = aged_ms(shard)
     for key, _ in INBOX_SIZES.under(shard):
         user_id, device_id = parts_of(key, str, str)
         _drop_oldest(shard, user_id, device_id, sent_before_ms=now - MESSAGE_LIFETIME_MS)

@@ -19,6 +19,7 @@ from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.ledger_links import REVIEW_INTERVAL_S
 from cairn.cluster.commit.ledger_writer import LedgerWriter
 from cairn.cluster.commit.proxy import ProxyRoute
+from cairn.cluster.ownership.agreed_time import AgreedTime
 from cairn.cluster.ownership.controller import ShardController, read_recent
 from cairn.cluster.ownership.directory import WorkerInfo
 from cairn.cluster.ownership.heartbeat import BEAT_INTERVAL_S, Heartbeat
@@ -35,7 +36,7 @@ from cairn.cluster.subscriptions.hints import SENDERS, HintSender
 from cairn.cluster.subscriptions.serving import subscription_handlers
 from cairn.net.rpc.connection import Connection, Handler, pack
 from cairn.net.rpc.peers import RELAY, Dialer, Server
-from cairn.runtime.clock import elapsed_s, monotonic_s, wall_s
+from cairn.runtime.clock import elapsed_s, monotonic_s, now_ms, wall_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.scheduler import scheduler
 from cairn.runtime.tasks import Tasks
@@ -127,6 +128,7 @@ class Worker:
         self._queues = {kind: CallQueue(kind) for kind in (INGEST, READS)}
         self._roll_call = RollCall(self._start_early_calls)
         self._meter = LoadMeter()
+        self._time = AgreedTime(identity.node)
         self._is_draining = self._is_link_slow = False
         self._silent_until = self._behind_at = -inf
 
@@ -182,6 +184,9 @@ class Worker:
     def storage_nodes(self) -> int:
         return max(1, len(self._ledger_addresses()))
 
+    def agreed_ms(self) -> int:
+        return self._time.now_ms()
+
     def has_lease(self) -> bool:
         return elapsed_s() < self._heartbeat.lease_end
 
@@ -236,6 +241,7 @@ class Worker:
             return
         view = await self._heartbeat.beat(self._describe, can_wait)
         self.cluster.adopt(view)
+        self._time.follow(view)
         for callback in self.on_view:
             callback()
         self._proxy.follow(view)
@@ -263,6 +269,7 @@ class Worker:
             is_beside_leader=self.log.is_led_here(),
             load=self._meter.report,
             is_settling=self._is_settling(),
+            wall_ms=now_ms(),
         )
 
     def _is_settling(self) -> bool:

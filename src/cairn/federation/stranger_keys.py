@@ -9,12 +9,12 @@ from itertools import islice
 
 from cairn.cluster.budget.classes import STRANGERS
 from cairn.cluster.budget.reservations import charge, has_room, release
+from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.outbox import OutboxSender
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.store.schema import KNOWN_SERVERS
-from cairn.runtime.clock import now_ms
 
 ROW_BYTES = 64
 """For each row that a server has, besides its name: here, with its keys, and in the budget."""
@@ -38,7 +38,7 @@ def admit(shard: Shard, server: str, key_bytes: int, is_new: bool) -> bool:
     more = size - (charged[0] if charged else 0)
     if more > 0 and not has_room(shard, STRANGERS, server, more):
         return False
-    PROVISIONAL.put(shard, server, value=(size, now_ms()))
+    PROVISIONAL.put(shard, server, value=(size, stamp_ms(shard)))
     charge(shard, STRANGERS, server, more)
     return True
 
@@ -64,5 +64,5 @@ def keep_known_servers_keys(shard: Shard) -> None:
     while servers := list(islice(names, SERVERS_PER_CALL)):
         for known in shard.wait(shard.local(OutboxSender).cluster.call_all(known_among, servers)):
             for server in known:
-                stop_charging(shard, server, now_ms() + 1)
+                stop_charging(shard, server, stamp_ms(shard) + 1)
             shard.pause()

@@ -7,10 +7,10 @@ from cairn.accounts.media.settings import MediaSettings
 from cairn.accounts.profiles import read_profile
 from cairn.cluster.budget import classes
 from cairn.cluster.budget.reservations import deletes, holders
+from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
-from cairn.runtime import clock
 
 
 @deletes(classes.UPLOADS)
@@ -31,4 +31,4 @@ def expire_uploads(shard: Shard) -> None:
     if max_age := shard.settings.of(MediaSettings).max_age:
         with shard.in_background():
             for user_id in holders(shard, classes.UPLOADS):
-                delete_uploads(shard, user_id, clock.now_ms() - int(max_age * 1000))
+                delete_uploads(shard, user_id, aged_ms(shard) - int(max_age * 1000))

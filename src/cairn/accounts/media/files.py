@@ -12,6 +12,7 @@ from cairn.accounts.quotas import Quota
 from cairn.cluster.budget import classes as budget
 from cairn.cluster.budget.classes import BudgetClass
 from cairn.cluster.budget.reservations import charge, held
+from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.blobs import condemn_blob
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
@@ -120,7 +121,7 @@ def media_usage(shard: Shard, index: int) -> Usage:
 
 
 def list_file(shard: Shard, medium: str, variant: str, file: File) -> None:
-    file.used_ms = now_ms()
+    file.used_ms = stamp_ms(shard)
     FILES.put(shard, medium, variant, value=file)
     if file.uploader:
         UPLOADS.put(shard, file.uploader, medium, value=True)

@@ -24,6 +24,7 @@ from cairn.cluster.budget.reservations import (
     make_room,
     most_for_one,
 )
+from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.blobs import publish_blob, store_blob
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
@@ -136,7 +137,7 @@ def expire_unfinished_media(shard: Shard) -> None:
             abandon_draft(shard, shard.index, draft_id)
         shard.pause()
     for key, (user_id, until_ms) in RESERVED.under(shard):
-        if until_ms <= now_ms():
+        if until_ms <= aged_ms(shard):
             _unreserve(shard, user_id, *parts_of(key, str))
         shard.pause()
 

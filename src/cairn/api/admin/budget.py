@@ -16,6 +16,7 @@ from cairn.rooms.compaction.retention import RoomRule, list_rules, set_rule
 from cairn.rooms.compaction.settings import HistorySettings
 from cairn.runtime.clock import now_ms
 from cairn.services.budget.by_hand import ByHand
+from cairn.services.budget.freeing import time_ago
 from cairn.services.budget.holdings import class_reports, free_owner
 from cairn.services.budget.report import budget_report
 from cairn.services.budget.verifying import check_fragments, check_room
@@ -104,7 +105,7 @@ async def compact(request: Request, room_id: str) -> Reply:
     age_ms = wish.older_than_ms
     if age_ms is None and wish.keep_newest is None:
         age_ms = int(front.settings.of(HistorySettings).min_age * 1000)
-    before_ms = max(1000, now_ms() - age_ms) if age_ms else None
+    before_ms = max(1000, await time_ago(front, age_ms)) if age_ms else None
     request.is_dispensable = True
     return await front.service(ByHand).compact(room_id, wish.keep_newest, before_ms, wish.dry_run)
 

@@ -84,6 +84,8 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     """It has just opened a shard, and may still have that shard's backlog."""
     demands: dict[str, list[int]] = {}
     """Those fronts' recent requests, by `Lane`. One with none is left out."""
+    wall_ms: int = 0
+    """By its machine's clock."""
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):

@@ -13,6 +13,7 @@ import msgspec
 
 from cairn.cluster.budget.classes import DAY_MS, INBOX, STRANGERS, BudgetClass
 from cairn.cluster.budget.reservations import charge, deletes, held, is_full, release
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import (
@@ -265,7 +266,7 @@ class Inbox:
 
     def _put(self, table: Table, key: bytes, room_id: str, origin: str, contents: bytes) -> bytes:
         mark = 1 if class_for(self._shard, room_id, origin) is INBOX else 2
-        row = bytes([mark]) + clock.now_ms().to_bytes(_STAMP_BYTES - 1) + contents
+        row = bytes([mark]) + stamp_ms(self._shard).to_bytes(_STAMP_BYTES - 1) + contents
         charge(self._shard, _CLASSES[mark], origin, len(key) + len(row))
         table.put(self._shard, key, row)
         return row
@@ -308,7 +309,7 @@ def _contents(row: bytes) -> bytes:
 @job(3600.0)
 def expire_inbox(shard: Shard) -> None:
     if any(TRAY_BYTES.under(shard)):
-        shard.local(Inbox).expire(clock.now_ms() - LIFETIME_MS)
+        shard.local(Inbox).expire(aged_ms(shard) - LIFETIME_MS)
 
 
 @deletes(INBOX)

@@ -18,6 +18,7 @@ from cairn.cluster.budget.reservations import (
     own_part,
     release,
 )
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -84,7 +85,7 @@ def write_off(
     """Keep these for a server that is not keeping up."""
     fits = not edus or make_room(shard, OUTBOUND, server, sum(map(_size, edus)))
     known = ABSENCES.get(shard, server)
-    absence = known or Absence(now_ms())
+    absence = known or Absence(stamp_ms(shard))
     for room_id, removal in rooms.items():
         if removal or OWED_ROOMS.get(shard, server, room_id) is None:
             OWED_ROOMS.put(shard, server, room_id, value=[removal] if removal else [])
@@ -121,13 +122,13 @@ def caught_up(shard: Shard, server: str, rooms: list[str], edus: list[int]) -> N
             OWED_ROOMS.delete(shard, server, room_id)
         for number in edus:
             _unpark(shard, server, absence, number)
-        absence.since_ms, absence.rest_ms = now_ms(), 0
+        absence.since_ms, absence.rest_ms = stamp_ms(shard), 0
         _save(shard, server, absence, is_news=False)
 
 
 @command
 def postpone(shard: Shard, server: str) -> None:
-    absence = ABSENCES.get(shard, server) or Absence(now_ms())
+    absence = ABSENCES.get(shard, server) or Absence(stamp_ms(shard))
     if wait_ms := absence.wait_ms():
         # The caller's copy is old, or another sender has just done this.
         _publish(shard, server, wait_ms)
@@ -148,7 +149,7 @@ def seen(shard: Shard, server: str) -> None:
 @job(3600.0)
 def drop_stale_edus(shard: Shard) -> None:
     for key, _ in ABSENCES.under(shard):
-        drop_parked(shard, parts_of(key, str)[0], now_ms() - OWED_FOR_MS)
+        drop_parked(shard, parts_of(key, str)[0], aged_ms(shard) - OWED_FOR_MS)
         shard.pause()
 
 

@@ -5,10 +5,10 @@ from hashlib import blake2b
 
 from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.sealed import SealedTable
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of_texts
-from cairn.runtime.clock import now_ms
 
 HOUR_MS = 3_600_000
 KEPT_HOURS = 24
@@ -25,7 +25,7 @@ TRANSACTIONS = SealedTable(
     "client transactions",
     Retention(Keep.EXPIRES, "At least a day, and at most a day and a half.", (FLOOR,)),
     is_filtered=True,
-    dead_rows=lambda shard: partial(_is_expired, now_ms() // HOUR_MS - KEPT_HOURS),
+    dead_rows=lambda shard: partial(_is_expired, aged_ms(shard) // HOUR_MS - KEPT_HOURS),
 )
 LAST_SWEEP = Records(
     134, "client transactions, last sweep", int, Retention(Keep.FLOOR, "One row a shard.")
@@ -43,7 +43,7 @@ def event_made_by(shard: Shard, transaction: bytes) -> str | None:
 
 
 def remember(shard: Shard, transaction: bytes, event_id: str) -> None:
-    hour = (now_ms() // HOUR_MS).to_bytes(_HOUR_BYTES)
+    hour = (stamp_ms(shard) // HOUR_MS).to_bytes(_HOUR_BYTES)
     TRANSACTIONS.put(shard, transaction, hour + event_id.encode())
 
 
@@ -52,7 +52,7 @@ def expire_transactions(shard: Shard) -> None:
     last_ms = LAST_SWEEP.get(shard)
     if last_ms is None:
         if TRANSACTIONS.scan(shard, b"", None, 1):
-            LAST_SWEEP.put(shard, value=now_ms())
-    elif abs(now_ms() - last_ms) > KEPT_HOURS * HOUR_MS // 3:
+            LAST_SWEEP.put(shard, value=aged_ms(shard))
+    elif abs(aged_ms(shard) - last_ms) > KEPT_HOURS * HOUR_MS // 3:
         TRANSACTIONS.sweep(shard)
-        LAST_SWEEP.put(shard, value=now_ms())
+        LAST_SWEEP.put(shard, value=aged_ms(shard))

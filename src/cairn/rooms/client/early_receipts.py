@@ -11,13 +11,13 @@ import msgspec
 from cairn.cluster.budget import reservations
 from cairn.cluster.budget.classes import DAY_MS, INBOX, STRANGERS, BudgetClass
 from cairn.cluster.budget.payers import Payer
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.updates import Receipt
 from cairn.runtime.cache import Cache
-from cairn.runtime.clock import now_ms
 from cairn.runtime.memory import MIB, MemoryClass
 
 LIFETIME_MS = 7 * DAY_MS
@@ -58,7 +58,7 @@ def hold(shard: Shard, room_id: str, receipt: Receipt, is_server_in_room: bool) 
     user_id = receipt.user_id
     others = [each for each in take(shard, room_id, user_id) if each.thread_id != receipt.thread_id]
     payer = Payer((INBOX if is_server_in_room else STRANGERS).name, server_of(user_id))
-    waiting = _Waiting([*others, receipt][-MAX_THREADS:], payer, now_ms())
+    waiting = _Waiting([*others, receipt][-MAX_THREADS:], payer, stamp_ms(shard))
     size = waiting.size(room_id)
     if not reservations.is_overdrawn(shard, payer.budget_class, payer.owner, size):
         WAITING.put(shard, room_id, user_id, value=waiting)
@@ -88,11 +88,11 @@ def _drop(shard: Shard, before_ms: int, payer: Payer | None) -> None:
 
 @job(3600.0)
 def expire_early_receipts(shard: Shard) -> None:
-    _drop(shard, now_ms() - LIFETIME_MS, None)
+    _drop(shard, aged_ms(shard) - LIFETIME_MS, None)
 
 
 def _free(budget_class: BudgetClass, shard: Shard, owner: str, before_ms: int) -> None:
-    if before_ms > now_ms() - LIFETIME_MS:  # The job has dropped anything older.
+    if before_ms > aged_ms(shard) - LIFETIME_MS:  # The job has dropped anything older.
         _drop(shard, before_ms, Payer(budget_class.name, owner))
 
 

@@ -1,13 +1,13 @@
 """Which device sent an event, so that it can match the event with its local echo."""
 
 from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
-from cairn.runtime.clock import now_ms
 
 LIFETIME_MS = 600_000
 
@@ -44,7 +44,9 @@ def claim_transaction(room: Room, entry: Entry) -> Transaction | None:
     """Store the transaction, if any, behind the event that is being added."""
     transaction = room.shard.local(_Sending).by_room.get(room.room_id)
     if transaction is not None:
-        SENT.put(room.shard, entry.position, value=(now_ms(), entry.number, transaction))
+        SENT.put(
+            room.shard, entry.position, value=(stamp_ms(room.shard), entry.number, transaction)
+        )
     return transaction
 
 
@@ -61,7 +63,7 @@ def transaction_id_of(room: Room, entry: Entry, device_id: str) -> str | None:
 @job(60.0)
 def expire_echoes(shard: Shard) -> None:
     for key, (sent_ms, _, _) in SENT.under(shard):
-        if sent_ms > now_ms() - LIFETIME_MS:
+        if sent_ms > aged_ms(shard) - LIFETIME_MS:
             return
         SENT.table.delete(shard, key)
         shard.pause()

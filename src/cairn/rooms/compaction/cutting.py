@@ -38,7 +38,7 @@ def choose_cut(room: Room, keep_newest: int | None, before_ms: int | None) -> in
             cut -= 1
     if keep_newest:
         cut = min(cut, _slot_of_newest(room, keep_newest) - 1)
-    if before_ms is not None and before_ms < now_ms():
+    if before_ms is not None:
         cut = min(cut, room.events.last_at_time(before_ms // 1000 - 1))
     if cut > room.head.cut and room.events.kept_record(cut).flags & UNSETTLED:
         cut -= 1

@@ -1,19 +1,19 @@
 """Moving a room's anchor horizon. State events keep their anchors for ever."""
 
+from cairn.cluster.shard.ages import stamp_ms
 from cairn.rooms.compaction import lapsing, pins
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.horizon import HORIZONS, spared_in
 from cairn.rooms.write.redactions import decode_claims
-from cairn.runtime.clock import now_ms
 
 
 def choose_horizon(room: Room, before_ms: int) -> int:
     """Never past the cut, nor as far as a body that we hold for other servers."""
     held = set(pins.held(room)) - spared_in(room.shard, room.prefix)
     limits = [room.head.swept, *(number - 1 for number in held)]
-    if before_ms < now_ms():
+    if before_ms < stamp_ms(room.shard):
         limits.append(room.events.last_at_time(before_ms // 1000 - 1))
     return max(room.head.horizon, min(limits))
 

@@ -8,18 +8,18 @@ generation, the boundary layer, behind everything that stays in the timeline.
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.rooms.compaction.descent import Descents
 from cairn.rooms.store.schema import FAR_CHILDREN, PINNED, PINS
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.storing import NEAR
-from cairn.runtime.clock import now_ms
 
 OWED: list[Callable[[Any, int], Iterable[int]]] = []
 """Each gives the events behind a cut that a peer may ask for, to accept what is on its way."""
 
 
 def add(room: StoredRoom, event_ids: Iterable[str], for_s: int) -> None:
-    until = (now_ms() // 1000 + for_s).to_bytes(8)
+    until = (stamp_ms(room.shard) // 1000 + for_s).to_bytes(8)
     for record in filter(None, map(room.events.find, event_ids)):
         key = room.events.key(record.number)
         PINS.put(room.shard, key, max(until, PINS.get(room.shard, key) or b""))
@@ -56,7 +56,7 @@ def _lasting(room: StoredRoom) -> list[int]:
     numbers = []
     for key, _ in PINS.under(room.shard, room.prefix):
         # Read afresh, as it may have been renewed since its page was.
-        if int.from_bytes(PINS.get(room.shard, key) or b"") * 1000 > now_ms():
+        if int.from_bytes(PINS.get(room.shard, key) or b"") * 1000 > aged_ms(room.shard):
             numbers.append(int.from_bytes(key[-8:]))
         else:
             PINS.delete(room.shard, key)

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -45,5 +46,5 @@ def apply_rules(shard: Shard) -> None:
         if rule.max_age_ms is not None and (room := open_room(shard, room_id)):
             last = room.checkpoint
             if last is None or now_ms() > last.created_ts + min(DAY_MS, rule.max_age_ms):
-                compact_room(shard, room_id, before_ms=now_ms() - rule.max_age_ms)
+                compact_room(shard, room_id, before_ms=aged_ms(shard) - rule.max_age_ms)
         shard.pause()

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
+from cairn.cluster.shard.ages import stamp_ms
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.rooms.compaction import pins
@@ -15,7 +16,6 @@ from cairn.rooms.remote.outbound_rows import Pdu, ServerChange
 from cairn.rooms.remote.servers import REMOVALS
 from cairn.rooms.room import Room
 from cairn.rooms.stored_room import StoredRoom
-from cairn.runtime.clock import now_ms
 
 
 def publish(room: Room, entry: Entry, skip: str = "") -> None:
@@ -27,7 +27,7 @@ def publish(room: Room, entry: Entry, skip: str = "") -> None:
         Pdu(event, room.version.identifier, also, skip, number)
     )
     if is_sent and (also or event.redacts):
-        ESSENTIALS.put(shard, room.room_id, number, value=Essential(now_ms(), also))
+        ESSENTIALS.put(shard, room.room_id, number, value=Essential(stamp_ms(shard), also))
     if also and was == "join":
         REMOVALS.put(shard, room.room_id, also, value=number)
 

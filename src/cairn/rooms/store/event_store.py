@@ -5,6 +5,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator
 from hashlib import blake2b
 
+from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS
 from cairn.protocol.events import Event, compute_event_id, load_event
@@ -31,7 +32,6 @@ from cairn.rooms.store.record import (
     decode_record,
 )
 from cairn.rooms.store.schema import NUMBER_BYTES, PREFIX_BYTES
-from cairn.runtime import clock
 from cairn.runtime.cache import FixedCache, GenerationalCache, fixed_cache
 from cairn.runtime.memory import MIB, MemoryClass
 
@@ -315,8 +315,7 @@ class EventStore:
     def new_record(self, flags: int) -> Record:
         head = self._head
         head.last += 1
-        if (now_s := clock.wall_s()) >= head.received_s + 1:
-            head.received_s = int(now_s)
+        head.received_s = max(head.received_s, stamp_ms(self._shard) // 1000)
         return Record(head.last, flags, 0, 0, head.current, head.position, head.received_s)
 
     def save(self, record: Record) -> None:

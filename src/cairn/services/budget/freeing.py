@@ -8,6 +8,7 @@ from humanfriendly import format_size
 
 from cairn.accounts.media.cache import evict_media
 from cairn.cluster.front import Front
+from cairn.cluster.shard.ages import read_aged_ms
 from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, reclaim_anchors
@@ -21,6 +22,11 @@ from cairn.services.budget.policy import choose_cut, choose_horizon, share_to_cu
 logger = logging.getLogger(__name__)
 
 
+async def time_ago(front: Front, age_ms: int) -> int:
+    """What came before it is surely this old, whatever this machine's clock says."""
+    return await front.cluster.call(read_aged_ms, 0) - age_ms if age_ms else clock.now_ms()
+
+
 async def evict_cache(front: Front, wanted: int) -> None:
     parity = front.service(Site).access.vault.parity_cost()
     await front.cluster.call_all(evict_media, int(wanted / parity) // front.cluster.shard_count + 1)
@@ -30,7 +36,7 @@ async def cut_history(front: Front, meter: Meter, wanted: int) -> bool:
     """Whether there was anything to free."""
     layers = await meter.layers()
     rooms = await meter.ages()
-    latest_ms = clock.now_ms() - int(front.settings.of(HistorySettings).min_age * 1000)
+    latest_ms = await time_ago(front, int(front.settings.of(HistorySettings).min_age * 1000))
     cut = choose_cut(rooms, share_to_cut(wanted, layers["messages"]), latest_ms)
     if cut:
         logger.info("Compacting %d rooms to free %s", len(cut), format_size(wanted))
@@ -42,7 +48,7 @@ async def cut_history(front: Front, meter: Meter, wanted: int) -> bool:
 
 
 async def free_anchors(front: Front, rooms: list[Ages]) -> bool:
-    latest_ms = clock.now_ms() - int(front.settings.of(HistorySettings).anchor_min_age * 1000)
+    latest_ms = await time_ago(front, int(front.settings.of(HistorySettings).anchor_min_age * 1000))
     horizon = choose_horizon(rooms, latest_ms)
     expired = await _in_rooms(
         front,

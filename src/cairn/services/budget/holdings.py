@@ -9,11 +9,11 @@ from cairn.cluster.budget.lending import LENDER, capacity
 from cairn.cluster.budget.reservations import DELETERS, held, holders
 from cairn.cluster.commit.archiver import Archived
 from cairn.cluster.front import Front
+from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.blobs import listed_blobs
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import invalid_param
-from cairn.runtime import clock
 
 LISTED_OWNERS = 10
 OWNERS_PER_SHARD = 100
@@ -82,7 +82,7 @@ def free_on_shard(shard: Shard, index: int, class_name: str, owner: str, dry_run
         return before
     with shard.in_background():
         for delete in DELETERS[budget_class]:
-            delete(shard, owner, clock.now_ms() + 1)
+            delete(shard, owner, stamp_ms(shard) + 1)
             shard.pause()
     return max(0, before - held(shard, budget_class, owner))
 

@@ -1,0 +1,36 @@
+"""The time of day on which most nodes agree, from their heartbeats."""
+
+import logging
+from statistics import median_low
+
+from cairn.cluster.ownership.directory import View
+from cairn.runtime import clock
+
+logger = logging.getLogger(__name__)
+
+SLACK_MS = 60_000
+"""Heartbeats are a little old, so a smaller difference is no error of ours."""
+
+
+class AgreedTime:
+    def __init__(self, node: str) -> None:
+        self._node = node
+        self._error_ms = 0
+        self._first_seen: dict[str, tuple[str, int]] = {}
+        """A heartbeat that has not changed since may be from before a long stop."""
+
+    def now_ms(self) -> int:
+        return clock.now_ms() - self._error_ms
+
+    def follow(self, view: View) -> None:
+        own_ms, times = clock.now_ms(), {}
+        for name, worker in view.workers.items():
+            beat = worker.incarnation, worker.beat
+            if self._first_seen.setdefault(name, beat) != beat and worker.wall_ms:
+                times[worker.node] = worker.wall_ms
+        error_ms = own_ms - median_low((times | {self._node: own_ms}).values())
+        if abs(error_ms) <= SLACK_MS:
+            error_ms = 0
+        elif not self._error_ms:
+            logger.warning("This machine's clock is %+d s from the others'", error_ms // 1000)
+        self._error_ms = error_ms

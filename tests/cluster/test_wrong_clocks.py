@@ -1,0 +1,98 @@
+"""One machine's clock expires nothing."""
+
+import pytest
+
+from cairn.accounts import to_device
+from cairn.accounts.changes import account_changes
+from cairn.accounts.lifecycle import create_account
+from cairn.accounts.users import Account
+from cairn.cluster.ownership.agreed_time import AgreedTime
+from cairn.cluster.ownership.directory import View, WorkerInfo
+from cairn.cluster.shard import ages
+from cairn.rooms.actions import transactions
+from cairn.rooms.compaction.operations import compact_room
+from cairn.runtime import clock
+from tests.accounts.test_account_retention import ADA, FAR, device
+from tests.rigs.local import LocalCluster
+from tests.rigs.time_passing import pass_time, set_wall_clock
+from tests.rooms.test_room_compaction import chat
+
+DAY_S = 86_400
+
+
+@pytest.fixture
+async def local(tmp_path):
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.call(create_account, ADA, Account(0), "Ada", device("A"))
+        yield local
+
+
+async def send(local, message):
+    await local.call(to_device.deliver_messages, ADA, message, {"A": message}, FAR)
+    name = transactions.fingerprint(message.decode())
+    await local.on_shard(0, lambda shard: transactions.remember(shard, name, "$a"))
+    await sweep(local)
+    return name
+
+
+async def sweep(local):
+    await local.on_shard(0, ages.save_clock)
+    await local.reopen(0)
+    await local.on_shard(0, to_device.expire_messages)
+    await local.on_shard(0, transactions.expire_transactions)
+    await local.on_shard(0, transactions.TRANSACTIONS.sweep)
+
+
+async def kept(local, name):
+    made = await local.on_shard(0, lambda shard: transactions.event_made_by(shard, name))
+    return (await local.call(account_changes, ADA, "A", 0)).to_device, made
+
+
+async def test_a_clock_that_is_ahead_expires_nothing(local, monkeypatch):
+    name = await send(local, b"1")
+    set_wall_clock(monkeypatch, 100 * DAY_S)
+    await sweep(local)
+    assert await kept(local, name) == ([b"1"], "$a")
+
+
+async def test_a_clock_that_is_behind_stamps_nothing_as_old(local, monkeypatch):
+    await sweep(local)
+    set_wall_clock(monkeypatch, -100 * DAY_S)
+    name = await send(local, b"1")
+    set_wall_clock(monkeypatch, 0)
+    await sweep(local)
+    assert await kept(local, name) == ([b"1"], "$a")
+
+
+async def test_after_a_long_stop_all_waits_a_day_and_what_is_new_stays(local, monkeypatch):
+    await send(local, b"1")
+    set_wall_clock(monkeypatch, 100 * DAY_S)
+    name = await send(local, b"2")
+    for hours, expected in (23, [b"1", b"2"]), (24.1, [b"2"]):
+        pass_time(monkeypatch, hours * 3600)
+        set_wall_clock(monkeypatch, 100 * DAY_S + hours * 3600)
+        await sweep(local)
+        assert (await kept(local, name))[0] == expected
+
+
+async def test_an_owner_whose_clock_is_behind_keeps_to_the_age_limit(local, monkeypatch):
+    room, _ = await local.on_shard(0, lambda shard: chat(shard, 20))
+    an_hour_ago = clock.now_ms() - 3_600_000
+    set_wall_clock(monkeypatch, -7200)
+    assert (await local.call(compact_room, room.room_id, None, an_hour_ago)).events == 0
+
+
+@pytest.mark.parametrize("errors_s", [(DAY_S, 0, 0), (-DAY_S, 0, 0), (0, DAY_S, 0), (DAY_S, 0)])
+def test_one_node_does_not_move_the_agreed_time(errors_s, monkeypatch):
+    true_ms, agreed = clock.now_ms(), AgreedTime("0")
+    set_wall_clock(monkeypatch, errors_s[0])
+    for beat in range(2):
+        workers = {
+            str(n): WorkerInfo(
+                *(str(n), str(n), "", "", "i", beat, 1, False, [], {}, []),
+                wall_ms=true_ms + 1000 * error_s,
+            )
+            for n, error_s in enumerate(errors_s)
+        }
+        agreed.follow(View(workers))
+    assert abs(agreed.now_ms() - true_ms) < 60_000

@@ -1,0 +1,16 @@
+"""Letting days pass for shards that run in the test's own process."""
+
+import time
+
+from cairn.cluster.shard import ages
+from cairn.runtime import clock
+
+
+def set_wall_clock(monkeypatch, ahead_s):
+    """Only the time of day, as when it is wrong."""
+    monkeypatch.setattr(clock, "wall_s", lambda: time.time() + ahead_s)
+
+
+def pass_time(monkeypatch, since_start_s):
+    set_wall_clock(monkeypatch, since_start_s)
+    monkeypatch.setattr(ages, "monotonic_s", lambda: time.monotonic() + since_start_s)
