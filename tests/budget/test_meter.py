@@ -71,7 +71,7 @@ def cluster(monkeypatch):
 
 
 def report(**parts):
-    return SimpleNamespace(disk={part: size * GB for part, size in parts.items()})
+    return SimpleNamespace(disk={k: size * GB for k, size in parts.items()}, shard_workers=[])
 
 
 def governor_of(cluster, disk):
@@ -107,6 +107,17 @@ async def test_an_outage_and_its_end_cost_no_history(cluster):
         cluster.reports.update(n1=swollen, n2=swollen, n3=third)
         gauge = await read(disk)
         assert (gauge.data, gauge.lasting(), gauge.excess()) == (75 * GB, 45 * GB, 0)
+
+
+async def test_a_frozen_workers_engines_are_not_counted_beside_their_copies(cluster):
+    disk = meter.Meter.of(cluster.front)
+    await read(disk)
+    cluster.reports.update(n1=report(vault=12, engines=4.5), n2=report(vault=12, engines=4.5))
+    cluster.reports["n3"].shard_workers = ["not in the view"]
+    for _ in range(3):
+        cluster.time.now_s += 3600
+        gauge = await read(disk)
+        assert (gauge.lasting(), gauge.excess()) == (45 * GB, 0)
 
 
 async def test_a_lowered_budget_is_not_charged_the_overhead_of_the_old_one(cluster, monkeypatch):

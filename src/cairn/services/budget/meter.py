@@ -75,7 +75,7 @@ class Meter:
         self.surveys: list[Survey] = []
         self._engines, self._logs = SlidingMinimum(), SlidingMinimum()
         self._disturbed_at = -math.inf
-        """When a node was last silent."""
+        """When a node, or one of its workers, was last silent."""
         self._supposed: Charter | None = None
 
     @classmethod
@@ -104,7 +104,8 @@ class Meter:
             name: report.disk if report else self._disks.get(name, {})
             for name, report in reports.items()
         }
-        self._note_sizes()
+        serving = self._cluster.view.workers.keys()
+        self._note_sizes([n for n, r in reports.items() if r and serving >= set(r.shard_workers)])
         return self.gauge()
 
     async def survey(self) -> None:
@@ -234,10 +235,11 @@ class Meter:
         blocks = sum(each.blobs for each in self.surveys) * self._nodes()
         return int(size) + blocks * DISK_BLOCK_BYTES // 2
 
-    def _note_sizes(self) -> None:
-        self._engines.add(sum(self._disks[name].get("engines", 0) for name in self._up))
+    def _note_sizes(self, sound_nodes: list[str]) -> None:
+        """The engines of a worker that is out of the cluster have been made again elsewhere."""
+        self._engines.add(sum(self._disks[name].get("engines", 0) for name in sound_nodes))
         self._logs.add(sum(self._log_sizes()))
-        if self.silent_nodes():
+        if len(sound_nodes) < len(self._disks):
             self._disturbed_at = clock.monotonic_s()
         if self._cluster.view.is_settled():
             self._engines.forget(WINDOW * self.settling_s())
