@@ -1,10 +1,9 @@
 """Server access control lists: which servers a room listens to."""
 
 import ipaddress
-import re
-from fnmatch import translate
 
 from cairn.protocol.canonical import JsonObject
+from cairn.protocol.globs import Glob, Text
 from cairn.protocol.identifiers import split_server_name
 
 
@@ -36,7 +35,7 @@ class _Globs:
     def __init__(self, globs: object) -> None:
         self._exact: set[str] = set()
         self._suffixes: set[str] = set()
-        self._patterns: list[re.Pattern[str]] = []
+        self._patterns: list[Glob] = []
         for glob in globs if isinstance(globs, list) else ():
             if isinstance(glob, str):
                 self._add(glob.lower())
@@ -47,8 +46,7 @@ class _Globs:
         elif glob.startswith("*.") and "?" not in glob and glob.count("*") == 1:
             self._suffixes.add(glob[2:])
         else:
-            # fnmatch's patterns do not backtrack exponentially. Matrix has no [classes].
-            self._patterns.append(re.compile(translate(glob.replace("[", "[[]"))))
+            self._patterns.append(Glob(glob))
 
     def match(self, host: str) -> bool:
         if host in self._exact:
@@ -58,7 +56,8 @@ class _Globs:
             rest = rest.partition(".")[2]
             if rest in self._suffixes:
                 return True
-        return any(pattern.match(host) for pattern in self._patterns)
+        text = Text(host)
+        return any(pattern.matches(text) for pattern in self._patterns)
 
 
 def _is_ip_literal(host: str) -> bool:

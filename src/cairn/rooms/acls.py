@@ -12,8 +12,7 @@ def server_allowed(acl_event: Event | None, server_name: str) -> bool:
 
 
 def _compiled_bytes(arguments: tuple[Event], _: ServerAcl) -> int:
-    json = arguments[0].json
-    return 2000 + 16 * len(json) + 500 * (json.count(b"*") - json.count(b'"*.') + json.count(b"?"))
+    return 2000 + 40 * len(arguments[0].json)
 
 
 @cached(MemoryClass("server ACLs", 32 * MIB), _compiled_bytes)

@@ -16,6 +16,7 @@ T = TypeVar("T")
 
 MAX_FILTER_BYTES = 64 << 10
 MAX_LIMIT = 1000
+MAX_WILDCARDS = 200
 FILTERS = MemoryClass("parsed filters", 8 * MIB)
 
 Patterns = Annotated[tuple[Annotated[str, Meta(max_length=255)], ...], Meta(max_length=200)]
@@ -35,6 +36,12 @@ class EventFilter(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=Tr
     lazy_load_members: bool = False
     include_redundant_members: bool = False
     unread_thread_notifications: bool = False
+
+    def __post_init__(self) -> None:
+        if any(
+            "".join(each).count("*") > MAX_WILDCARDS for each in (self.types or (), self.not_types)
+        ):
+            raise ValueError(f"A list of types may have at most {MAX_WILDCARDS} wildcards")
 
     @property
     def allows_all(self) -> bool:

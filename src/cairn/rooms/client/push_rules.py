@@ -2,11 +2,12 @@
 
 import operator
 import re
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 from typing import Any
 
 from cairn.protocol.canonical import JsonObject, decode_object
+from cairn.protocol.globs import Glob, Text
 from cairn.rooms.client.default_rules import KINDS, RuleSet, default_rules
 from cairn.runtime.cache import cached
 from cairn.runtime.memory import MIB, MemoryClass
@@ -14,11 +15,15 @@ from cairn.runtime.memory import MIB, MemoryClass
 SILENT, NOTIFY, HIGHLIGHT = 0, 1, 2
 Actions = list[str | JsonObject]
 
+MAX_SEARCH_CHARACTERS = 4000
+"""In all of an account's patterns that search a text, which bounds the work for one event."""
+LIST_SEARCH_CHARACTERS = 100
+"""What looking through a list counts as."""
+
 _ABSENT = object()
 _PATH_PART = re.compile(r"(?:\\[.\\]|[^.])+")
 _MEMBER_COUNT = re.compile(r"(==|<=|>=|<|>|)([0-9]{1,18})")
 _COMPARISONS = {"<": operator.lt, ">": operator.gt, "<=": operator.le, ">=": operator.ge}
-_WORD = "(?a:\\w)"
 
 
 @dataclass(slots=True)
@@ -28,6 +33,14 @@ class Occasion:
     event: JsonObject
     member_count: int
     may_call_room: bool
+    texts: dict[str, Text] = field(default_factory=dict)
+
+    def matches(self, glob: Glob, value: object) -> bool:
+        if not isinstance(value, str):
+            return False
+        if (text := self.texts.get(value)) is None:
+            text = self.texts[value] = Text(value)
+        return glob.matches(text)
 
 
 Condition = Callable[[Occasion], bool]
@@ -37,9 +50,7 @@ class Rules:
     def __init__(self, rules: RuleSet) -> None:
         self._rules = [
             ([_compile(c) for c in _conditions(kind, rule)], rule["actions"], _room_of(kind, rule))
-            for kind in KINDS
-            for rule in rules[kind]
-            if rule["enabled"]
+            for kind, rule in _affordable(rules)
         ]
         changed = [(kind, rule) for kind in KINDS for rule in rules[kind] if _is_changed(rule)]
         self._changed_rooms = {_room_of(kind, rule) for kind, rule in changed}
@@ -58,8 +69,8 @@ class Rules:
 
 
 def _compiled_bytes(arguments: tuple[str, bytes], _: Rules) -> int:
-    """The predefined rules take 21 KiB, and each stretch of a pattern is compiled by itself."""
-    return 22_000 + 8 * len(arguments[1]) + 400 * arguments[1].count(b"*")
+    """The predefined rules take 21 KiB."""
+    return 22_000 + 8 * len(arguments[1])
 
 
 @cached(MemoryClass("push rules", 64 * MIB), _compiled_bytes)
@@ -89,6 +100,26 @@ _STOCK = {
     for rules in default_rules("").values()
     for rule in rules
 }
+
+
+def search_characters(kind: str, rule: JsonObject) -> int:
+    total = 0
+    for condition in [] if rule["default"] else _conditions(kind, rule):
+        if (glob := _glob_of(condition)) and glob.is_search:
+            total += len(condition["pattern"]) or 1
+        elif condition["kind"] == "event_property_contains":
+            total += LIST_SEARCH_CHARACTERS
+    return total
+
+
+def _affordable(rules: RuleSet) -> Iterator[tuple[str, JsonObject]]:
+    """The enabled rules. Of a set that was stored before the limit, those that fit it."""
+    left = MAX_SEARCH_CHARACTERS
+    for kind in KINDS:
+        for rule in rules[kind]:
+            if rule["enabled"] and (cost := search_characters(kind, rule)) <= left:
+                left -= cost
+                yield kind, rule
 
 
 def _is_changed(rule: JsonObject) -> bool:
@@ -126,14 +157,20 @@ def _compile(condition: JsonObject) -> Condition:
     if kind == "sender_notification_permission":
         return lambda occasion: key == "room" and occasion.may_call_room
     path = [re.sub(r"\\([.\\])", r"\1", part) for part in _PATH_PART.findall(str(key))]
+    if (glob := _glob_of(condition)) is not None:
+        return lambda occasion: occasion.matches(glob, _property(occasion.event, path))
     holds = _test_of(condition)
     return lambda occasion: holds(_property(occasion.event, path))
 
 
+def _glob_of(condition: JsonObject) -> Glob | None:
+    if condition["kind"] != "event_match" or not isinstance(condition.get("pattern"), str):
+        return None
+    return Glob(condition["pattern"], by_word=condition.get("key") == "content.body")
+
+
 def _test_of(condition: JsonObject) -> Callable[[Any], bool]:
-    kind, pattern, wanted = condition["kind"], condition.get("pattern"), condition.get("value", [])
-    if kind == "event_match" and isinstance(pattern, str):
-        return _glob(pattern, by_word=condition.get("key") == "content.body")
+    kind, wanted = condition["kind"], condition.get("value", [])
 
     def is_wanted(value: Any) -> bool:
         return type(value) is type(wanted) and value == wanted
@@ -149,23 +186,3 @@ def _property(value: Any, path: list[str]) -> Any:
     for part in path:
         value = value.get(part, _ABSENT) if isinstance(value, dict) else _ABSENT
     return value
-
-
-def _glob(pattern: str, *, by_word: bool) -> Callable[[Any], bool]:
-    """Each stretch between stars is found in turn, so that no pattern can make it backtrack."""
-    pieces = [re.escape(piece).replace(r"\?", ".") for piece in pattern.split("*")]
-    pieces[0] = (f"(?<!{_WORD})" if by_word else r"\A") + pieces[0]
-    pieces[-1] += f"(?!{_WORD})" if by_word else r"\Z"
-    searches = [re.compile(piece, re.IGNORECASE | re.DOTALL).search for piece in pieces]
-
-    def matches(text: Any) -> bool:
-        if not isinstance(text, str):
-            return False
-        start = 0
-        for search in searches:
-            if (found := search(text, start)) is None:
-                return False
-            start = found.end()
-        return True
-
-    return matches

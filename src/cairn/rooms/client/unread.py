@@ -190,6 +190,8 @@ def _notifying(
             continue
         level = alert.level
         if not is_stock or viewer.user_id in alert.mentions or index < len(older):
+            if not is_stock:
+                room.shard.pause()
             entry = room.entry(alert.number)
             level = level_of(_actions(viewer, entry, alert)) if entry else SILENT
         if level != SILENT:

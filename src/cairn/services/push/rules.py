@@ -10,7 +10,12 @@ from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject, decode_object, encode_checked
 from cairn.protocol.errors import MatrixError, bad_json, invalid_param, not_found, too_large
 from cairn.rooms.client.default_rules import KINDS, MASTER, PUSH_RULES, RuleSet
-from cairn.rooms.client.push_rules import Actions, rule_set
+from cairn.rooms.client.push_rules import (
+    MAX_SEARCH_CHARACTERS,
+    Actions,
+    rule_set,
+    search_characters,
+)
 
 MAX_RULES = 2000
 MAX_KEYWORDS = 200
@@ -95,6 +100,12 @@ def put_rule(
     listed.insert(place, rule)
     if sum(map(len, rules.values())) > MAX_RULES or len(rules["content"]) > MAX_KEYWORDS:
         raise too_large(f"An account may have {MAX_RULES} rules, {MAX_KEYWORDS} for content")
+    searched = sum(search_characters(k, each) for k in KINDS for each in rules[k])
+    if search_characters(kind, rule) and searched > MAX_SEARCH_CHARACTERS:
+        raise too_large(
+            f"An account's keywords and patterns with wildcards may have {MAX_SEARCH_CHARACTERS} "
+            "characters in all. Delete or shorten some"
+        )
     _save(shard, user_id, rules)
 
 

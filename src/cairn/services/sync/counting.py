@@ -1,10 +1,14 @@
 """Keeping a device's unread counts up to date from tails, once a shard has given it a start."""
 
+from collections.abc import Sequence
+
 from cairn.rooms.client.alerts import has_stock_rules, level_in_line
 from cairn.rooms.client.news import MAX_UNREAD, Unread, View, Viewer
 from cairn.rooms.client.updates import MAIN_THREAD, Line, Receipt
 from cairn.services.sync.excerpts import Excerpt, position_of
 from cairn.services.sync.tail import Tail
+
+MOST_SEARCHED_BYTES = 64 << 10
 
 
 def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer, known: Excerpt) -> bool:
@@ -35,6 +39,8 @@ def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer, known
 
 def _count_one_by_one(unread: Unread, tail: Tail, viewer: Viewer) -> bool:
     news = tail.after(unread.through)
+    if _is_long_work(news.lines, tail, viewer):
+        return False
     own = [receipt for receipt in news.receipts if receipt.user_id == viewer.user_id]
     for update in sorted([*news.lines, *own], key=position_of) if own else news.lines:
         if isinstance(update, Line):
@@ -46,6 +52,12 @@ def _count_one_by_one(unread: Unread, tail: Tail, viewer: Viewer) -> bool:
             if not all(_mark_read(unread, tail, viewer, update, thread) for thread in threads):
                 return False
     return True
+
+
+def _is_long_work(lines: Sequence[object], tail: Tail, viewer: Viewer) -> bool:
+    """Then the room's owner counts, as it can pause between events."""
+    sizes = (len(line.json) for line in lines if isinstance(line, Line))
+    return not has_stock_rules(viewer, tail.room_id) and sum(sizes) > MOST_SEARCHED_BYTES
 
 
 def _count(unread: Unread, tail: Tail, viewer: Viewer, line: Line) -> None:
@@ -62,7 +74,9 @@ def _mark_read(unread: Unread, tail: Tail, viewer: Viewer, receipt: Receipt, thr
         return True
     if receipt.read_position < tail.covers_from:
         return False
-    for update in tail.after(receipt.read_position).lines:
+    if _is_long_work(lines := tail.after(receipt.read_position).lines, tail, viewer):
+        return False
+    for update in lines:
         if update.position > receipt.position:
             break
         if isinstance(update, Line) and update.alert.thread == thread:
