@@ -25,6 +25,7 @@ from cairn.federation.inbound.left_out_store import settle_left_out
 from cairn.federation.inbound.receiver import Receiver
 from cairn.federation.inbound.receiving import settle_unverified, unverified_events, version_of
 from cairn.federation.inbound.rechecking import recheck
+from cairn.federation.inbound.removals import take_removal
 from cairn.federation.inbound.source import KEY_PATIENCE_S, Source
 from cairn.federation.inbound.verifier import Verifier
 from cairn.net.rpc.connection import Connection, pack
@@ -276,6 +277,7 @@ class _Run:
         self, blocked: Blocked, sources: Sequence[Source], is_bypass: bool = False
     ) -> bool | None:
         """None if it waits only for keys."""
+        refusals = 0
         for source in sources:
             try:
                 # One that failed or was slow a moment ago may have the parents after all.
@@ -284,6 +286,7 @@ class _Run:
                 if self._awaits_keys(blocked, source):
                     return None
                 if (states := await _parent_states(source, blocked)) is None:
+                    refusals += 1
                     continue
                 await source.store_auth_chain(blocked.event_id, blocked.missing.auth_events)
                 if self._awaits_keys(blocked, source):
@@ -296,7 +299,8 @@ class _Run:
                     break
             except MatrixError as error:
                 logger.info("The gap before %s stays open: %s", blocked.event_id, error.message)
-        return False
+        is_refused = bool(sources) and refusals == len(sources)
+        return is_refused and await self._call(take_removal, self._room_id, blocked.event_id)
 
     def _awaits_keys(self, blocked: Blocked, source: Source) -> bool:
         waited_s = blocked.heard_s + clock.monotonic_s() - self._began_s

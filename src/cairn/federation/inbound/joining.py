@@ -14,7 +14,10 @@ from cairn.protocol.events import Event
 from cairn.protocol.versions import room_version
 from cairn.rooms.model import Missing, Verdict
 from cairn.rooms.registry import open_room, room_for_import
+from cairn.rooms.remote.debts import DEBTS
 from cairn.rooms.remote.intents import end_join, intend_join, join_under_way
+from cairn.rooms.remote.outbound_log import OutboundLog
+from cairn.rooms.room import Room
 
 
 @operation
@@ -34,6 +37,16 @@ def begin_join(shard: Shard, room_id: str, join_id: str, version: str) -> bool:
         # This drops what came for a join that failed, read in the version that its server named.
         sort_trays(shard, room_id)
     return intend_join(shard, room_id, join_id, version)
+
+
+@operation
+def would_overtake(shard: Shard, room_id: str, resident: str, join: Event) -> bool:
+    """Whether the resident may lack events of ours, which the join's answer would then replace."""
+    room = open_room(shard, room_id)
+    if room is None or room.is_joined or set(room.extremities) <= set(join.auth_events):
+        return False
+    is_in_debt = DEBTS.get(shard, room_id, resident) is not None
+    return is_in_debt or shard.local(OutboundLog).is_owed(room_id, resident)
 
 
 @operation
@@ -62,7 +75,9 @@ def import_events(
 def finish_import(shard: Shard, room_id: str, version: str, join: Event) -> None:
     room = room_for_import(shard, room_id, room_version(version))
     with room.writing():
-        state = room.finish_import(join).state_before
+        was_joined, state = room.is_joined, room.finish_import(join).state_before
+        if not was_joined:
+            _drop_history(room, join)
         is_known = len(join.prev_events) == 1 and state is not None
         parent_states = {join.prev_events[0]: state or 0} if is_known else {}
         ARRIVALS.put(shard, room_id, value=Arrival(join.depth, parent_states, join.sender))
@@ -70,6 +85,22 @@ def finish_import(shard: Shard, room_id: str, version: str, join: Event) -> None
         end_join(shard, room_id, join.event_id)
     shard.local(Inbox).ask_to_sort(room_id)
     shard.local(Inbox).ask_to_verify(room_id, NO_ORIGIN)
+
+
+def _drop_history(room: Room, join: Event) -> None:
+    """Events from before the join were sent for an earlier one, whose answer we never stored.
+
+    Released, they would follow their own descendants. Scrollback fetches them in their place.
+    """
+    inbox = room.shard.local(Inbox)
+    for origin in inbox.origins(room.room_id):
+        for event in inbox.events(room.room_id, origin):
+            if event.depth >= join.depth:
+                break
+            inbox.delete(room.room_id, origin, event.depth, event.event_id)
+            if backlog := inbox.backlogs.get(room.room_id):
+                backlog.drop(event.event_id, origin, event.depth)
+            room.shard.pause()
 
 
 @operation

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Sequence
 
 from cairn.cluster.front import Front
+from cairn.cluster.shard.ages import read_aged_ms
 from cairn.federation.inbound.inquiry import Inquiry
 from cairn.federation.inbound.large_answers import Unstored
 from cairn.federation.inbound.left_out_store import (
@@ -93,8 +94,9 @@ async def retry_left_out(front: Front, room_id: str, version: RoomVersion) -> bo
     call, after, has_gained = front.cluster.call, "", False
     verifiers: dict[Provenance | None, Verifier] = {}
     inquiry = Inquiry(front, room_id, (await call(standing_in, room_id)).create_id)
+    aged_ms = await call(read_aged_ms, front.cluster.shard_of(room_id))
     while page := await call(read_left_out, room_id, after):
-        sound, hopeless = [], [each.event_id for each in page if has_expired(each)]
+        sound, hopeless = [], [each.event_id for each in page if has_expired(each, aged_ms)]
         for provenance in {_provenance_of(each) for each in page}:
             verifier = verifiers.setdefault(provenance, Verifier(front, provenance))
             rows = [each for each in page if _provenance_of(each) == provenance]

@@ -13,6 +13,7 @@ import msgspec
 
 from cairn.cluster.budget.classes import DAY_MS, INBOX, STRANGERS, BudgetClass
 from cairn.cluster.budget.reservations import charge, deletes, make_room, release
+from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -30,7 +31,6 @@ from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import KEPT
 from cairn.rooms.write import precautions
-from cairn.runtime import clock
 
 UNUSED_LIFETIME_MS = 30 * DAY_MS
 """Of an event that is in no state that we took. The others are kept until they are verified."""
@@ -127,7 +127,7 @@ def settle_left_out(shard: Shard, room_id: str, sound: list[Event], hopeless: li
 def keep(room: Room, each: LeftOut) -> None:
     """One that must be a precaution has more space than the others. Needs `writing()`."""
     shard, size, claim = room.shard, len(each.json), _claim(room, each)
-    each.since_ms = clock.now_ms()
+    each.since_ms = stamp_ms(shard)
     each.is_strangers = (
         not each.is_from_join and class_for(shard, room.room_id, each.source) is STRANGERS
     )
@@ -256,8 +256,8 @@ def _entry(room: Room, event_id: str) -> tuple[StateKey, int] | None:
     return room.graph.node(record.number).key, record.number
 
 
-def has_expired(each: LeftOut) -> bool:
-    return each.point is None and each.since_ms + UNUSED_LIFETIME_MS < clock.now_ms()
+def has_expired(each: LeftOut, aged_ms: int) -> bool:
+    return each.point is None and each.since_ms + UNUSED_LIFETIME_MS < aged_ms
 
 
 def _class_of(each: LeftOut) -> BudgetClass:

@@ -185,6 +185,13 @@ class OutboundLog:
         subscriber.push(self._items, self._first, self._committed)
         return 0 if self._make_room() else (self._first + self.head + 1) // 2
 
+    def is_owed(self, room_id: str, server: str) -> bool:
+        """Whether the server is not yet known to have taken some event of the room's."""
+        cursor = self._cursors[lane_of(server)]
+        reached = cursor.behind.get(server, cursor.number)
+        events = self._events.get(room_id, ())
+        return any(number > reached and server in item.recipients for number, _, item in events)
+
     # For compaction.
 
     def oldest_event(self, room_id: str) -> int | None:

@@ -6,7 +6,8 @@ from cairn.cluster.shard.tables import PAGE_ROWS, key_of
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.errors import MatrixError, bad_json, forbidden
 from cairn.protocol.events import Event
-from cairn.protocol.names import StateKey
+from cairn.protocol.identifiers import server_of
+from cairn.protocol.names import MEMBER, StateKey
 from cairn.rooms.model import Entry, Received, StateVersion, Verdict
 from cairn.rooms.store.head import IMPORTED, save_head
 from cairn.rooms.store.record import KEPT, PLACED
@@ -60,7 +61,7 @@ def finish(room: StoredRoom, join: Event) -> Entry:
         )
         if reason is not None:
             raise forbidden(reason)
-        if room.is_joined:
+        if room.is_joined or _lacks_our_departure(room):
             _join_beside_our_members(room, join)
         else:
             room.head.join, room.head.target = join, IMPORTED
@@ -100,8 +101,20 @@ def clear_some_staged(room: StoredRoom, start: bytes) -> bytes | None:
     return rows[-1][0] if rows else None
 
 
+def _lacks_our_departure(room: StoredRoom) -> bool:
+    """Whether the answer still has the member with whose going our part in the room ended."""
+    for tip in room.head.tips:
+        record = room.events.record(tip.number)
+        if record is not None and record.flags & KEPT:
+            kind, user_id = key = room.graph.node(tip.number).key
+            is_ours = kind == MEMBER and server_of(user_id) == room.shard.server_name
+            if is_ours and (theirs := _staged_event(room, key)) and theirs.membership == "join":
+                return room.events.require(theirs.event_id) < tip.number
+    return False
+
+
 def _join_beside_our_members(room: StoredRoom, join: Event) -> None:
-    """Another join finished first. Replacing the state could undo it, so this is only a gap."""
+    """We have events that the answer lacks. Replacing the state would undo them, so it is a gap."""
     changes = {key: number for key, number, _ in towards_import(room)}
     states = dict.fromkeys(join.prev_events, room.history.derive(room.current, changes))
     outcome = ingest.receive(room, join, states)
@@ -109,3 +122,6 @@ def _join_beside_our_members(room: StoredRoom, join: Event) -> None:
     save_head(room.shard, room.prefix, room.head)
     if isinstance(outcome, Received) and outcome.verdict is not Verdict.ACCEPTED:
         raise forbidden(outcome.reason or "The room's state does not allow the join")
+    settle(room)
+    if room.membership(join.sender) != "join":
+        raise forbidden("The room's state does not allow the join")

@@ -27,6 +27,7 @@ from cairn.federation.inbound.left_out import keep_unstored, keyless_beneath
 from cairn.federation.inbound.unverified_report import note_refused_join
 from cairn.federation.inbound.verifier import Verifier
 from cairn.federation.inbound.witnesses import Provenance
+from cairn.federation.outbound import absences
 from cairn.federation.outside import remote
 from cairn.federation.signer import Signer
 from cairn.protocol.building import finish_event
@@ -40,7 +41,7 @@ from cairn.protocol.signing import signatures_by
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion, room_version
 from cairn.rooms.remote.admission import complete_invite, prepare_invite
 from cairn.rooms.remote.intents import LIFE_MS, end_join, intend, intend_join
-from cairn.runtime.clock import now_ms
+from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.shared_work import SharedWork
 from cairn.runtime.tasks import Tasks
 from cairn.services.federation.previews import stripped_state
@@ -51,6 +52,7 @@ MAX_SERVERS_TRIED = 10
 MAX_HANDSHAKE_BYTES = 1 << 20
 TURN_POLL_S = 0.1
 LEAVE_PATIENCE_MS = 5000
+DELIVERY_PATIENCE_S = 10.0
 GAP_PATIENCE_S = 30.0
 _TRY_ANOTHER = ("M_UNABLE_TO_AUTHORISE_JOIN", "M_UNABLE_TO_GRANT_JOIN", "M_UNRECOGNIZED")
 _GRAPH_FIELDS = ("auth_events", "prev_events", "depth")
@@ -129,6 +131,7 @@ class _Handshake:
         self._content = {key: value for key, value in content.items() if key != JOIN_AUTHORISER}
         self._kind: str = content["membership"]
         self._candidates_found: list[str] = []
+        self._delivered_by_s = 0.0
 
     async def try_each(self, via: Iterable[str], attempt: Callable[[str], Awaitable[None]]) -> None:
         """A resident's clear refusal is final. Anything else is a reason to try the next."""
@@ -163,6 +166,8 @@ class _Handshake:
                 return None
             if not is_busy:
                 event, version = await self._make(server)
+                if await self._waits_for_delivery(server, event):
+                    continue
                 is_early = await self._overtakes_leave(event)
                 if not is_early and await self._begin(server, event, version):
                     return await self._join_in_turn(server, event, version)
@@ -178,8 +183,23 @@ class _Handshake:
                 raise
             raise Unreachable(server, "It named another version than the room has") from None
 
+    async def _waits_for_delivery(self, server: str, join: Event) -> bool:
+        """If so the template is out of date, as the server has taken more events of ours since."""
+        has_waited = False
+        while await self._call(joining.would_overtake, self._room_id, server, join):
+            if not has_waited:
+                await self._call(absences.seen, server)
+            self._delivered_by_s = self._delivered_by_s or monotonic_s() + DELIVERY_PATIENCE_S
+            if monotonic_s() > self._delivered_by_s:
+                reason = f"{server} has yet to take this room's last events from us. Try again soon"
+                retry = {"retry_after_ms": int(DELIVERY_PATIENCE_S * 1000)}
+                raise RemoteError(HTTPStatus.TOO_MANY_REQUESTS, "M_LIMIT_EXCEEDED", reason, retry)
+            has_waited = True
+            await asyncio.sleep(TURN_POLL_S)
+        return has_waited
+
     async def _overtakes_leave(self, join: Event) -> bool:
-        """A resident that has yet to hear of a leave would judge the user as still a member."""
+        """A resident may have taken a leave and not yet judged it, and so still see a member."""
         known = await self._call(membership_in, self._user_id, self._room_id)
         return (
             known is not None

@@ -1,0 +1,67 @@
+"""Leaving a remote room, or being put out of it, and joining it again, while a link is slow."""
+
+import pytest
+
+from sim.remote import hosting
+from sim.remote.history import HISTORY_ENDPOINTS
+from sim.remote.room import Room
+from sim.wire.client import Response
+from tests.federation.scenes import text
+from tests.rigs.waiting import eventually
+
+MEMBER = "m.room.member"
+
+
+async def remote_room(peers, *clients):
+    host = await peers.add_server()
+    room = hosting.found(Room, host.signer, host.user("bob"), 11, {})
+    peers.commons.rooms[room.id] = room
+    for client in clients:
+        (await join(client, host, room)).ok()
+    return host, room
+
+
+async def join(client, host, room):
+    return await client.request("POST", f"/join/{room.id}?via={host.name}", {})
+
+
+async def test_a_join_waits_for_our_last_events_to_arrive(cairn, peers, new_user, monkeypatch):
+    alice, carol = await new_user(cairn), await new_user(cairn)
+    host, room = await remote_room(peers, alice)
+    asked = peers.commons.requests["make_join"]
+    receive_transaction = host._receive
+
+    async def busy_until_the_join(*arguments):
+        if peers.commons.requests["make_join"] == asked:
+            return Response(503, b"{}")
+        return await receive_transaction(*arguments)
+
+    monkeypatch.setattr(host, "_receive", busy_until_the_join)
+    await alice.send(room.id, text("goodbye"))
+    await alice.call("POST", "rooms", room.id, "leave", body={})
+    while (reply := await join(carol, host, room)).status == 429:
+        pass
+    reply.ok()
+    assert room.state[MEMBER, alice.user_id].pdu["content"]["membership"] == "leave"
+    assert await carol.state(room.id) == {key: event.id for key, event in room.state.items()}
+
+
+@pytest.mark.parametrize("missed", ["a message", "new power levels"])
+async def test_our_last_member_is_put_out_though_nobody_gives_the_parent(
+    cairn, peers, new_user, missed
+):
+    alice = await new_user(cairn)
+    host, room = await remote_room(peers, alice)
+    bob = host.user("bob")
+    if missed == "a message":
+        room.add(host.signer, bob, "m.room.message", text("missed"))
+    else:
+        room.add(host.signer, bob, "m.room.power_levels", {"users": {bob: 100}, "ban": 60}, "")
+    kick = room.add(host.signer, bob, MEMBER, {"membership": "leave"}, alice.user_id)
+    host.refused = {*HISTORY_ENDPOINTS, "event", "event_auth", "state", "state_ids"}
+    assert await peers.link(host).send([kick]) == {}
+
+    async def is_out():
+        return room.id not in (await alice.call("GET", "joined_rooms"))["joined_rooms"]
+
+    await eventually(is_out)

@@ -1,0 +1,59 @@
+"""What the answer to a join does to a room that we have been in before."""
+
+import pytest
+
+from cairn.federation.inbound import joining
+from cairn.federation.inbound.inbox import Inbox
+from cairn.federation.inbound.receiving import receive_events
+from cairn.protocol.errors import MatrixError
+from cairn.rooms.remote.intents import intend_join
+from tests.rooms.room_rig import ADA, Branch, new_room, receive, say, state_ids
+
+BOB, MEMBER, TOPIC = "@bob:peer.test", "m.room.member", "m.room.topic"
+
+
+@pytest.mark.parametrize("rule", ["public", "invite"])
+def test_an_answer_that_lacks_our_leave_does_not_replace_our_state(on_shard, rule):
+    def check(shard):
+        room = new_room(shard)
+        receive(room, Branch(room).member(BOB))
+        with room.writing():
+            room.send(ADA, "m.room.join_rules", {"join_rule": rule}, "")
+            resident = Branch(room)
+            resident.clock += 60_000
+            topic = room.send(ADA, TOPIC, {"topic": "ours"}, "").event
+            room.send(ADA, MEMBER, {"membership": "leave"}, ADA)
+            answer, join = list(resident.state.values()), resident.member(ADA)
+            room.begin_import(join.event_id)
+            room.import_state(join.event_id, answer)
+            try:
+                is_joined = bool(room.finish_import(join))
+            except MatrixError:
+                is_joined = False
+        assert is_joined == room.is_joined == (rule == "public")
+        assert state_ids(room)[TOPIC, ""] == topic.event_id
+
+    on_shard(check)
+
+
+def test_what_was_sent_for_an_earlier_join_does_not_follow_a_later_one(on_shard):
+    def check(shard):
+        room = new_room(shard)
+        receive(room, Branch(room).member(BOB))
+        say(room)
+        with room.writing():
+            room.send(ADA, MEMBER, {"membership": "leave"}, ADA)
+        resident, room_id = Branch(room), room.room_id
+        lost = resident.member(ADA)
+        intend_join(shard, room_id, lost.event_id, "12")
+        older = [resident.say(BOB, str(number)) for number in range(5)]
+        answer, join = list(resident.state.values()), resident.member(ADA)
+        assert (
+            receive_events(shard, 0, "peer.test", [*older[1:3], later := resident.say(BOB)]) == {}
+        )
+        joining.begin_import(shard, room_id, "12", join.event_id)
+        joining.import_events(shard, room_id, "12", join.event_id, [lost], answer)
+        joining.finish_import(shard, room_id, "12", join)
+        assert list(shard.local(Inbox).events(room_id, "peer.test")) == [later]
+
+    on_shard(check)
