@@ -154,7 +154,7 @@ def _add_overhead(shard: Shard, file: File, size: int) -> None:
     file.overhead += size
 
 
-def _make_room(shard: Shard, uploader: str, size: int, overhead: int) -> None:
+def _make_room(shard: Shard, uploader: str, size: int, overhead: int = 0) -> None:
     budget_class, owner = class_and_owner(uploader)
     if uploader:
         media_quota(shard).check(shard, uploader, size)

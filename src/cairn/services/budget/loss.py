@@ -14,11 +14,13 @@ from cairn.cluster.deployment.roster import Roster
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.viewing import POLL_INTERVAL_S
 from cairn.cluster.settings import Settings
+from cairn.runtime.retrying import persist
 from cairn.runtime.tasks import Tasks
 from cairn.services.budget.holdings import share_settings
 from cairn.services.budget.meter import Meter
 from cairn.services.budget.policy import Gauge
 
+LOG_PATIENCE_S = 20.0
 STEP_BYTES = 10**6
 MOST_STEPS = 10**10
 HEADROOM = 1.05
@@ -38,7 +40,7 @@ async def measured(access: Access) -> AsyncIterator[Meter | None]:
     async def look() -> None:
         cluster.adopt(directory.parse_view((await access.log.read([directory.VIEW_SPAN]))[0]))
 
-    await look()
+    await persist(look, POLL_INTERVAL_S, LOG_PATIENCE_S)
     if cluster.view.seal is not None:
         yield None
         return
