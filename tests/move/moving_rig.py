@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import sys
+from pathlib import Path
 
 import aiohttp
 
@@ -18,6 +20,16 @@ async def start_pair(start_cairn, old=None, new=None):
     return await asyncio.gather(
         in_thread(start_cairn, **(old or {})), in_thread(start_cairn, standby=True, **(new or {}))
     )
+
+
+def patched_program(directory, code):
+    """A `cairn` whose processes all run this code first."""
+    directory.mkdir()
+    (directory / "sitecustomize.py").write_text(code)
+    program, real = directory / "cairn", Path(sys.executable).parent / "cairn"
+    program.write_text(f'#!/bin/sh\nPYTHONPATH="{directory}" exec "{real}" "$@"\n')
+    program.chmod(0o755)
+    return program
 
 
 def target_of(cluster, old):

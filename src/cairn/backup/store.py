@@ -4,6 +4,9 @@ backup.json           the format, and which server this is
 points/TIME           one backup: each shard's head and blobs, the signing key and the settings
 blobs/CLUSTER/NAME    shared by all backups of a cluster, since a blob never changes
 
+A sound file is never replaced. If a cluster that was put back from a copy has other bytes under a
+name, its backups go on in `blobs/CLUSTER+1`, and so on.
+
 A point is written last, so one that is there is complete. Every file ends with a checksum.
 """
 
@@ -49,6 +52,7 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
     """That of the cluster's directory."""
     taken_ms: int
     cluster_id: str
+    """As in the name of the directory that has its blobs."""
     server_name: str
     last_epoch: int
     shards: list[ShardCopy]
@@ -125,6 +129,16 @@ class Store:
     def blobs_of(self, cluster_id: str) -> BlobFiles:
         return BlobFiles(self._blobs / cluster_id)
 
+    def latest_branch(self, cluster_id: str, *, is_new: bool = False) -> str:
+        """The name under which a cluster's blobs are being kept, or the one after that."""
+        taken = [path.name.rpartition("+")[2] for path in self._blobs.glob(f"{cluster_id}+*")]
+        number = max((int(each) for each in taken if each.isdigit()), default=0) + is_new
+        return f"{cluster_id}+{number}" if number else cluster_id
+
+    def needed_blobs(self, branch: str) -> set[str]:
+        points = filter(None, map(self._sound_point, self.point_names()))
+        return {name for point in points if point.cluster_id == branch for name in point.blobs()}
+
     @contextlib.contextmanager
     def writing(self, server_name: str, signing_key: bytes) -> Iterator[None]:
         """Hold the directory, which is made if need be, for a backup of this server."""
@@ -167,17 +181,21 @@ class Store:
         """Delete the oldest backups, and every file that no other one needs."""
         others = [name for name in self.point_names() if name != newest.name]
         kept = [newest]
-        for age, name in enumerate(reversed(others), 1):
-            if age >= keep:
+        for name in reversed(others):
+            if len(kept) >= keep:
                 (self._points / name).unlink()
-                continue
-            with contextlib.suppress(Damaged):
-                kept.append(self._read_point(name))
+            elif point := self._sound_point(name):
+                kept.append(point)
         sync_directory(self._points)
         needed = {self._blobs / each.cluster_id / name for each in kept for name in each.blobs()}
         for path in self._blobs.glob("*/*/*"):
             if path not in needed:
                 path.unlink()
+
+    def _sound_point(self, name: str) -> Point | None:
+        with contextlib.suppress(Damaged):
+            return self._read_point(name)
+        return None
 
     def _read_point(self, name: str) -> Point:
         return msgspec.msgpack.decode(_read_checked(self._points / name), type=Point)

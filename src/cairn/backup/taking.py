@@ -9,7 +9,9 @@ import asyncio
 import contextlib
 import math
 import shutil
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from typing import TypeVar
 
 from humanfriendly import format_size
 from msgspec.structs import replace
@@ -21,20 +23,22 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Head, Manifest, Tenure, ensemble_key
-from cairn.cluster.shard.blobs import catalogue_of
+from cairn.cluster.shard.blobs import catalogue_of, is_listed, may_recur, shard_of_blob
 from cairn.move import pairing, source
 from cairn.move.state import parse_head
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
-from cairn.storage.log import read_keys
+from cairn.storage.log import read_keys, single
 from cairn.storage.vault import BlobMissing
+from cairn.storage.vault.fragment import fingerprint_of
+
+T = TypeVar("T")
 
 MAX_ROUNDS, MAX_IDLE_ROUNDS = 100, 5
 """A round is idle if it is long, and no shorter than the shortest before it."""
 LONG_ROUND_S = 10.0
 VIEW_INTERVAL_S, PIN_INTERVAL_S, TELL_INTERVAL_S = 0.5, 10.0, 5.0
-SAMPLE_BYTES = 4096
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,6 +50,10 @@ class Outcome:
 
 class _Overtaken(Exception):
     """The server has dropped something that the chosen instant needs."""
+
+
+class _NameReused(Exception):
+    """The directory has, or had, other bytes under the name of one of the server's blobs."""
 
 
 async def take_backup(
@@ -61,8 +69,14 @@ async def take_backup(
     with store.writing(access.charter.server_name, signing_key):
         for left in store.path.glob(".scratch-*"):
             shutil.rmtree(left)
-        backup = _Backup(access, store, signing_key, bytes_per_s, tell)
-        outcome = await backup.run()
+        cluster_id = access.charter.cluster_id
+        try:
+            branch = store.latest_branch(cluster_id)
+            outcome = await _Backup(access, store, branch, signing_key, bytes_per_s, tell).run()
+        except _NameReused:
+            tell("The earlier backups may be of another history. Copying everything afresh.")
+            branch = store.latest_branch(cluster_id, is_new=True)
+            outcome = await _Backup(access, store, branch, signing_key, bytes_per_s, tell).run()
         store.add(outcome.point)
         store.prune(keep, outcome.point)
     return outcome
@@ -70,14 +84,22 @@ async def take_backup(
 
 class _Backup:
     def __init__(
-        self, access: Access, store: Store, signing_key: bytes, bytes_per_s: int, tell: Tell
+        self,
+        access: Access,
+        store: Store,
+        branch: str,
+        signing_key: bytes,
+        bytes_per_s: int,
+        tell: Tell,
     ) -> None:
         self._access = access
         self._store = store
         self._signing_key = signing_key
         self._bytes_per_s = bytes_per_s
         self._tell = tell
-        self._files: BlobFiles = store.blobs_of(access.charter.cluster_id)
+        self._branch = branch
+        self._files: BlobFiles = store.blobs_of(branch)
+        self._needed_earlier = store.needed_blobs(branch)
         self._cluster = Cluster("", access.charter.shard_count, access.dialer)
         self._source = source.Source(access, self._cluster)
         self._indexes = range(access.charter.shard_count)
@@ -148,7 +170,7 @@ class _Backup:
         point = Point(
             data_format=access.charter.format,
             taken_ms=taken_ms,
-            cluster_id=access.charter.cluster_id,
+            cluster_id=self._branch,
             server_name=access.charter.server_name,
             last_epoch=max(
                 (directory.decode(t, type=Tenure).epoch for t in tenures if t), default=0
@@ -193,13 +215,20 @@ class _Backup:
             raise _Overtaken
 
     async def _is_already_copied(self, name: str) -> bool:
-        """A cluster whose disks were rolled back uses names again, so the ends are compared."""
         try:
             data = await self._files.read(name)
         except (BlobMissing, Damaged):
+            if may_recur(name) and name in self._needed_earlier:
+                # A new file would make that backup look whole, perhaps with the wrong bytes.
+                raise _NameReused from None
             return False
-        offset = max(0, len(data) - SAMPLE_BYTES)
-        return await self._read(name, offset, SAMPLE_BYTES + 1) == data[offset:]
+        if may_recur(name):
+            found = await patiently(lambda: self._access.vault.fingerprints([name]))
+            if not found[name]:
+                raise BlobMissing(name)
+            if found[name] != {fingerprint_of(data)}:
+                raise _NameReused
+        return True
 
     async def _fetch(self, name: str) -> None:
         pieces: list[bytes] = []
@@ -212,13 +241,33 @@ class _Backup:
 
     async def _read(self, name: str, offset: int, length: int) -> bytes:
         """Within the rate."""
-        piece = await patiently(lambda: self._access.vault.read(name, offset, length))
+        piece = await self._ask_vault(name, lambda: self._access.vault.read(name, offset, length))
         now_s = clock.monotonic_s()
         self._paid_until_s = max(self._paid_until_s, now_s) + len(piece) / self._bytes_per_s
         await asyncio.sleep(self._paid_until_s - now_s)
         return piece
 
+    async def _ask_vault(self, name: str, question: Callable[[], Awaitable[T]]) -> T:
+        """With a node down the vault cannot say that a blob is gone, but the blob's shard can."""
+
+        async def ask() -> T:
+            try:
+                return await question()
+            except Unavailable:
+                if await self._is_alive(name):
+                    raise
+                raise BlobMissing(name) from None
+
+        return await patiently(ask)
+
+    async def _is_alive(self, name: str) -> bool:
+        index = shard_of_blob(name)
+        (rows,) = await self._access.log.read([single(directory.manifest_key(index))])
+        is_archived = name in directory.parse_manifest(rows).blobs()
+        return is_archived or await self._cluster.call(is_listed, index, name)
+
     async def _refresh_view(self) -> None:
+        await self._access.refresh()
         (rows,) = await self._access.log.read([directory.VIEW_SPAN])
         self._cluster.adopt(directory.parse_view(rows))
 

@@ -3,15 +3,16 @@
 import asyncio
 from collections.abc import Callable, Iterable
 
-from cairn.cluster.shard.blobs import folder_of
+from cairn.cluster.shard.blobs import folder_of, may_recur
 from cairn.move.channel import Peer
 from cairn.move.claims import FULL, Claimant
-from cairn.move.source import PIECE_BYTES, read_piece
+from cairn.move.source import PIECE_BYTES, read_fingerprints, read_piece
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault.striped import StripedVault
 
 COPIES_PER_LANE = 4
+NAMES_PER_COMPARISON = 1000
 THROTTLE_POLL_S = 0.05
 MOST_SLOWING = 5
 """How many times slower a first copy goes from a front that has no CPU to spare. It still ends."""
@@ -118,6 +119,20 @@ class Shelf:
         await asyncio.gather(*[work() for _ in range(min(len(queue), COPIES_PER_LANE))])
         if failures:
             raise failures[0]
+
+    async def find_impostors(self) -> set[str]:
+        """Blobs whose names stand for other bytes in the old cluster."""
+        vault, names = self._pipe.vault, sorted(filter(may_recur, self.sizes))
+        found: set[str] = set()
+        for start in range(0, len(names), NAMES_PER_COMPARISON):
+            batch = names[start : start + NAMES_PER_COMPARISON]
+            theirs = await self._pipe.peer.call(read_fingerprints, batch)
+            ours = await vault.fingerprints(batch)
+            if differing := [name for name in batch if theirs[name] and ours[name] - theirs[name]]:
+                # A node that missed their deletion would bring them back.
+                await vault.fingerprints(differing, needs_every_node=True)
+                found.update(differing)
+        return found
 
     async def discard(self, names: set[str]) -> None:
         for name in names:

@@ -149,13 +149,16 @@ def start(departure: Departure | None, target: str) -> list[Swap[Departure]]:
     return []
 
 
-def begin(departure: Departure | None, is_rehearsal: bool) -> list[Swap[Departure]]:
-    """Ask for a cutover. Asking for one that is under way, or done, changes nothing."""
+def begin(departure: Departure | None, is_rehearsal: bool, told: int = 0) -> list[Swap[Departure]]:
+    """Ask for a cutover. Asking for one that is under way, or done, changes nothing.
+
+    `told` is the new cluster's latest attempt, which is ahead if this one's disks were put back.
+    """
     if departure is None or departure.phase is Phase.ABORTED:
         raise Refused("No move is under way. Begin one with: cairn move start --to NEW")
     if departure.phase is Phase.COPYING:
-        attempt = Departure(departure.target, Phase.READYING, departure.attempt + 1, is_rehearsal)
-        return [Swap(departure, attempt)]
+        attempt = max(departure.attempt, told) + 1
+        return [Swap(departure, Departure(departure.target, Phase.READYING, attempt, is_rehearsal))]
     if departure.is_rehearsal != is_rehearsal:
         running = "A rehearsal" if departure.is_rehearsal else "The cutover"
         raise Refused(f"{running} has already begun.")

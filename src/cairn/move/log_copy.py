@@ -59,6 +59,13 @@ class LogCopy:
             first, end = (directory.record_key(self._index, n) for n in (0, manifest.trimmed + 1))
             await self._commit(rows, [(first, end)])
 
+    async def clear(self) -> None:
+        rows = list(zip(self._keys, map(directory.encode, (Head(), Manifest())), strict=True))
+        records = directory.records_after(self._index, 0, 0)
+        async with self._writing:
+            if (self.head, self.manifest) != (Head(), Manifest()):
+                await self._commit(rows, [(records.start, records.end)])
+
     async def _commit(self, rows: list[Row], deleted: list[tuple[bytes, bytes]]) -> None:
         guards = [*zip(self._keys, self._stored, strict=True), (directory.SEAL_KEY, ARRIVING)]
         if not await directory.commit_for_certain(self._log, Change(guards, rows, deleted)):

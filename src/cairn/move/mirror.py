@@ -7,7 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from cairn.cluster.commit.replica import Replica
-from cairn.cluster.ownership.directory import SEAL_KEY, Manifest
+from cairn.cluster.ownership.directory import SEAL_KEY, Head, Manifest
 from cairn.cluster.shard.blobs import CATALOGUE
 from cairn.cluster.shard.overlay import Writes
 from cairn.move import source, space
@@ -46,6 +46,11 @@ class Progress(msgspec.Struct, frozen=True):
     """A lack of space, or why the last try at following the old cluster's log failed."""
 
 
+def _marks(head: Head, manifest: Manifest) -> tuple[int, ...]:
+    """Numbers that only rise in one history of a shard."""
+    return head.sequence, manifest.trimmed, manifest.snapshot_sequence
+
+
 class Mirror:
     def __init__(
         self, replica: Replica, log: Log, pipe: Pipe, has_lease: Callable[[], bool]
@@ -69,6 +74,8 @@ class Mirror:
         self._whole_at: float | None = None
         self._mismatches = 0
         self._obstacle = ""
+        self._compared_under: str | None = None
+        """The old cluster's owner of the shard when the blobs were last compared with its own."""
         self._sweep_due = self._purge_due = 0.0
         self._stepping = asyncio.Lock()
         self._is_loaded = False
@@ -105,7 +112,7 @@ class Mirror:
         replica, copy = self._replica, self._copy
         if not self._is_loaded:
             raise Unavailable("The copy is being resumed")
-        if not copy.head.sequence == replica.sequence == sequence:
+        if not copy.head.sequence == replica.sequence == sequence or self._applied_at is None:
             await self._follow()
         await self._copy_owed()
         await self._mend()
@@ -169,8 +176,49 @@ class Mirror:
             if self._replica.sequence != self._copy.head.sequence:
                 async with self._pipe.space.claiming(row_bytes=self._bytes_to_restore()):
                     await self._replica.catch_up()
+            if await self._has_strayed():
+                return
             await self._list_blobs()
             self._applied_at = asked_at
+
+    async def _has_strayed(self) -> bool:
+        """The head's digest is the old cluster's, and the engine's comes from the records here."""
+        replica, head = self._replica, self._copy.head
+        if (replica.sequence or 0) > head.sequence:
+            await self._copy.load()
+            if (replica.sequence or 0) > self._copy.head.sequence:
+                replica.erase()
+            return True
+        if replica.sequence == head.sequence and head.digest not in (0, replica.digest):
+            await self._start_over("its records are not the old cluster's")
+            return True
+        return False
+
+    async def _start_over(self, reason: str) -> None:
+        """The old cluster has been put back from a copy, and this is the future that it lost.
+
+        Blobs stay, as their names tell them apart. Those that are not needed are swept away.
+        """
+        logger.warning("Shard %d is being copied again, as %s", self._index, reason)
+        self._offered, self._applied_at, self._whole_at = Manifest(), None, None
+        await self._copy.clear()
+        self._replica.erase()
+        self._catalogue, self._owed = {}, set()
+        self._mismatches += 1
+
+    async def _check_descent(self, excerpt: source.Excerpt, held: tuple[int, ...]) -> bool:
+        """Whether the excerpt can be a later state of what is held. If not, that is dropped."""
+        if self._compared_under is None or excerpt.owner not in ("", self._compared_under):
+            if impostors := await self._shelf.find_impostors():
+                await self._start_over("its blobs are not the old cluster's")
+                await self._shelf.discard(impostors)
+                return False
+            self._compared_under = excerpt.owner
+        offered = _marks(excerpt.head, excerpt.manifest)
+        if any(theirs < ours for theirs, ours in zip(offered, held, strict=True)):
+            await self._start_over("it is ahead of the old cluster's")
+            return False
+        return True
 
     def _bytes_to_restore(self) -> int:
         """What the engine must read from the vault. Records in the log were claimed on arrival."""
@@ -182,8 +230,10 @@ class Mirror:
         """Whether this log now has all that the old one had when this began."""
         goal = None
         while goal is None or self._copy.head.sequence < goal:
-            after = self._copy.head.sequence
+            after, held = self._copy.head.sequence, _marks(self._copy.head, self._copy.manifest)
             excerpt = await self._pipe.peer.call(source.read_log, self._index, after, True)
+            if not await self._check_descent(excerpt, held):
+                return False
             self._offered, goal = excerpt.manifest, goal or excerpt.head.sequence
             if (self._is_behind_log() and not excerpt.records) or self._log.is_crowded():
                 return False
@@ -230,8 +280,10 @@ class Mirror:
             self._purge_due = monotonic_s() + PURGE_INTERVAL_S
             await self._purge()
         if self._copy.is_older_than(manifest := self._offered):
+            mismatches = self._mismatches
             await self._shelf.fetch(manifest.blobs(), self._pipe.bulk_lane)
-            await self._copy.adopt(manifest)
+            if self._mismatches == mismatches:  # Or it may be of a history that was dropped.
+                await self._copy.adopt(manifest)
         await self._shelf.fetch(self._copy.manifest.blobs(), self._pipe.needed_lane)
         if monotonic_s() > self._sweep_due and not self._is_behind_log():
             self._sweep_due = monotonic_s() + SWEEP_INTERVAL_S

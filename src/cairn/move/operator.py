@@ -72,10 +72,7 @@ class Operator:
             peer.close()
 
     async def start(self, invitation: Invitation, bytes_per_s: int) -> None:
-        standing = await _persist(lambda: read_standing(self._log))
-        if self._access.charter.is_standby and (standing.is_arriving or not standing.arrival):
-            raise Refused("This cluster is a standby. Give the old cluster as --dir.")
-        cutover.start(standing.departure, invitation.cluster_id)
+        cutover.start(await self._departure(), invitation.cluster_id)
         await _persist(lambda: pairing.adopt_terms(self._access))
         terms, size = await self._terms(bytes_per_s), await _persist(self._measure)
         try:
@@ -98,8 +95,8 @@ class Operator:
             await self._refuse_hazards()
         if shortage := await self._shortage_before_cutover():
             raise Refused(f"{shortage}\nThe old cluster is still serving.")
-        await self._have_copy_read()
-        asked = await self._request(lambda now: cutover.begin(now, is_rehearsal))
+        told = await self._have_copy_read()
+        asked = await self._request(lambda now: cutover.begin(now, is_rehearsal, told))
         while True:
             now = await self._departure()
             if asked is None or now is None or now.phase is Phase.ABORTED:
@@ -119,20 +116,21 @@ class Operator:
     async def watch(self) -> AsyncIterator[Status]:
         """Statuses until the copy has caught up."""
         while True:
+            if (departure := await self._departure()) is None or departure.phase is Phase.ABORTED:
+                raise Refused("No move is under way. Begin one with: cairn move start --to NEW")
             yield (status := await self.status())
             if status.is_caught_up or status.phase == Phase.HANDED_OVER.value:
                 return
             if shortage := [each for each in status.problems if each.endswith(space.ADVICE)]:
                 raise Refused(shortage[0])
-            if status.phase in (Phase.ABORTED.value, "none"):
-                raise Refused("No move is under way. Begin one with: cairn move start --to NEW")
             await asyncio.sleep(POLL_S)
 
     async def status(self) -> Status:
         standing = await _persist(lambda: read_standing(self._log))
         if (departure := standing.departure) is None:
             if standing.arrival and not standing.is_arriving:
-                return Status("moved in", is_active=True)
+                (rows,) = await _persist(lambda: self._log.read([directory.VIEW_SPAN]))
+                return Status("moved in", is_active=directory.parse_view(rows).is_served())
             return Status("standing by" if self._access.charter.is_standby else "none")
         if departure.phase is Phase.ABORTED:
             return Status(departure.phase.value)
@@ -183,19 +181,25 @@ class Operator:
             advice = "The old cluster is still serving. If this is as you want it, add --force."
             raise Refused("\n".join([*hazards, advice]))
 
-    async def _have_copy_read(self) -> None:
-        """A copy may have waited for weeks, and only reading shows what has decayed since."""
+    async def _have_copy_read(self) -> int:
+        """A copy may have waited for weeks, and only reading shows what has decayed since.
+
+        Returns the latest attempt that the new cluster has been told of.
+        """
         command = secrets.token_hex(8)
 
-        async def count_unread() -> int:
+        async def ask() -> int | None:
             if (await read_standing(self._log)).phase is not Phase.COPYING:
                 return 0
             peer = self._peer(await pairing.stored_invitation(self._log))
-            return await peer.call(target.unread_shards, command)
+            if await peer.call(target.unread_shards, command):
+                return None
+            return await peer.call(target.latest_attempt)
 
         try:
-            while await _persist(count_unread):
+            while (told := await _persist(ask)) is None:
                 await asyncio.sleep(POLL_S)
+            return told
         except Unavailable as error:
             raise Refused(
                 f"The new cluster could not read its copy ({error}). See cairn status there. "
@@ -203,24 +207,27 @@ class Operator:
             ) from error
 
     async def _shortage_before_cutover(self) -> str | None:
-        departure = await self._departure()
-        if departure is None or departure.phase is not Phase.COPYING:
-            return None
-        try:
-            return await _persist(self._measured_shortage, PAIRING_PATIENCE_S)
-        except Unavailable:
-            return None  # The attempt itself will say which cluster does not answer.
+        async def check() -> str | None:
+            if (await read_standing(self._log)).phase is not Phase.COPYING:
+                return None
+            await pairing.adopt_terms(self._access)
+            return await self._shortage(await self._measure())
 
-    async def _measured_shortage(self) -> str | None:
-        await pairing.adopt_terms(self._access)
-        return await self._shortage(await self._measure())
+        try:
+            return await _persist(check)
+        except Unavailable as error:
+            return f"The new cluster's budget could not be checked ({error}). Run this again."
 
     async def _shortage(self, size: Size) -> str | None:
         peer = self._peer(await pairing.stored_invitation(self._log))
         return await peer.call(target.space_shortage, size, await space.capacity(self._access))
 
     async def _departure(self) -> Departure | None:
-        return (await _persist(lambda: read_standing(self._log))).departure
+        """Every command that acts on a move asks this, and so refuses the wrong cluster."""
+        standing = await _persist(lambda: read_standing(self._log))
+        if self._access.charter.is_standby and (standing.is_arriving or not standing.arrival):
+            raise Refused("This cluster is a standby. Give the old cluster as --dir.")
+        return standing.departure
 
     async def _request(
         self, decide: Callable[[Departure | None], list[Swap[Departure]]], also: Sequence[Row] = ()
@@ -271,8 +278,8 @@ async def activate(farewell: Farewell) -> None:
         await _persist(deliver)
     except Unavailable as error:
         raise Refused(
-            f"The server has been handed over, but the new cluster is not serving ({error}). "
-            "The old nodes keep telling it. See docs/moving.md if they cannot reach it."
+            f"The server has been handed over, but the new cluster is not seen serving ({error}). "
+            "It starts once either cluster can reach the other. If neither can, see docs/moving.md."
         ) from error
     finally:
         peer.close()

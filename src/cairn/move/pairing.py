@@ -143,7 +143,10 @@ async def accept(access: Access, terms: Terms, size: Size, new_budget: int | Non
     log, charter = access.log, access.charter
     if terms.format != directory.FORMAT_VERSION:
         raise Refused("The clusters run releases with different formats. Upgrade the older one.")
+    heads, ensembles = await log.read([directory.HEAD_SPAN, directory.ENSEMBLE_SPAN])
     standing, earlier = await read_standing(log), await stored_terms(log)
+    if not earlier and (heads or ensembles):
+        raise Refused("The new cluster has records of its own. Erase it, and create a new standby.")
     if earlier and not (standing.is_arriving and earlier.cluster_id == terms.cluster_id):
         raise Refused(f"The new cluster is not empty: it holds data of {earlier.server_name}.")
     stored_budget = await read_key(log, directory.BUDGET_KEY)
@@ -169,12 +172,17 @@ async def adopt_terms(access: Access) -> bool:
     """Whether this copy of the directory now has the server's name and number of shards.
 
     A standby is created with placeholders. A copy in which no node runs keeps them after the move.
+    Only the log says whether it is paired, as its nodes' directories may have been emptied since.
     """
     await access.refresh()
-    if not access.charter.is_standby or access.charter.is_adopted:
+    charter = access.charter
+    if not charter.is_standby:
         return True
     if (terms := await stored_terms(access.log)) is None:
         return False
+    is_same = (charter.server_name, charter.shard_count) == (terms.server_name, terms.shard_count)
+    if charter.is_adopted and is_same:
+        return True
     try:
         access.home.adopt(terms.server_name, terms.shard_count)
     except BlockingIOError as error:
@@ -186,7 +194,7 @@ async def adopt_terms(access: Access) -> bool:
 async def await_pairing(access: Access, on_waiting: Callable[[], None]) -> None:
     """A standby cluster has no name and no shards until it is told those of the old one."""
     charter = access.charter
-    if not charter.is_standby or charter.is_adopted or access.home.farewell_file.exists():
+    if not charter.is_standby or access.home.farewell_file.exists():
         return
     on_waiting()
     while True:

@@ -14,7 +14,7 @@ from cairn.cluster.commit.records import decode_segment
 from cairn.cluster.commit.replica import RECORDS_PER_READ
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Manifest
+from cairn.cluster.ownership.directory import Manifest, Tenure
 from cairn.move import inspection
 from cairn.move.inspection import Inventory, Page
 from cairn.move.pairing import Size
@@ -25,6 +25,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.runtime.load import load
 from cairn.storage.log import MAX_COMMIT_BYTES, Change, single
 from cairn.storage.vault import BlobMissing
+from cairn.storage.vault.fragment import Fingerprint
 
 PIN_LIFETIME_MS = 30_000
 PIECE_BYTES = 4 << 20
@@ -58,6 +59,8 @@ class Excerpt(msgspec.Struct, frozen=True):
     manifest: Manifest
     records: list[bytes]
     """Consecutive, from the one asked for. Empty if that one is out of reach."""
+    owner: str = ""
+    """The owner's incarnation, if there is one. It changes when the disks are put back."""
 
 
 def owner_address(cluster: Cluster, index: int) -> str:
@@ -71,9 +74,10 @@ def owner_address(cluster: Cluster, index: int) -> str:
 async def read_log(source: Source, index: int, after: int, may_use_vault: bool = False) -> Excerpt:
     """A busy shard may trim its log more often than a copy can fetch a segment and ask again.
     With `may_use_vault`, a copy that is only a little behind is given those records too."""
-    ensemble, logged_head, stored, rows = await source.access.log.read(
+    ensemble, tenure, logged_head, stored, rows = await source.access.log.read(
         [
             single(directory.ensemble_key(index)),
+            single(directory.tenure_key(index)),
             single(directory.head_key(index)),
             single(directory.manifest_key(index)),
             directory.records_after(index, after, RECORDS_PER_READ),
@@ -95,7 +99,8 @@ async def read_log(source: Source, index: int, after: int, may_use_vault: bool =
         if records and size > EXCERPT_BYTES:
             break
         records.append(record)
-    return Excerpt(parse_head(head), manifest, records)
+    owner = directory.decode(tenure[0][1], type=Tenure).incarnation if tenure else ""
+    return Excerpt(parse_head(head), manifest, records, owner)
 
 
 async def _recently_trimmed(source: Source, manifest: Manifest, after: int) -> list[bytes]:
@@ -118,6 +123,11 @@ async def read_piece(source: Source, name: str, offset: int) -> tuple[bytes, flo
         return await source.access.vault.read(name, offset, PIECE_BYTES), load.hold_s(1.0)
     except BlobMissing as error:
         raise Unavailable(f"Blob {name} is gone, or not yet written") from error
+
+
+@remote
+async def read_fingerprints(source: Source, names: list[str]) -> dict[str, set[Fingerprint]]:
+    return await source.access.vault.fingerprints(names)
 
 
 @remote
@@ -150,4 +160,4 @@ async def measure(cluster: Cluster) -> Size:
     return Size(sum(s.archived_bytes for s in sizes), sum(s.blob_bytes for s in sizes), reserved)
 
 
-OFFERED = (read_log, read_piece, pin, read_digests, read_inventory)
+OFFERED = (read_log, read_piece, read_fingerprints, pin, read_digests, read_inventory)

@@ -32,6 +32,7 @@ CLOSE_S = 3.0
 RELAY_WINDOW_MS = 3600 * 1000
 """After this the old cluster can do no more here than any client. Its calls last a minute."""
 _ACTIVATED_KEY = b"v/activated"
+_NO_WORKERS = "The new cluster is starting, or was emptied and needs cairn move start again"
 
 
 class CopyProgress(msgspec.Struct, frozen=True):
@@ -54,7 +55,7 @@ class Target:
 
     def workers(self) -> Cluster:
         if self.front is None:
-            raise Unavailable("The new cluster is starting its workers")
+            raise Unavailable(_NO_WORKERS)
         return self.front.cluster
 
 
@@ -74,7 +75,9 @@ async def offer(target: Target, terms: pairing.Terms, size: pairing.Size) -> Non
 
 @remote
 async def space_shortage(target: Target, size: pairing.Size, old_capacity: int) -> str | None:
-    return await space.shortage(target.front, size, old_capacity) if target.front else None
+    if target.front is None:
+        raise Unavailable(_NO_WORKERS)
+    return await space.shortage(target.front, size, old_capacity)
 
 
 @remote
@@ -111,6 +114,12 @@ async def unread_shards(target: Target, command: str) -> int:
     if health.view is None or health.demand is None:
         raise Unavailable("The new cluster's log does not answer")
     return await count_unaudited(target.access, health.view, health.demand, command)
+
+
+@remote
+async def latest_attempt(target: Target) -> int:
+    arrival = (await read_standing(target.access.log)).arrival
+    return arrival.attempt if arrival else 0
 
 
 @remote
@@ -169,4 +178,13 @@ async def node_profiles(target: Target) -> dict[str, NodeProfile | None]:
     return await ask_every_node(target.access, node_profile)
 
 
-OFFERED = (offer, space_shortage, node_profiles, copy_progress, unread_shards, ask, relay)
+OFFERED = (
+    offer,
+    space_shortage,
+    node_profiles,
+    copy_progress,
+    unread_shards,
+    latest_attempt,
+    ask,
+    relay,
+)

@@ -2,8 +2,12 @@
 
 A blob is named for its shard and the epoch that wrote it. Only that epoch can publish it, by a
 fenced commit, so an owner may delete any unlisted blob of its own epoch or an older one.
+
+Epochs come round again when a cluster's disks are put back from a copy, so the name also has a
+random part. Names from before that was added may stand for other bytes elsewhere: `may_recur`.
 """
 
+import secrets
 from itertools import count
 
 from cairn.cluster.shard.operations import operation
@@ -18,7 +22,7 @@ class Staging:
 
     def __init__(self, shard: Shard) -> None:
         self.names: set[str] = set()
-        self._stem = f"{folder_of(shard.index)}/{shard.epoch}-"
+        self._stem = f"{folder_of(shard.index)}/{shard.epoch}-{secrets.token_hex(6)}-"
         self._numbers = count()
 
     def reserve(self) -> str:
@@ -33,6 +37,15 @@ def folder_of(shard_index: int) -> str:
 
 def epoch_of(name: str) -> int:
     return int(name.partition("/")[2].partition("-")[0])
+
+
+def shard_of_blob(name: str) -> int:
+    return int(name.partition("/")[0].removeprefix("s"))
+
+
+def may_recur(name: str) -> bool:
+    """Whether a copy that was made earlier must be compared before it is taken for this blob."""
+    return name.count("-") == 1
 
 
 def store_blob(shard: Shard, data: bytes) -> str:
@@ -69,6 +82,11 @@ def listed_blobs(shard: Shard) -> dict[str, int]:
 @operation
 def catalogue_of(shard: Shard, index: int) -> dict[str, int]:
     return listed_blobs(shard)
+
+
+@operation
+def is_listed(shard: Shard, index: int, name: str) -> bool:
+    return CATALOGUE.get(shard, name.encode()) is not None
 
 
 class Condemned:

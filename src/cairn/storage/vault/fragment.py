@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Protocol
 
 import msgspec
+from xxhash import xxh3_64_intdigest
 
 _PART = re.compile(r"[A-Za-z0-9-]{1,160}")
 
@@ -31,6 +32,14 @@ class Fragment(msgspec.Struct, array_like=True, frozen=True):
 
     stripe: Stripe
     index: int
+
+
+Fingerprint = tuple[int, int]
+"""The size and the checksum of a whole blob."""
+
+
+def fingerprint_of(data: bytes) -> Fingerprint:
+    return len(data), xxh3_64_intdigest(data)
 
 
 Holdings = dict[str, list[Fragment]]

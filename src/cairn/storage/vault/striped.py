@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from cairn.runtime.errors import Unavailable
-from cairn.storage.vault.fragment import FragmentStore, checked_part, split_name
+from cairn.storage.vault.fragment import Fingerprint, FragmentStore, checked_part, split_name
 from cairn.storage.vault.mender import Mender
 from cairn.storage.vault.peers import NodeList, Peers
 from cairn.storage.vault.placement import Redundancy, spares
@@ -53,6 +53,18 @@ class StripedVault:
     async def names(self, folder: str) -> set[str]:
         checked_part(folder)
         return set().union(*await self._ask_everyone(lambda store: store.names(folder)))
+
+    async def fingerprints(
+        self, names: Sequence[str], *, needs_every_node: bool = False
+    ) -> dict[str, set[Fingerprint]]:
+        """What the fragments under each name claim to be part of. Empty for a name not stored."""
+        answers = await self._ask_everyone(lambda store: store.describe(names))
+        if needs_every_node and len(answers) < len(self._writing.everyone()):
+            raise Unavailable("Every storage node must be running")
+        return {
+            name: {(f.stripe.size, f.stripe.checksum) for held in answers for f in held[number]}
+            for number, name in enumerate(names)
+        }
 
     async def mend(self, folder: str, names: Sequence[str]) -> int:
         found = await self.measure(folder, names)

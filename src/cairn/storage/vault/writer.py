@@ -2,11 +2,9 @@
 
 import asyncio
 
-from xxhash import xxh3_64_intdigest
-
 from cairn.runtime.errors import Unavailable
 from cairn.storage.vault import coding
-from cairn.storage.vault.fragment import Fragment, Holdings, Stripe
+from cairn.storage.vault.fragment import Fragment, Holdings, Stripe, fingerprint_of
 from cairn.storage.vault.peers import Peers
 from cairn.storage.vault.placement import Placement, Plan, stripes
 
@@ -20,7 +18,7 @@ class Writer:
 
     async def put(self, name: str, data: bytes) -> Holdings:
         """Each round that falls short rules out a node, and the next one does without it."""
-        blob = Stripe(0, 1, len(data), xxh3_64_intdigest(data))
+        blob = Stripe(0, 1, *fingerprint_of(data))
         holdings: Holdings = {}
         for _ in self._peers.nodes():
             placement = Placement(name, self._peers.nodes())
