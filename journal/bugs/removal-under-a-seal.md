@@ -17,10 +17,11 @@ A mirror copies again each blob that cannot be read, and gives no proof while a 
 
 **Cost.** A cutover and a rehearsal begin with one read of the whole copy. A proof takes one more round trip to the new nodes. The calls between nodes changed.
 
-**Twins.** A blob that was written for the old roster, and published only after the count: the removal now waits for staged blobs. A mirror that
+**Twins.** A blob that was written for the old roster, and published only after the count: the removal now waits for staged blobs, and every count mends them too.
+A tester of the operator's tools, a model, showed that one as `t-ops/remove_misses_snapshot_under_way`. A mirror that
 restarted without a blob of its own manifest never fetched it: it does now.
 
 **Options that lost.** Refusing `remove` during a move: a move can start during a removal. Having mirrors answer for their blobs: a retired cluster, and a standby
 with half a restore, have none, and would never be ready.
 
-**Tests.** `tests/move/test_move_hands_over_whole.py`, and `test_shards_that_were_not_counted_promise_nothing` in `tests/cluster/test_health.py`.
+**Tests.** `tests/move/test_move_hands_over_whole.py`, `tests/cluster/test_inspector.py`, and `test_shards_that_were_not_counted_promise_nothing` in `tests/cluster/test_health.py`.

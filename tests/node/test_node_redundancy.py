@@ -40,3 +40,13 @@ async def test_no_spare_is_promised_before_a_refill_while_another_node_is_down(s
     server.restart(first)
     status = await status_when(server, lambda status: status["can_lose"])
     assert (status["can_lose"], len(upload_fragments(first))) == (1, 12)
+
+
+async def test_a_dead_node_is_dropped_before_a_living_one(start_cairn):
+    server = start_cairn(nodes=3, shards=2)
+    uploads = await Uploads().make(server, 1)
+    _, living, dead = server.nodes()
+    server.kill(dead)
+    await to_thread(server.run, "node", "remove", living.name, dead.name)
+    await healthy(server)
+    await uploads.check(server)

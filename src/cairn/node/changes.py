@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import shutil
+import socket
 from collections.abc import Callable
 from pathlib import Path
 
@@ -21,6 +22,7 @@ from cairn.cluster.ownership.directory import commit_for_certain, decode, encode
 from cairn.move.cutover import Phase
 from cairn.move.pairing import stored_terms
 from cairn.move.state import Standing
+from cairn.net.rpc.peers import split_address
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.standing import ask_each, declare_lost
 from cairn.node.founding import check_roster
@@ -30,6 +32,7 @@ from cairn.storage.log import Change, read_key
 from cairn.storage.vault.placement import spares
 
 LOG_PATIENCE_S = 20.0
+CONNECT_PATIENCE_S = 1.5
 POLL_S = 0.3
 
 Progress = Callable[[str], None]
@@ -55,20 +58,32 @@ async def remove_nodes(access: Access, names: list[str], progress: Progress) -> 
         await _require_majority_without(access, names)
         await _edit_nodes(access, names, is_leaving=True)
         await _await_departure(access, names, progress)
-    for name in names:
+    left = list(dict.fromkeys(names))
+    while left:
+        reports = await gather_reports(access)
+        # The dead go first, as the log may need every living voter to be rid of them.
+        name = min(left, key=lambda each: reports.get(each) is not None)
+        if reports.get(name) and find_node(access, name).is_storage:
+            await _await_quorum_without(access, name, progress)
         await _drop(access, name)
+        left.remove(name)
 
 
 async def replace_node(access: Access, name: str, host: str | None) -> None:
     """Give a dead node's place to an empty one."""
     node, directory = find_node(access, name), NodeDirectory(access.home, name)
-    reports = await gather_reports(access)
-    if reports[name] or directory.run.holder():
-        raise SetupError(f"{name} is running. Stop it first, or use cairn node remove.")
+    running = f"{name} is running, though it may be paused. Stop it, or use cairn node remove."
+    if await _shows_life(access, node):
+        raise SetupError(running)
     if node.is_storage and not access.charter.has_etcd:
         raise SetupError(f"{name} holds the only copy of the data, so nothing can replace it.")
     # Reading the log shows that a majority lives, so that this disk is not the last of anything.
-    await _stored_roster(access)
+    roster = decode(await _stored_roster(access), type=Roster)
+    if roster.find(name) != node:
+        await access.remember(roster, access.charter.budget_bytes)
+        raise SetupError(
+            f"This copy of the directory was out of date about {name}. Run this again."
+        )
     shutil.rmtree(directory.path, ignore_errors=True)
     await _edit_nodes(access, [name], host=host or node.host, generation=node.generation + 1)
 
@@ -77,12 +92,21 @@ async def give_up_on(access: Access, names: list[str], progress: Progress) -> No
     """Let the others start the log without these nodes, and return once they have."""
     nodes = access.charter.roster.storage()
     most = spares(len(nodes))
-    if len({find_node(access, name) for name in names} & set(nodes)) > most:
+    named = [find_node(access, name) for name in names]
+    if len(set(named) & set(nodes)) > most:
         raise SetupError(f"The data survives the loss of {most} of {len(nodes)} nodes, not more.")
     while True:
         health = await examine(access)
-        if running := [name for name in names if health.reports[name]]:
-            raise SetupError(f"{running[0]} is running, so it is not lost.")
+        for node in named:
+            name = node.name
+            if health.reports.get(name):
+                raise SetupError(f"{name} is running, so it is not lost.")
+            if await _shows_life(access, node):
+                raise SetupError(
+                    f"{name} is running but does not answer, so it is not lost. It may have the "
+                    "only copy of the newest data. Wake it, or restart it. If its disk is beyond "
+                    "use, kill its processes and run this again."
+                )
         if not any(health.reports.values()):
             raise SetupError("No node is running. Start those that are left, then run this again.")
         if health.is_ready():
@@ -171,6 +195,50 @@ def _departure_obstacles(health: Health, names: list[str]) -> list[str]:
     if health.unreadable and any(not health.reports[n.name] for n in health.roster.storage()):
         return [health.describe_unreadable()]
     return health.obstacles() or health.repair_obstacles()
+
+
+async def _shows_life(access: Access, node: NodeEntry) -> bool:
+    """A paused process keeps its locks, and its ports take connections until their queues fill."""
+    tls = access.credentials.context(is_server=False, checks_host=True)
+
+    def is_listening(address: str) -> bool:
+        try:
+            with socket.create_connection(split_address(address), CONNECT_PATIENCE_S) as link:
+                with contextlib.suppress(TimeoutError):
+                    tls.wrap_socket(link, server_hostname=split_address(address)[0]).close()
+                return True
+        except OSError:
+            return False  # Nothing is there, or something that is not this node.
+
+    if NodeDirectory(access.home, node.name).run.holder():
+        return True
+    addresses = node.address(), node.log_address, node.log_peer_address, node.worker_address(0)
+    return any(await asyncio.gather(*[asyncio.to_thread(is_listening, at) for at in addresses]))
+
+
+async def _await_quorum_without(access: Access, name: str, progress: Progress) -> None:
+    """A node that has left the roster keeps its seat in the log for a moment more."""
+    from cairn.node.etcd.control import Control  # gRPC is slow to import.
+
+    while True:
+        reports = await gather_reports(access)
+        others = [node for node in access.charter.roster.storage() if node.name != name]
+        living = [node for node in others if reports[node.name]]
+        if len(living) <= len(others) // 2:
+            dead = " ".join(node.name for node in others if node not in living)
+            raise SetupError(
+                f"Without {name}, no majority of storage nodes would be running. "
+                f"Start or remove these first: {dead}"
+            )
+        control = Control(living[0].log_address, access.credentials)
+        try:
+            with contextlib.suppress(Unavailable):
+                if len(await control.seats()) <= len(others) + 1:
+                    return
+        finally:
+            await control.close()
+        progress("Waiting for the log to let go of the nodes that have left.")
+        await asyncio.sleep(POLL_S)
 
 
 async def _drop(access: Access, name: str) -> None:

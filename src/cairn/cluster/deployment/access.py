@@ -25,7 +25,9 @@ class Access:
         self.node = node
         entry = self.charter.roster.find(node)
         self.credentials = issue(home, *([entry.host] if entry else []))
-        self.dialer = Dialer(self.credentials.context(is_server=False))
+        # A node's certificate has its host as the roster gives it. So a name that leads to another
+        # node's machine does not answer, and that node is never counted twice.
+        self.dialer = Dialer(self.credentials.context(is_server=False, checks_host=True))
         self._supervisor_socket = supervisor_socket
 
     async def refresh(self) -> None:

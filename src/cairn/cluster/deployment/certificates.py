@@ -33,10 +33,10 @@ class Credentials:
     certificate: bytes
     key: bytes
 
-    def context(self, *, is_server: bool) -> ssl.SSLContext:
+    def context(self, *, is_server: bool, checks_host: bool = False) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
-        context.check_hostname = False
+        context.check_hostname = checks_host
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_verify_locations(cadata=self.authority.decode())
         # `ssl` loads keys only from files, so give it one that is not on any disk.

@@ -173,6 +173,12 @@ class Inspector:
         listed = await shard.run(lambda: listed_blobs(shard))
         return archiver.manifest.blobs() | listed.keys()
 
+    async def _wanted_blobs(self, controller: ShardController, demand: Demand) -> set[str]:
+        """With those that are staged, as the first of a snapshot may be from before a loss."""
+        holding = controller.holding
+        staged = set(holding.shard.local(Staging).names) if holding else set()
+        return staged | await self._live_blobs(controller, demand)
+
     async def _inspect(
         self, controller: ShardController, demand: Demand, verdicts: dict[int, Verdict]
     ) -> None:
@@ -188,9 +194,9 @@ class Inspector:
             }
 
         try:
-            if weak := await weak_ones(live := await self._live_blobs(controller, demand)):
+            if weak := await weak_ones(live := await self._wanted_blobs(controller, demand)):
                 # One look can catch a blob that is being written, encoded again or deleted.
-                weak = await weak_ones(live & await self._live_blobs(controller, demand))
+                weak = await weak_ones(live & await self._wanted_blobs(controller, demand))
             if not all(weak.values()):
                 verdicts.pop(index, None)
             elif not weak or demand.is_sealed:
