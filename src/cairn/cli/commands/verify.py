@@ -32,7 +32,9 @@ def command(room: str | None, against: str | None, directory: Path, as_json: boo
     problems += [problem for shard in shards for problem in shard["problems"]]
     compared = sum(check["was_compared"] for check in checks)
     if against and not compared:
-        problems.append(f"Nothing was compared, as {against} is in none of these rooms.")
+        problems.append(
+            f"Nothing was compared, as {against} is in none of these rooms, or lacks their events."
+        )
     counts = {
         "rooms": len(rooms),
         "checkpoints": sum(each["checkpoints"] for each in rooms),

@@ -32,7 +32,7 @@ def require_present(shard: Shard, room_id: str, asker: str) -> None:
 
 @operation
 def states_at_cut(shard: Shard, room_id: str, server: str) -> list[StateBefore] | None:
-    """What a peer's `/state_ids` should give at the last cut, or else at the present extremities.
+    """What a peer's `/state_ids` should give at the last cut, and at the present extremities.
 
     None if the peer is not in the room.
     """
@@ -40,7 +40,8 @@ def states_at_cut(shard: Shard, room_id: str, server: str) -> list[StateBefore] 
     if server not in room.joined_servers:
         return None
     states = []
-    for event_id in room.checkpoint.extremities if room.checkpoint else room.extremities:
+    at_cut = room.checkpoint.extremities if room.checkpoint else []
+    for event_id in dict.fromkeys([*at_cut, *room.extremities]):
         if (record := room.events.find(event_id)) is not None and record.flags & PLACED:
             state = PastState.at_event(room, record.before, record.number)
             amended = {key: new for key, (_, new) in state.amendments(room).items()}

@@ -1,5 +1,7 @@
 """`cairn verify`: a room against its own stored bytes and a peer, and a shard's fragments."""
 
+from http import HTTPStatus
+
 from msgspec import Struct
 
 from cairn.cluster.front import Front
@@ -9,7 +11,7 @@ from cairn.cluster.shard.operations import operation, shard_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.site import Site
 from cairn.federation.client import endpoint
-from cairn.federation.errors import RemoteError
+from cairn.federation.errors import Refused, RemoteError
 from cairn.federation.outside import remote
 from cairn.federation.signer import Signer
 from cairn.protocol.signing import verify_json
@@ -17,6 +19,7 @@ from cairn.rooms.compaction.auditing import StateBefore, states_at_cut
 from cairn.rooms.compaction.digest import StateDigest
 from cairn.rooms.compaction.operations import Verification, verify_room
 from cairn.rooms.repair.operations import verify_anchors
+from cairn.runtime.errors import Unavailable
 from cairn.services.history.checkpoints import signed_checkpoints
 from cairn.storage.log import single
 from cairn.storage.vault import BlobMissing
@@ -53,10 +56,18 @@ async def check_room(
         if not verify_json(checkpoint, key.server_name, key.key_id, key.public_key):
             result.problems.append(f"The signature of checkpoint {checkpoint['number']} is wrong")
     states = await front.cluster.call(states_at_cut, room_id, peer) if peer else None
+    was_compared = False
     for state in states or ():
-        if peer and (problem := await _compare(front, room_id, peer, state)):
-            result.problems.append(problem)
-    return RoomCheck(result, bool(states))
+        try:
+            if peer and (problem := await _compare(front, room_id, peer, state)):
+                result.problems.append(problem)
+            was_compared = True
+        except RemoteError as error:
+            # A peer may lack an event: it joined later, has dropped it, or has yet to be sent it.
+            if not (isinstance(error, Refused) and error.remote_status == HTTPStatus.NOT_FOUND):
+                reason = f"The state at {state.event_id} could not be compared: {error.message}"
+                result.problems.append(reason)
+    return RoomCheck(result, was_compared)
 
 
 async def check_fragments(front: Front, index: int) -> ShardCheck:
@@ -73,6 +84,10 @@ async def check_fragments(front: Front, index: int) -> ShardCheck:
                 faults[name] = f"Blob {name} has {damaged} damaged or missing fragments"
         except BlobMissing:
             faults[name] = f"Blob {name} is missing"
+        except Unavailable:
+            # With a node down, that is all that the vault can say of a blob that was deleted.
+            if name in await live_blobs():
+                raise
     # A blob that was replaced while we looked is no fault.
     still_live = await live_blobs() if faults else names
     problems = [fault for name, fault in faults.items() if name in still_live]
@@ -86,12 +101,9 @@ def _listed(shard: Shard, index: int) -> list[str]:
 
 async def _compare(front: Front, room_id: str, peer: str, ours: StateBefore) -> str | None:
     uri = endpoint("v1/state_ids/{}", room_id, query={"event_id": ours.event_id})
-    try:
-        theirs = await remote(front).call(
-            peer, "GET", uri, _StateIds, timeout_s=PEER_TIMEOUT_S, limit=MAX_STATE_IDS_BYTES
-        )
-    except RemoteError as error:
-        return f"The state at {ours.event_id} could not be compared: {error.message}"
+    theirs = await remote(front).call(
+        peer, "GET", uri, _StateIds, timeout_s=PEER_TIMEOUT_S, limit=MAX_STATE_IDS_BYTES
+    )
     digest = StateDigest()
     for event_id in set(theirs.pdu_ids):
         digest.add(event_id)
