@@ -5,6 +5,7 @@ end, with their calls relayed under the same IDs, so that each command still hap
 """
 
 import asyncio
+import contextlib
 import math
 from collections.abc import AsyncIterator
 from contextvars import ContextVar
@@ -18,6 +19,7 @@ from cairn.api.router import Router
 from cairn.cluster.client import CALL_PATIENCE_S, Moved
 from cairn.cluster.front import Front
 from cairn.cluster.subscriptions.topics import follow
+from cairn.federation.signer import Signer
 from cairn.move import target, tunnel
 from cairn.move.tunnel import Body, Envelope
 from cairn.move.usher import Stage, Usher
@@ -29,6 +31,8 @@ from cairn.runtime.errors import Unavailable
 from cairn.runtime.randomness import chance
 
 RETRY_S = 0.1
+SIGNING_GRACE_S = 10.0
+"""After a handover. A write that needs the key later is asked again of the new cluster."""
 SYNCS_RESUME_S = (1.0, 4.0)
 """When, after a handover, each `/sync` is sent on. Every device must build its session again, and
 all at once they would keep the writes that the seal held waiting for seconds more."""
@@ -184,9 +188,15 @@ class Gate:
         self._dropped |= self._reads
         for task in self._reads:
             task.cancel()
+        self._front.stop_standing_services()
         self._usher.tasks.spawn(self._stop_when_idle())
 
     async def _stop_when_idle(self) -> None:
+        """An open join or invite may still have to sign. An upload need not, and may take hours."""
+        while self._writes and monotonic_s() < self._retired_at + SIGNING_GRACE_S:
+            await asyncio.sleep(RETRY_S)
+        with contextlib.suppress(FileNotFoundError):  # A front that never served has no key.
+            self._front.service(Signer).forget_key()
         while self._writes:
             await asyncio.sleep(RETRY_S)
         self._front.tasks.cancel()

@@ -1,6 +1,8 @@
 """What a front worker's services share."""
 
-from collections.abc import Callable
+import asyncio
+from collections.abc import Callable, Coroutine
+from contextvars import ContextVar, copy_context
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -13,12 +15,28 @@ from cairn.runtime.tasks import Tasks
 T = TypeVar("T")
 
 _STANDING: list[Callable[["Front"], Any]] = []
+_is_standing = ContextVar("is_standing", default=False)
 
 
 def standing(service: type[T]) -> type[T]:
     """Mark a service with background work, so that it starts with the front."""
     _STANDING.append(service)
     return service
+
+
+class _FrontTasks(Tasks):
+    """Keeps apart the tasks of standing services, and those that they go on to start."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.standing = Tasks()
+
+    def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        return self.standing.spawn(work) if _is_standing.get() else super().spawn(work)
+
+    def cancel(self) -> None:
+        self.standing.cancel()
+        super().cancel()
 
 
 class Front:
@@ -33,7 +51,7 @@ class Front:
         self.settings = settings
         self.cluster = cluster
         self.feeds = Feeds(cluster)
-        self.tasks = Tasks()
+        self.tasks = _FrontTasks()
         self._services: dict[Callable[[Front], Any], Any] = {}
         self._fronts_in, self._fronts = cluster.view, cluster.view.fronts()
 
@@ -44,8 +62,14 @@ class Front:
         return cast(T, self._services[factory])
 
     def start(self) -> None:
+        context = copy_context()
+        context.run(_is_standing.set, True)
         for service in _STANDING:
-            self.service(service)
+            context.run(self.service, service)
+
+    def stop_standing_services(self) -> None:
+        """What requests have started runs on."""
+        self.tasks.standing.cancel()
 
     def stop(self) -> None:
         self.tasks.cancel()

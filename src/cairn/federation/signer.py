@@ -1,5 +1,8 @@
 """The one holder of the server's key on a front. Sign only what a shard has committed."""
 
+from typing import NamedTuple
+
+from cairn.cluster.client import Moved
 from cairn.cluster.front import Front
 from cairn.federation.own_keys import OwnKey, key_in_use, own_keys, parse_rotations
 from cairn.federation.settings import FederationSettings
@@ -13,31 +16,44 @@ from cairn.protocol.versions import RoomVersion
 from cairn.rooms.answers import COMPACTED_KEY, sign_answer
 
 
+class _Adopted(NamedTuple):
+    rotations: bytes | None
+    keys: list[OwnKey]
+    in_use: SigningKey
+
+
 class Signer:
     def __init__(self, front: Front) -> None:
         self._cluster = front.cluster
-        self._first = SigningKey.from_text(front.server_name, front.key_file.read_text())
+        self._server_name = front.server_name
+        self._first: SigningKey | None = SigningKey.from_text(
+            front.server_name, front.key_file.read_text()
+        )
         self._mark = encode_canonical(front.server_name) + b":{"
         """In the JSON of any event that has a signature in our name."""
         self._old_keys = front.settings.of(FederationSettings).old_keys
-        self._adopt(None)
+        self._adopted: _Adopted | None = None
+
+    def forget_key(self) -> None:
+        """The server has moved. From now on, whatever needs the key raises `Moved`."""
+        self._first = self._adopted = None
 
     @property
     def key(self) -> SigningKey:
         """The newest key. It signs old events too, since a key's validity has no beginning."""
-        if self._cluster.view.rotations != self._rotations:
-            self._adopt(self._cluster.view.rotations)
-        return self._key
+        return self._current().in_use
 
     def all_keys(self) -> list[OwnKey]:
-        if self._cluster.view.rotations != self._rotations:
-            self._adopt(self._cluster.view.rotations)
-        return self._keys
+        return self._current().keys
 
-    def _adopt(self, rotations: bytes | None) -> None:
-        self._rotations = rotations
-        self._keys = own_keys(self._first, parse_rotations(rotations))
-        self._key = key_in_use(self._keys)
+    def _current(self) -> _Adopted:
+        rotations = self._cluster.view.rotations
+        if self._adopted is None or self._adopted.rotations != rotations:
+            if self._first is None:
+                raise Moved("The server has moved")
+            keys = own_keys(self._first, parse_rotations(rotations))
+            self._adopted = _Adopted(rotations, keys, key_in_use(keys))
+        return self._adopted
 
     def sign_json(self, value: JsonObject) -> JsonObject:
         return sign_json(value, self.key)
@@ -55,7 +71,7 @@ class Signer:
         """Anyone can add a signature in our name to an event. Passing it on would lend it ours."""
         if self._mark not in event.json:
             return event.json
-        pdu, name = event.pdu(), self._first.server_name
+        pdu, name = event.pdu(), self._server_name
         if name not in pdu.get("signatures", ()):
             return event.json
         keys = {key_id: decode_base64(old.key) or b"" for key_id, old in self._old_keys.items()}
@@ -72,14 +88,14 @@ class Signer:
 
     def vouches_for(self, event: Event, version: RoomVersion) -> bool:
         """Whether we sent the event or authorised it. Nothing forged in our name is stored."""
-        if server_of(event.sender) == self._first.server_name:
+        if server_of(event.sender) == self._server_name:
             return True
         if event.membership != "join" or not version.restricted_joins:
             return False
         if JOIN_AUTHORISER.encode() not in event.json:
             return False
         authoriser = event.content.get(JOIN_AUTHORISER)
-        return isinstance(authoriser, str) and server_of(authoriser) == self._first.server_name
+        return isinstance(authoriser, str) and server_of(authoriser) == self._server_name
 
     def compacted(self, statement: JsonObject) -> JsonObject:
         """The top-level key to add to a 404 or a short list. The checkpoint is signed too."""

@@ -11,11 +11,12 @@ from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import ROTATIONS_KEY
 from cairn.move import custody, pairing, source, space, target, tunnel
 from cairn.move.channel import Gateway, Peer
-from cairn.move.cutover import Arrival, Departure, Phase
+from cairn.move.cutover import Arrival, Departure, Handover, Phase
 from cairn.move.driver import Driver
-from cairn.move.pairing import ARRIVAL_PORT, DEPARTURE_PORT, Farewell
+from cairn.move.pairing import ARRIVAL_PORT, DEPARTURE_PORT, Farewell, Invitation
 from cairn.move.state import HURRIED_POLL_S, Watch
 from cairn.move.waking import wake_peers
+from cairn.net.rpc.peers import remote
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 from cairn.services.budget.governor import Throttle
@@ -24,6 +25,7 @@ from cairn.storage.log import read_key
 logger = logging.getLogger(__name__)
 
 ANNOUNCE_RETRY_S = 0.1
+ENQUIRY_INTERVAL_S = 1.0
 
 
 class Stage(enum.Enum):
@@ -72,6 +74,12 @@ class Usher:
         self._watch = Watch(lambda: self._access.log, lambda: front.cluster.view, self._adapt)
         if self.stage is not Stage.RETIRED:
             self.tasks.repeat(self._watch.step, HURRIED_POLL_S)
+            self.tasks.repeat(self._enquire, ENQUIRY_INTERVAL_S)
+
+    @property
+    def handover(self) -> Handover | None:
+        """The one that this cluster has committed."""
+        return self._farewell.handover if self._farewell else None
 
     async def changed(self, timeout_s: float) -> None:
         with contextlib.suppress(TimeoutError):
@@ -83,6 +91,16 @@ class Usher:
         if self._farewell and self.peer and not self._is_announced:
             await self.peer.call(target.ask, self._farewell.handover)
             self._is_announced = True
+
+    async def _enquire(self) -> None:
+        """A standby asks for the handover too, as the link may work in only one direction."""
+        arrival, peer = self._watch.standing.arrival, self.peer
+        if self.stage is not Stage.STANDING_BY or arrival is None or peer is None:
+            return
+        if (terms := await pairing.stored_terms(self._access.log)) and terms.addresses:
+            peer.addresses = terms.addresses  # The old cluster's nodes may have changed.
+        if arrival.locked_key and (handover := await peer.call(read_handover)):
+            await target.ask.function(self._target, handover)
 
     async def _adapt(self) -> None:
         standing, access = self._watch.standing, self._access
@@ -131,12 +149,16 @@ class Usher:
             gateway.provide(
                 source.Source(self._access, self._front.cluster), *source.OFFERED, space.read_names
             )
-            gateway.provide(self.departures, *tunnel.OFFERED)
-            await gateway.open(self._address(DEPARTURE_PORT), invitation.secret)
-            self._heir, self._gateway = invitation.cluster_id, gateway
+            await self._open_to_heir(gateway, invitation)
             self.peer = Peer(invitation.addresses, invitation.secret)
             self.peer.dial_all()
             self._driver = Driver(self._front, self._access, self._watch, self.peer)
+
+    async def _open_to_heir(self, gateway: Gateway, invitation: Invitation) -> None:
+        gateway.provide(self.departures, *tunnel.OFFERED)
+        gateway.provide(self, read_handover)
+        await gateway.open(self._address(DEPARTURE_PORT), invitation.secret)
+        self._heir, self._gateway = invitation.cluster_id, gateway
 
     def _retire(self, farewell: Farewell) -> None:
         invitation = farewell.invitation
@@ -151,6 +173,10 @@ class Usher:
     async def _see_off(self, farewell: Farewell) -> None:
         self._stop_driving()
         self.tasks.spawn(asyncio.to_thread(custody.retire, self._access.home, farewell))
+        if self._heir != farewell.invitation.cluster_id:
+            if self._gateway:
+                self._gateway.close()
+            self.tasks.spawn(self._open_to_heir(Gateway(), farewell.invitation))
         while not self._is_announced:
             with contextlib.suppress(Unavailable):
                 await self.announce()
@@ -170,3 +196,8 @@ class Usher:
 
     def _address(self, port: int) -> str:
         return self._bind_address(self._access.entry().address(port))
+
+
+@remote
+async def read_handover(usher: Usher) -> Handover | None:
+    return usher.handover

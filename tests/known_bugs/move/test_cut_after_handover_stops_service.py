@@ -1,8 +1,5 @@
-"""If the link between the clusters is cut just after the old one commits the handover, neither
-takes a send until it heals.
-
-With the link between the clusters cut just after the proof, neither serves, for longer than the 60
-s that are promised.
+"""If the clusters are cut apart in both directions just after the old one commits the handover,
+neither takes a send, for longer than the 60 s that are promised.
 """
 
 import time
@@ -29,6 +26,8 @@ def test_cut_after_handover_stops_service(world):
     cutting = old.begin("move", "cutover")
     assert until(lambda: (old.data / "secrets/moved.json").exists(), 60, 0.002), "no handover"
     link.is_cut, began = not CONTROL, time.monotonic()
+    if not CONTROL:
+        old.power_off()  # To the standby, which would ask it, that is the other direction cut.
 
     def first_success(port):
         while time.monotonic() < began + 75:
@@ -52,10 +51,4 @@ def test_cut_after_handover_stops_service(world):
         f"expected: a send is taken within 60 s; got, in 75 s, by the old and the new cluster: "
         f"{waits}"
     )
-    if not any(waits):
-        link.is_cut, began = False, time.monotonic()
-        print(
-            "seconds until sends are taken once the link is back:",
-            parallel(first_success, (old.port, new.port)),
-        )
     bug_if(all(wait is None or wait > 60 for wait in waits))
