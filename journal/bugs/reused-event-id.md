@@ -10,7 +10,7 @@ A member took the power levels, a stranger made a private room public, and a ban
 **Fix.** `arrival.identify`, which every way into a room passes, refuses an event whose redacted form differs from the stored one's.
 An outlier message whose body was compacted cannot be compared, so it is judged afresh, and its own refusal stands.
 
-**Cost.** Two encodings for each repeated event in those versions. A takeover that has happened is not undone. `cairn verify` names a room in which an event sits under another's key.
+**Cost.** Two encodings for each repeated event in those versions. A takeover that has happened is not undone. `cairn verify` names a room that has a state event under another's key, or one that its own auth events do not allow.
 
 **Twins.** The handshakes and the import go through `identify`. In later versions the ID is the hash of that form.
 

@@ -10,6 +10,8 @@ Resolving a long-covered state with today's judges old events by new power level
 **Fix.** Whatever is stored without becoming an extremity lists those behind it, and passes the list to its child when the gap closes. They go as soon as an extremity is known to descend from them
 (`rooms/write/provisional.py`, `closing.py`). `own_tip` is cited beside the extremities only if some of those go uncited. As in Synapse, scrollback makes no extremity.
 
+**Repair.** After the upgrade each filled gap in front of the cut is checked once, in the same way (`rooms/repair/filled_gaps.py`).
+
 **Cost.** A row for each open gap and each join by handshake (table 165), and a short one for each fetched event until the anchor horizon passes it. Resets that we have signed are permanent.
 
 **Twins.** Soft-failed and rejected fillers, a refused child with accepted descendants, and messages fetched past the horizon all take the same path.

@@ -73,7 +73,6 @@ def test_a_flood_of_extremities_is_bounded_and_can_still_be_merged(on_shard, mon
             assert receive(room, event)[0].verdict is Verdict.ACCEPTED
             forks.append(branch)
             assert len(room.head.tips) <= parking.MAX_TIPS
-            assert len(room.head.parked) <= parking.MAX_PARKED_STATES
             assert len(list(room.state_items(type="x"))) == differ * (n + 1)
         assert count_of(room) == 400
 
@@ -93,7 +92,7 @@ def test_a_flood_of_extremities_is_bounded_and_can_still_be_merged(on_shard, mon
     on_shard(flood, go_on)
 
 
-def test_a_value_that_lost_in_a_fold_counts_again_once_its_fork_is_cited(on_shard, monkeypatch):
+def test_a_value_that_lost_among_parked_extremities_counts_again(on_shard, monkeypatch):
     """Ben's topic beats Ada's, until a third fork takes away his power to set it."""
     monkeypatch.setattr(upkeep, "MAX_SENDERS_TRIED", 0)
 
@@ -110,8 +109,28 @@ def test_a_value_that_lost_in_a_fold_counts_again_once_its_fork_is_cited(on_shar
         for n in range(2 * parking.MAX_TIPS):
             receive(room, Branch(room, start).event(ADA, "x", {}, str(n)))
         receive(room, Branch(room, start).event(ADA, "m.room.power_levels", {"users": {}}, ""))
-        receive(room, adas.say())
         assert state_ids(room)["m.room.topic", ""] == topic.event_id
+
+    on_shard(check)
+
+
+def test_many_different_states_are_merged_though_no_member_may_speak(on_shard, monkeypatch):
+    monkeypatch.setattr(upkeep, "MAX_PARKED_STATES", 40)
+
+    def check(shard):
+        room, admin = new_room(shard, "10"), "@admin:peer.test"
+        receive(room, Branch(room).member(admin))
+        with room.writing():
+            room.send(ADA, "m.room.member", {"membership": "join", "displayname": "Ada"}, ADA)
+            levels = {"users": {admin: 100}, "events_default": 50}
+            start = room.send(ADA, "m.room.power_levels", levels, "")
+            receive(room, *(Branch(room, start).event(admin, "x", {}, str(n)) for n in range(70)))
+            upkeep.merge(room)
+            assert count_of(room) == 70
+            receive(room, *(Branch(room, start).event(admin, "y", {}, str(n)) for n in range(70)))
+            upkeep.merge(room)
+        assert (count_of(room), len(state_ids(room))) == (1, 145)
+        assert room.state_event(("m.room.member", ADA)).content["displayname"] == "Ada"
 
     on_shard(check)
 

@@ -6,7 +6,9 @@ from itertools import islice
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.building import MAX_CITED_PARENTS
+from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
 from cairn.rooms.registry import OpenRooms
 from cairn.rooms.room import Room
 from cairn.rooms.store.head import save_head
@@ -20,6 +22,8 @@ MERGE_EVENT = "org.matrix.dummy_event"
 """What Synapse sends for the same purpose, so clients already ignore it."""
 MAX_FORKED_S = 60
 MAX_SENDERS_TRIED = 20
+MAX_PARKED_STATES = 256
+"""So many cost about 4 ms for each event."""
 MAX_GROUND_BYTES = 768 << 10
 """Of JSON on each shard: some 250 rooms, which take about three times that in memory."""
 ORIGINALS_KEPT_MS = 5 * 86_400_000
@@ -42,17 +46,33 @@ def merge_extremities(shard: Shard) -> None:
 
 
 def merge(room: Room) -> None:
-    """Cite the extremities in empty events, if one of our members may send those."""
+    """Cite the extremities in empty events, if one of our members may send those.
+
+    Failing that, a member repeats their join. That stays for ever, so it is a last resort.
+    """
     with room.writing():
-        members = islice(room.members("join", room.shard.server_name), MAX_SENDERS_TRIED)
-        for user_id, _ in list(members):
-            with suppress(MatrixError):
-                for _ in range(0, _count_tips(room) - 1, MAX_CITED_PARENTS - 1):
-                    if len(room.head.tips) == 1 and not parking.citable(room, 1):
-                        break
-                    room.send(user_id, MERGE_EVENT, {})
-                    room.shard.pause()
-                return
+        members = list(islice(room.members("join", room.shard.server_name), MAX_SENDERS_TRIED))
+        if any(_cite_all(room, user_id, MERGE_EVENT, {}, None) for user_id, _ in members):
+            return
+        is_costly = len(room.head.parked) > MAX_PARKED_STATES
+        if is_costly and len(parking.citable(room, MAX_CITED_PARENTS)) == MAX_CITED_PARENTS:
+            for user_id, number in members:
+                content = room.event(number).content
+                content = {key: value for key, value in content.items() if key != JOIN_AUTHORISER}
+                if _cite_all(room, user_id, MEMBER, content, user_id):
+                    return
+
+
+def _cite_all(room: Room, sender: str, type: str, content: JsonObject, key: str | None) -> bool:
+    with suppress(MatrixError):
+        for _ in range(0, _count_tips(room) - 1, MAX_CITED_PARENTS - 1):
+            is_merged = len(room.head.tips) == 1 and not parking.citable(room, 1)
+            if is_merged or room.membership(sender) != "join":
+                break
+            room.send(sender, type, content, key)
+            room.shard.pause()
+        return True
+    return False
 
 
 def _count_tips(room: Room) -> int:

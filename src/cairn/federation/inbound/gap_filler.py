@@ -34,6 +34,7 @@ from cairn.protocol.events import Event
 from cairn.protocol.parsing import UnverifiedEvent
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.model import StateVersion
+from cairn.rooms.write.arrival import WHOLE
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
 
@@ -292,7 +293,7 @@ class _Run:
                 if self._awaits_keys(blocked, source):
                     return None
                 await source.keep_left_out()
-                crossing = blocked.event_id, states, source.lacking, is_bypass
+                crossing = blocked.event_id, states, source.lacking, is_bypass, source.server
                 if await self._call(cross, self._room_id, *crossing):
                     return True
                 if source.is_missing_keys:
@@ -313,6 +314,8 @@ async def _parent_states(source: Source, blocked: Blocked) -> dict[str, StateVer
         if (state := await source.state_after(parent)) is None:
             # The parent is gone or unsound. Its descendants must not wait for it for ever.
             state = await source.state_before(blocked.event_id)
-            return None if state is None else dict.fromkeys(blocked.missing.parents, state)
+            return (
+                None if state is None else dict.fromkeys([*blocked.missing.parents, WHOLE], state)
+            )
         states[parent] = state
     return states

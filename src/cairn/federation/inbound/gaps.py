@@ -23,11 +23,15 @@ from cairn.federation.inbound.releasing import (
 from cairn.federation.inbound.restoring import Point
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
+from cairn.protocol.names import CREATE_KEY
+from cairn.protocol.power import privileged_creators
 from cairn.rooms.model import START, Missing, StateVersion
 from cairn.rooms.registry import require_room
 from cairn.rooms.remote.outsiders import spend
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
+from cairn.rooms.write.arrival import WHOLE
 
 MAX_SOURCES = 5
 MAX_EARLIEST = 20
@@ -105,6 +109,7 @@ def cross(
     parent_states: dict[str, StateVersion],
     lacking: dict[StateVersion, list[str]],
     is_bypass: bool = False,
+    source: str = "",
 ) -> bool:
     """Judge an event on the word of a peer about the state after its missing parents.
 
@@ -118,6 +123,8 @@ def cross(
         waiter = backlog.waiters.get(event_id) if backlog else None
         if backlog is None or waiter is None or not (is_bypass or backlog.is_first(waiter)):
             return True
+        if WHOLE in parent_states and not _has_highest_power(room, source):
+            parent_states = {p: state for p, state in parent_states.items() if p != WHOLE}
         whole = {}
         for state in set(parent_states.values()):
             whole[state] = completed(room, state, lacking.get(state, []))
@@ -180,6 +187,25 @@ def add_history(
     stored = [outcome for outcome in outcomes.values() if not isinstance(outcome, Missing)]
     orphans = {k: o.parents for k, o in outcomes.items() if isinstance(o, Missing) and o.parents}
     return sum(bool(new.number) and not new.is_duplicate for new in stored), orphans
+
+
+def _has_highest_power(room: Room, server: str) -> bool:
+    """Resolving a merged state again with the parents that we have can give a wrong one.
+
+    But taking it as it is lets its server drop whatever those parents hold. So that is done only
+    for a server with a member whom nobody outranks.
+    """
+    levels, create = room.power_levels(), room.state_event(CREATE_KEY)
+    listed = levels.event.content.get("users") if levels.event else None
+    named = [*(listed if isinstance(listed, dict) else ())]
+    named += [create.sender, *privileged_creators(create, room.version)] if create else []
+    highest = max(map(levels.user, named), default=0)
+    return highest > levels.needed("users_default") and any(
+        server_of(user) == server
+        and levels.user(user) == highest
+        and room.membership(user) == "join"
+        for user in named
+    )
 
 
 def _stays_refused(room: Room, event: Event) -> bool:

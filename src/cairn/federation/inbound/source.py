@@ -70,7 +70,7 @@ class Source:
         self.lacking: dict[StateVersion, list[str]] = {}
         """The events that each state which was named has had to do without."""
         self._front = front
-        self._server = server
+        self.server = server
         self._room_id = room_id
         self._survey = survey
         self._version = ROOM_VERSIONS[survey.version]
@@ -128,7 +128,7 @@ class Source:
             for start in range(0, len(events), PAGE_EVENTS):
                 waiting.update(
                     await call(
-                        add_outliers, room_id, self._server, events[start : start + PAGE_EVENTS]
+                        add_outliers, room_id, self.server, events[start : start + PAGE_EVENTS]
                     )
                 )
             events = [event for event in events if event.event_id in waiting][:MAX_LISTED_EVENTS]
@@ -152,7 +152,7 @@ class Source:
         """Call this before a state that this server gave is taken."""
         unstored, self._unstored = [(body, False) for body in self._unstored], []
         await keep_unstored(
-            self._front, self._room_id, self._version, unstored, self._verifier, self._server
+            self._front, self._room_id, self._version, unstored, self._verifier, self.server
         )
 
     async def _state_with(self, event_id: str, own_part: list[Event]) -> StateVersion | None:
@@ -166,7 +166,7 @@ class Source:
         if any(event.event_id in unsound for event in own_part):
             return None
         sound = [event_id for event_id in state if event_id not in unsound]
-        named = await self._front.cluster.call(name_state, self._room_id, self._server, sound)
+        named = await self._front.cluster.call(name_state, self._room_id, self.server, sound)
         self.lacking[named] = [*unsound]
         return named
 
@@ -202,11 +202,11 @@ class Source:
 
     async def _store_whole_state(self, event_id: str) -> bool:
         async def store(events: list[Event], state: list[str]) -> list[str]:
-            return await self._front.cluster.call(add_outliers, self._room_id, self._server, events)
+            return await self._front.cluster.call(add_outliers, self._room_id, self.server, events)
 
         uri = endpoint("v1/state/{}", self._room_id, query={"event_id": event_id})
         try:
-            answer = await fetch_state(self._front, self._server, "GET", uri, None)
+            answer = await fetch_state(self._front, self.server, "GET", uri, None)
         except Refused as refusal:
             if refusal.is_passing:
                 raise
@@ -242,9 +242,7 @@ class Source:
 
     async def _ask(self, method: str, uri: str, kind: type[T], body: Body, limit: int) -> T | None:
         try:
-            return await remote(self._front).call(
-                self._server, method, uri, kind, body, limit=limit
-            )
+            return await remote(self._front).call(self.server, method, uri, kind, body, limit=limit)
         except Refused as refusal:
             # A 401 says that it could not fetch our key, and nothing of what it has.
             if refusal.is_passing or refusal.remote_status == 401:

@@ -4,14 +4,18 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 
+from cairn.protocol.auth import check_against_auth_events
 from cairn.protocol.events import Event, compute_event_id, load_event
 from cairn.protocol.names import MEMBER
+from cairn.protocol.versions import EventIds
 from cairn.rooms.compaction.digest import digest_of
 from cairn.rooms.model import END
+from cairn.rooms.repair import folds
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints
 from cairn.rooms.store.event_store import MissingEventError
 from cairn.rooms.store.timeline import MAX_PAGE
+from cairn.rooms.write.blank_copies import is_blank
 
 
 def problems(room: Room, every_digest: bool) -> Iterator[str]:
@@ -19,6 +23,7 @@ def problems(room: Room, every_digest: bool) -> Iterator[str]:
         lambda room: _checkpoints(room, every_digest),
         _head,
         _auth_graph,
+        _extremities,
         _members,
         _timeline,
     ]
@@ -59,6 +64,26 @@ def _auth_graph(room: Room) -> Iterator[str]:
             yield f"State event {number} is not what its anchor and the auth graph say"
         elif set(map(room.events.require, event.auth_events)) != set(node.auth):
             yield f"The auth graph has the wrong links for {event.event_id}"
+        elif room.version.event_ids is EventIds.CHOSEN and _was_never_allowed(room, event):
+            yield (
+                f"{event.event_id} was accepted under a reused ID, though {event.sender} had no "
+                "right to send it. Check the room's state, or move its members to a new room"
+            )
+
+
+def _was_never_allowed(room: Room, event: Event) -> bool:
+    """It cannot be told once a redaction has taken what the rules read."""
+    cited = {each: room.event(room.events.require(each)) for each in event.auth_events}
+    if check_against_auth_events(event, room.version, cited.__getitem__, lambda _: False) is None:
+        return False
+    return not any(is_blank(each, room.version) for each in (event, *cited.values()))
+
+
+def _extremities(room: Room) -> Iterator[str]:
+    with room.writing():
+        is_folded = folds.is_folded(room)
+    if is_folded:
+        yield "Its forks' states were merged inexactly. They mend as its members send events"
 
 
 def _members(room: Room) -> Iterator[str]:

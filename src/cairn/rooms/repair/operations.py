@@ -1,4 +1,4 @@
-"""The repair that each shard makes once after an upgrade, and the list of damaged rooms."""
+"""The repairs that each shard makes once after an upgrade, and the list of damaged rooms."""
 
 import logging
 from itertools import islice
@@ -8,16 +8,19 @@ from msgspec import Struct
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
+from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import DAMAGED, MAX_PROBLEMS, verify_room
 from cairn.rooms.registry import open_room, peek_head, require_room, room_ids
-from cairn.rooms.repair import anchors, unsaved_heads
+from cairn.rooms.repair import anchors, filled_gaps, folds, unsaved_heads
 from cairn.rooms.room import Room
+from cairn.rooms.store.event_store import MissingEventError
 from cairn.rooms.store.schema import HEADS
 
 logger = logging.getLogger(__name__)
 
 REPAIRS = Table(56, "finished repairs", Retention(Keep.FLOOR, "A row for each kind of repair."))
 _UNSAVED_HEADS = b"unsaved heads"
+_EXTREMITIES = b"extremities"
 _FIRST_SAFE_VERSION = 10
 MAX_ROOMS_NAMED = 10
 
@@ -67,6 +70,24 @@ def repair_unsaved_heads(shard: Shard) -> None:
     if rooms:
         _repair(shard, rooms)
     REPAIRS.put(shard, _UNSAVED_HEADS, b"")
+
+
+@job(3600.0)
+def repair_extremities(shard: Shard) -> None:
+    """Its row names the last room that is done, and is empty once all are."""
+    if (done := REPAIRS.get(shard, _EXTREMITIES)) == b"":
+        return
+    for room_id in room_ids(shard, (done or b"").decode()):
+        try:
+            if room := open_room(shard, room_id):
+                folds.unfold(room)
+                filled_gaps.check_all(room)
+        except (MissingEventError, MatrixError):
+            logger.exception("The extremities of %s cannot be checked", room_id)
+            DAMAGED.put(shard, room_id.encode(), b"")
+        REPAIRS.put(shard, _EXTREMITIES, room_id.encode())
+        shard.pause()
+    REPAIRS.put(shard, _EXTREMITIES, b"")
 
 
 def _repair(shard: Shard, rooms: list[Room]) -> None:

@@ -27,6 +27,8 @@ from cairn.rooms.write.amended_states import amended_after
 
 _NO_AUTH: Mapping[StateKey, int] = MappingProxyType({})
 _NO_STATES: Mapping[str, StateVersion] = MappingProxyType({})
+WHOLE = "before the event"
+"""In place of a parent's ID: a state that is resolved already, over all the event's parents."""
 
 
 class Arrival(Struct, gc=False):
@@ -47,7 +49,7 @@ class Arrival(Struct, gc=False):
     absent_parents: Sequence[str] = ()
     """Those that have no place here."""
     supplied: Mapping[str, StateVersion] = _NO_STATES
-    """A peer's word for the states after those, or under this event's own ID, before it."""
+    """A peer's word for the states after those, or under `WHOLE`, before this event."""
     children: Sequence[int] = ()
     """Events that were placed without this one."""
     before: StateVersion = 0
@@ -105,8 +107,8 @@ def find_parents(
             if event_id in supplied:
                 states.add(supplied[event_id])
     arrival.parents, arrival.absent_parents, arrival.supplied = parents, absent, supplied
-    if absent and arrival.event.event_id in supplied:
-        return {supplied[arrival.event.event_id]}
+    if absent and WHOLE in supplied:
+        return {supplied[WHOLE]}
     return None if absent and not all(each in supplied for each in absent) else states
 
 

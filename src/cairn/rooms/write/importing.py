@@ -14,7 +14,7 @@ from cairn.rooms.store.record import KEPT, PLACED
 from cairn.rooms.store.schema import NUMBER_BYTES, STAGED
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import ingest
-from cairn.rooms.write.arrival import check_auth_events, identify
+from cairn.rooms.write.arrival import WHOLE, check_auth_events, identify
 from cairn.rooms.write.settling import settle, towards_import
 from cairn.storage.engine import prefix_end
 
@@ -116,7 +116,7 @@ def _lacks_our_departure(room: StoredRoom) -> bool:
 def _join_beside_our_members(room: StoredRoom, join: Event) -> None:
     """We have events that the answer lacks. Replacing the state would undo them, so it is a gap."""
     changes = {key: number for key, number, _ in towards_import(room)}
-    states = dict.fromkeys(join.prev_events, room.history.derive(room.current, changes))
+    states = dict.fromkeys((*join.prev_events, WHOLE), room.history.derive(room.current, changes))
     outcome = ingest.receive(room, join, states)
     room.head.importing = None
     save_head(room.shard, room.prefix, room.head)

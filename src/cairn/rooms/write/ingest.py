@@ -33,7 +33,7 @@ from cairn.rooms.write.arrival import (
 )
 from cairn.rooms.write.passed_over import note_passed_over
 from cairn.rooms.write.placing import admit, admit_outlier
-from cairn.rooms.write.restored import reconsider
+from cairn.rooms.write.restored import PASSED_OVER, reconsider
 from cairn.rooms.write.settling import settle
 
 _FOREIGN = "The event belongs to another room, or its ID to another event"
@@ -110,7 +110,10 @@ def backfill(
             depth = depths[event.event_id] = latecomers.true_depth(room, arrival, depths)
             if not (room.head.horizon and _has_expired(room, arrival)):
                 _check_latecomer(room, arrival, places[event.event_id], depth)
+                moves = room.head.moves
                 _take_place(room, arrival, filler, places[event.event_id])
+                if room.head.moves != moves and arrival.cursor is not None:
+                    latecomers.pardon_moved(room, arrival.cursor, moves)
             record = admit(room, arrival, moves_tips=False)
             note_passed_over(room, record, arrival.children)
             results[event.event_id] = Received(arrival.verdict, record.number, arrival.reason)
@@ -125,7 +128,9 @@ def _pass_over(room: StoredRoom, event: Event, states: dict[str, StateVersion]) 
     if event.event_id not in states and (
         found := find_parents(room, Arrival(event, b"", None), states)
     ):
-        states[event.event_id] = state_before(room, found)
+        states[event.event_id] = state = state_before(room, found)
+        if event.state_key is not None:
+            PASSED_OVER.put(room.shard, room.room_id, event.event_id, value=state)
 
 
 def add_outliers(room: StoredRoom, events: Sequence[Event]) -> dict[str, Received | Missing]:
@@ -224,7 +229,8 @@ def _resolve_parents(room: StoredRoom, arrival: Arrival, states: set[StateVersio
 
 def _state_for_soft_failure(room: StoredRoom, arrival: Arrival) -> StateVersion:
     """Across a gap our own state may be the stale one, so the sender's counts too."""
-    if not arrival.absent_parents or arrival.verdict is not ACCEPTED:
+    is_across_gap = arrival.absent_parents and arrival.verdict is ACCEPTED
+    if not is_across_gap or latecomers.ignores_removal(room, arrival, room.head.current):
         return room.head.current
     return state_before(room, {arrival.before, *room.head.tip_states()})
 
@@ -236,12 +242,13 @@ def _check_latecomer(room: StoredRoom, arrival: Arrival, place: Cursor, depth: i
     if arrival.verdict is not ACCEPTED:
         return
     then = latecomers.state_before_gap(room, place)
+    if then and not allows(then) and latecomers.is_away_by_choice(room, arrival.event, then):
+        place = latecomers.first_possible_place(room, place, depth)
+        then = latecomers.state_before_gap(room, place)
     if then and not allows(then):
-        then = latecomers.state_before_gap(
-            room, latecomers.first_possible_place(room, place, depth)
-        )
-        if then and not allows(then):
-            check_state(room, arrival, state_before(room, {arrival.before, then}), SOFT_FAILED)
+        if not latecomers.ignores_removal(room, arrival, then):
+            then = state_before(room, {arrival.before, then})
+        check_state(room, arrival, then, SOFT_FAILED)
 
 
 def _has_expired(room: StoredRoom, arrival: Arrival) -> bool:

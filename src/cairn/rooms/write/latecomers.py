@@ -7,10 +7,16 @@ when the gap opened, which is when they would have come.
 
 from collections.abc import Mapping
 
-from cairn.rooms.model import EMPTY_STATE, Cursor, StateVersion
+from cairn.protocol.auth import check_against_state
+from cairn.protocol.events import Event
+from cairn.protocol.names import MEMBER
+from cairn.rooms.model import EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
+from cairn.rooms.store.event_store import LIVE
+from cairn.rooms.store.record import VERDICT, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write.arrival import Arrival
+from cairn.rooms.write.arrival import Arrival, authorities
+from cairn.rooms.write.revising import announce
 
 
 def true_depth(room: StoredRoom, arrival: Arrival, known: Mapping[str, int]) -> int:
@@ -28,10 +34,52 @@ def state_before_gap(room: StoredRoom, place: Cursor) -> StateVersion:
     return room.events.current_at(slot) or EMPTY_STATE
 
 
+def ignores_removal(room: StoredRoom, arrival: Arrival, state: StateVersion) -> bool:
+    """Whether that state has put the sender out, and the event shows no later way back in.
+
+    A peer's state must not excuse it then: resolution drops a ban whose sender has since left, if
+    some state has the leave without the ban. Pauses.
+    """
+    number = room.state_number(key := (MEMBER, arrival.event.sender), state)
+    membership = room.history.membership(key, number)
+    if membership == "leave":
+        return arrival.auth.get(key, 0) in room.auth_chain([room.event(number)])
+    return membership == "ban" and number not in room.auth_chain([arrival.event])
+
+
+def is_away_by_choice(room: StoredRoom, event: Event, state: StateVersion) -> bool:
+    member = room.state_event((MEMBER, event.sender), state)
+    return member is None or (member.membership != "join" and member.sender == event.sender)
+
+
+def pardon_moved(room: StoredRoom, place: Cursor, moves_before: int) -> None:
+    """Show the soft-failed latecomers that have just proved to lie in an earlier gap. Pauses."""
+    then, count = state_before_gap(room, place), room.head.moves - moves_before
+    for _, number in room.order.rows(room.cut, place, count, backwards=True):
+        room.shard.pause()
+        entry = room.entry(number) if number else None
+        if entry is None or entry.verdict is not SOFT_FAILED:
+            continue
+        event, moves = entry.event, room.order.moves_of(number)
+        was_fetched = moves and moves[0][1][NUMBER_BYTES:] != LIVE and moves[-1][0] >= moves_before
+        is_void = event.state_key is not None and entry.state_after == entry.state_before
+        if not was_fetched or is_void:
+            continue
+        if not then or check_against_state(event, room.version, authorities(room, then)) is None:
+            room.shard.atomically(_show, room, room.events.kept_record(number))
+
+
+def _show(room: StoredRoom, record: Record) -> None:
+    record.flags &= ~VERDICT
+    room.events.save(record)
+    announce(room, record)
+
+
 def first_possible_place(room: StoredRoom, place: Cursor, depth: int) -> Cursor:
     """The event may also lie in an earlier gap, such as the one before our join.
 
-    It then comes before whatever followed that gap, and must not be held to it.
+    It then comes before whatever followed that gap, and must not be held to it. But its sender
+    chooses its depth, so this is no excuse for one who was put out or silenced.
     """
     for gap in room.order.gaps(room.cut, place):
         room.shard.pause()

@@ -4,9 +4,7 @@ Our members' events merge extremities, but in some rooms none of them may speak.
 newest are *parked*: each moves from the head to a row of its own, and the head only counts those
 that share a state. A parked extremity counts in the current state until an event descends from it.
 
-Too many different states are then *folded*: all their extremities count as having the current
-state, as they would if we had sent one event that cites them all. That changes neither the current
-state nor the state at any event.
+Each different state costs time at every event, so `rooms.upkeep` merges them when there are many.
 """
 
 from collections import Counter
@@ -21,8 +19,7 @@ from cairn.storage.engine import prefix_end
 
 MAX_TIPS = 64
 KEPT_TIPS = 32
-MAX_PARKED_STATES = 32
-_GROUP_BYTES = 4
+GROUP_BYTES = 4
 
 
 def park_oldest(room: StoredRoom) -> None:
@@ -40,10 +37,7 @@ def park_oldest(room: StoredRoom) -> None:
             head.parked.append(group := Parked(last_id + 1, tip.state, 0))
             groups[tip.state] = group
         group.count += 1
-        PARKED.put(room.shard, room.events.key(tip.number), group.id.to_bytes(_GROUP_BYTES))
-    if len(head.parked) > MAX_PARKED_STATES:
-        count = sum(group.count for group in head.parked)
-        head.parked = [Parked(head.parked[-1].id, head.current, count)]
+        PARKED.put(room.shard, room.events.key(tip.number), group.id.to_bytes(GROUP_BYTES))
 
 
 def parked_among(room: StoredRoom, numbers: Iterable[int]) -> dict[int, int]:
@@ -112,5 +106,5 @@ def _as_tip(room: StoredRoom, number: int) -> list[Tip]:
 
 
 def _group_of(head: Head, row: bytes) -> Parked:
-    """A fold gives its group the greatest ID of those that it replaces."""
+    """Format 4 folded groups into one, which took the greatest ID. See `repair.folds`."""
     return next(group for group in head.parked if group.id >= int.from_bytes(row))

@@ -3,20 +3,31 @@
 That state came from a peer, or from backfill, at a time when those could not be verified.
 """
 
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.protocol.auth import check_against_state
+from cairn.protocol.events import Event
 from cairn.protocol.names import StateKey
-from cairn.rooms.model import Verdict
+from cairn.rooms.model import StateVersion, Verdict
 from cairn.rooms.store.record import DISPLACED
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.amended_states import RESTORED, Restored, has_our_join
-from cairn.rooms.write.arrival import Arrival, check_state
+from cairn.rooms.write.arrival import Arrival, authorities, check_state
+
+PASSED_OVER = Records(
+    166,
+    "state events passed over",
+    StateVersion,
+    Retention(Keep.FLOOR, "A row for each state event that scrollback could not store at first."),
+)
+"""By room and event ID: the state before it, from which its children went on."""
 
 
 def reconsider(room: StoredRoom, arrival: Arrival) -> None:
     """For an event that its auth events allow, but the state before it has just rejected."""
-    lacking = {
+    lacking = _passed_over(room, arrival) | {
         key: number
         for key, number in arrival.auth.items()
-        if _was_restored(room, arrival, key, number) or _was_passed_over(room, arrival, key, number)
+        if _was_restored(room, arrival, key, number)
     }
     if lacking:
         arrival.before, arrival.lag = room.history.derive(arrival.before, lacking), None
@@ -33,13 +44,35 @@ def _was_restored(room: StoredRoom, arrival: Arrival, key: StateKey, number: int
     )
 
 
-def _was_passed_over(room: StoredRoom, arrival: Arrival, key: StateKey, number: int) -> bool:
-    """Whether a parent was backfilled before this event, which is older, could be stored."""
-    held, depth = room.state_number(key, arrival.before), room.event(number).depth
-    if held and room.event(held).depth >= depth:
-        return False
-    backfilled = (p.number for p in arrival.parents if p.flags & DISPLACED and p.number < number)
-    return any(entry and entry.event.depth > depth for entry in map(room.entry, backfilled))
+def _passed_over(room: StoredRoom, arrival: Arrival) -> dict[StateKey, int]:
+    """The events that it rests on, and that a parent was backfilled without.
+
+    Each must be one that scrollback has passed over, and one that could be sent on this very state:
+    its key has not changed since, and the state allows it. Depth only rules some out.
+    """
+
+    def state_then(number: int) -> StateVersion | None:
+        return PASSED_OVER.get(room.shard, room.room_id, room.event_id(number))
+
+    backfilled = [parent.number for parent in arrival.parents if parent.flags & DISPLACED]
+    late = [number for number in arrival.auth.values() if any(p < number for p in backfilled)]
+    if all(state_then(number) is None for number in late):
+        return {}
+    depth = max((entry.event.depth for entry in map(room.entry, backfilled) if entry), default=0)
+    found: dict[StateKey, int] = {}
+    stored = authorities(room, arrival.before)
+
+    def amended(key: StateKey) -> Event | None:
+        return room.event(found[key]) if key in found else stored(key)
+
+    for number in room.auth_chain([arrival.event]):
+        room.shard.pause()
+        if (then := state_then(number)) is not None and (event := room.event(number)).depth < depth:
+            key = event.key
+            is_untouched = room.state_number(key, then) == room.state_number(key, arrival.before)
+            if is_untouched and check_against_state(event, room.version, amended) is None:
+                found[key] = number
+    return {key: number for key, number in found.items() if arrival.auth.get(key) == number}
 
 
 def _follows(room: StoredRoom, arrival: Arrival, restored: Restored) -> bool:

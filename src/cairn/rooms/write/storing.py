@@ -36,7 +36,7 @@ from cairn.rooms.store.record import (
 from cairn.rooms.store.schema import FAR_CHILDREN, pack_numbers
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import current, parking, provisional, redactions
-from cairn.rooms.write.arrival import Arrival
+from cairn.rooms.write.arrival import WHOLE, Arrival
 from cairn.rooms.write.provisional import Given, Word
 
 NEAR = 64
@@ -176,7 +176,7 @@ def _store_as_current(
 def _note_gaps(room: StoredRoom, arrival: Arrival, number: int, outcome: Outcome) -> None:
     """The one before the event, and those that it may close."""
     event_id, supplied = arrival.event.event_id, arrival.supplied
-    word = Word.JOIN if outcome.is_import else Word.EVENT if event_id in supplied else Word.PARENTS
+    word = Word.JOIN if outcome.is_import else Word.EVENT if WHOLE in supplied else Word.PARENTS
     states = {parent: supplied.get(parent, arrival.before) for parent in arrival.absent_parents}
     if outcome.is_tip:
         provisional.note_heir(room, number, number)

@@ -1,0 +1,15 @@
+# A peer's state for a merge was resolved a second time
+
+**Found by** an independent rooms tester, a model: `rooms/state_across_gap_resolved_twice`.
+
+**How it showed.** One parent of a merge could not be had, and the peer gave the true state at the merge. We ended with a kicked moderator's topic, unlike every other server.
+
+**Cause.** That state stood in for the missing parent's, and was resolved with the known parent's again. Resolution is not idempotent.
+
+**Fix.** It is taken as it is from a server with a joined member whom nobody outranks, and in the answer to our join. From any other it is still resolved, and corrected when the gap closes.
+
+**Options that lost.** Taking it from anyone lets any member replace the room's state, by citing our extremity and a withheld parent. Taking it from a moderator's server lets a moderator drop an administrator. Keeping our extremity brings the second resolution back.
+
+**What stays.** If the parent never comes and the state is another server's word, ours can differ until a later event settles that key.
+
+**Test.** `test_a_merged_state_is_taken_as_it_is_only_from_the_most_powerful` in `tests/rooms/test_bans_hold_across_gaps.py`.

@@ -1,0 +1,75 @@
+"""Checking the gaps that were filled before format 5, as `write.closing` now does at the time.
+
+That removes the stale extremities which they left, and corrects the states that a peer made up.
+It reaches as far back as the cut. Every step is harmless to repeat.
+"""
+
+from collections.abc import Iterator
+
+from cairn.protocol.identifiers import server_of
+from cairn.rooms.model import ACCEPTED, Entry
+from cairn.rooms.room import Room
+from cairn.rooms.store.event_store import LIVE
+from cairn.rooms.store.record import DISPLACED, PLACED
+from cairn.rooms.store.schema import NUMBER_BYTES, PREFIX_BYTES, TIMELINE
+from cairn.rooms.store.timeline import MAX_PAGE
+from cairn.rooms.write import provisional
+from cairn.storage.engine import prefix_end
+
+
+def check_all(room: Room) -> None:
+    for slot in _filled_slots(room):
+        for number in _numbers_in(room, slot):
+            with room.writing():
+                if (entry := room.entry(number)) is not None and entry.cursor is not None:
+                    _check(room, entry)
+            room.shard.pause()
+
+
+def _filled_slots(room: Room) -> Iterator[bytes]:
+    """But for the history before a join of ours, which replaced the state and the extremities."""
+    start, end = room.prefix + room.cut, prefix_end(room.prefix)
+    while rows := TIMELINE.scan(room.shard, start, end, 1):
+        cursor = rows[0][0][PREFIX_BYTES:]
+        slot = cursor[:NUMBER_BYTES]
+        if cursor != slot + LIVE and not _is_our_join(room, slot):
+            yield slot
+        start = room.prefix + slot + LIVE + b"\0"
+        room.shard.pause()
+
+
+def _is_our_join(room: Room, slot: bytes) -> bool:
+    rows = room.order.rows(slot + LIVE, slot + LIVE + b"\0", 1, backwards=False)
+    entry = room.entry(rows[0][1]) if rows and rows[0][1] else None
+    is_join = entry is not None and entry.event.membership == "join"
+    return bool(entry and is_join and server_of(entry.event.sender) == room.shard.server_name)
+
+
+def _numbers_in(room: Room, slot: bytes) -> Iterator[int]:
+    start, end = slot, slot + LIVE + b"\0"
+    while rows := room.order.rows(start, end, MAX_PAGE, backwards=False):
+        yield from (number for _, number in rows if number)
+        start = rows[-1][0] + b"\0"
+
+
+def _check(room: Room, entry: Entry) -> None:
+    """As if its parents in the gap had just arrived. Leaving `writing()` does the rest."""
+    number, cursor = entry.number, entry.cursor or b""
+    found = {each: room.events.find(each) for each in entry.event.prev_events}
+    parents = {each: record for each, record in found.items() if record and record.flags & PLACED}
+    late = [each for each, record in parents.items() if record.flags & DISPLACED]
+    was_live = cursor[NUMBER_BYTES:] == LIVE or any(
+        place[NUMBER_BYTES:] == LIVE for _, place in room.order.moves_of(number)
+    )
+    counts = was_live and entry.verdict is ACCEPTED
+    if not counts:
+        early = (record for each, record in parents.items() if each not in late)
+        provisional.list_behind(room, number, provisional.covered_by(room, early))
+    is_new = provisional.given_for(room, number) is None
+    for event_id in late:
+        given = provisional.awaiting(room, number, event_id)
+        given.counts = counts if is_new else given.counts
+        provisional.save(room, number, given)
+    if late:
+        room.head.closing.append(number)
+        room.save_head()

@@ -1,0 +1,116 @@
+"""No depth, gap or state that a banned user's server chooses gets them heard, or unbanned."""
+
+import pytest
+
+from cairn.federation.inbound.gaps import cross
+from cairn.federation.inbound.receiving import receive_events
+from cairn.rooms.model import Verdict
+from cairn.rooms.write.arrival import WHOLE
+from tests.rooms.room_rig import ADA, Branch, receive, say, state_ids
+from tests.rooms.test_closing_gaps import EVE, MOD, TOPIC, TROLL, across, ban, fill, peopled
+
+MEMBER = "m.room.member"
+
+
+def verdict_of(room, event):
+    return room.lookup(event.event_id).entry.verdict
+
+
+@pytest.mark.parametrize("is_passed_over", [False, True])
+def test_a_deep_join_from_before_the_ban_is_not_written_into_a_later_state(
+    on_shard, is_passed_over
+):
+    def check(shard):
+        room = peopled(shard)
+        old = Branch(room)
+        ban(room)
+        branch = Branch(room)
+        old.depth, branch.depth = branch.depth + 1, branch.depth + 5
+        stale = old.member(TROLL, displayname="stale")
+        parent = branch.say(EVE, also=[stale.event_id] * is_passed_over)
+        across(room, branch.say(EVE), room.current)
+        with room.writing():
+            room.backfill([parent], {}, [stale] * is_passed_over)
+        receive(room, stale)
+        branch.state[stale.key], branch.parents = stale.event_id, [parent.event_id]
+        assert receive(room, branch.member(TROLL))[0].verdict is Verdict.REJECTED
+
+    on_shard(check)
+
+
+@pytest.mark.parametrize("membership", ["ban", "leave"])
+def test_a_state_without_the_removal_excuses_nothing(on_shard, membership):
+    """Resolution would drop the removal, since the moderator has left."""
+
+    def check(shard):
+        room = peopled(shard, "11")
+        branch = Branch(room)
+        joined = branch.state[MEMBER, TROLL]
+        receive(room, branch.member(TROLL, membership, MOD), branch.member(MOD, "leave"))
+        branch.state[MEMBER, TROLL] = joined
+        with room.writing():
+            false = room.state_from_ids(branch.state.values())
+        branch.say(TROLL, "withheld")
+        assert across(room, branch.say(TROLL), false).verdict is Verdict.SOFT_FAILED
+        assert room.membership(TROLL) == membership
+
+    on_shard(check)
+
+
+def test_someone_who_was_unbanned_inside_the_gap_is_heard(on_shard):
+    def check(shard):
+        room = peopled(shard)
+        ban(room)
+        branch = Branch(room)
+        missed = [branch.member(TROLL, "leave", MOD), branch.member(TROLL)]
+        with room.writing():
+            room.add_outliers(missed)
+            true = room.state_from_ids(branch.state.values())
+        assert across(room, branch.say(TROLL), true).verdict is Verdict.ACCEPTED
+
+    on_shard(check)
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+def test_an_earlier_gap_excuses_only_what_proves_to_lie_in_it(on_shard, is_older):
+    def check(shard):
+        room = peopled(shard)
+        then, start = room.current, say(room)
+        trolls, first = Branch(room, start), Branch(room, start)
+        said = trolls.say(TROLL)
+        between = (trolls if is_older else first).say(EVE, "between")
+        first.parents, first.depth = [between.event_id], between.depth
+        across(room, first.say(EVE), then)
+        ban(room)
+        across(room, Branch(room).say(EVE, also=[said.event_id]), then)
+        fill(room, "scrollback", said)
+        assert verdict_of(room, said) is Verdict.SOFT_FAILED
+        fill(room, "scrollback", between)
+        assert (verdict_of(room, said) is Verdict.ACCEPTED) == is_older
+
+    on_shard(check)
+
+
+@pytest.mark.parametrize("source", ["admin.test", "peer.test"])
+def test_a_merged_state_is_taken_as_it_is_only_from_the_most_powerful(on_shard, source):
+    """Resolved again with the moderator's fork, it would gain their topic."""
+
+    def check(shard):
+        room, admin = peopled(shard), "@admin:admin.test"
+        receive(room, Branch(room).member(admin))
+        with room.writing():
+            levels = {"users": {ADA: 100, admin: 100, MOD: 50}}
+            start = room.send(ADA, "m.room.power_levels", levels, "")
+        old, lost, known = state_ids(room)[TOPIC, ""], Branch(room, start), Branch(room, start)
+        lost.member(MOD, "leave", admin), lost.say(admin)
+        receive(room, known.event(MOD, TOPIC, {}, ""), known.member(MOD, displayname="Mod"))
+        known.state[TOPIC, ""] = old
+        with room.writing():
+            merged = room.state_from_ids(known.state.values())
+        merge = known.say(admin, also=lost.parents)
+        receive_events(shard, 0, source, [merge])
+        states = dict.fromkeys([*lost.parents, WHOLE], merged)
+        assert cross(shard, room.room_id, merge.event_id, states, {}, False, source)
+        assert (state_ids(room)[TOPIC, ""] == old) == (source == "admin.test")
+
+    on_shard(check)

@@ -1,0 +1,79 @@
+"""What format 4 left behind filled gaps and in folds is mended once, after the upgrade."""
+
+import pytest
+
+from cairn.rooms import upkeep
+from cairn.rooms.compaction.operations import verify_room
+from cairn.rooms.repair.operations import REPAIRS, repair_extremities
+from cairn.rooms.store.head import Parked
+from cairn.rooms.write import arrival, closing, extremities, provisional
+from tests.rooms.room_rig import ADA, Branch, receive, say, state_ids
+from tests.rooms.test_closing_gaps import EVE, LEVELS, MOD, TOPIC, TROLL, across, ban, fill, peopled
+
+
+def upgrade(shard):
+    REPAIRS.delete(shard, b"extremities")
+    repair_extremities(shard)
+
+
+@pytest.mark.parametrize("left", ["a stale extremity", "a false state"])
+def test_a_gap_that_was_filled_without_a_check(on_shard, monkeypatch, left):
+    def check(shard):
+        room = peopled(shard)
+        old = room.current
+        ban(room)
+        branch, stale = Branch(room), room.head.tips[0].number
+        missed = [branch.say(EVE), branch.say(EVE)]
+        with monkeypatch.context() as format_4:
+            format_4.setattr(provisional, "save", lambda *_: None)
+            format_4.setattr(provisional, "list_behind", lambda *_: None)
+            format_4.setattr(closing, "check_next", closing.skip_next)
+            across(room, branch.say(EVE), old if left == "a false state" else room.current)
+            fill(room, "scrollback", *missed)
+        if left == "a false state":
+            with room.writing():
+                extremities.replace(room, {stale}, [], lambda: None)
+            assert room.membership(TROLL) == "join"
+        receive(room, branch.event(MOD, TOPIC, {}, ""))
+        receive(room, branch.event(ADA, LEVELS, {"users": {ADA: 100}}, ""))
+        assert state_ids(room) != branch.state
+        upgrade(shard)
+        assert (state_ids(room), room.extremities) == (branch.state, branch.parents)
+        assert verify_room(shard, room.room_id).problems == []
+
+    on_shard(check)
+
+
+def test_a_fold(on_shard, monkeypatch):
+    monkeypatch.setattr(upkeep, "MAX_SENDERS_TRIED", 0)
+
+    def check(shard):
+        room = peopled(shard)
+        start = say(room)
+        receive(room, Branch(room, start).say())
+        adas, mods = Branch(room, start), Branch(room, start)
+        adas.clock, mods.clock = adas.clock + 1000, adas.clock + 2000
+        receive(room, topic := adas.event(ADA, TOPIC, {}, ""), mods.event(MOD, TOPIC, {}, ""))
+        receive(room, *(Branch(room, start).event(ADA, "x", {}, str(n)) for n in range(100)))
+        groups = room.head.parked
+        room.head.parked = [Parked(groups[-1].id, room.current, sum(g.count for g in groups))]
+        receive(room, Branch(room, start).event(ADA, LEVELS, {"users": {ADA: 100}}, ""))
+        assert state_ids(room)[TOPIC, ""] != topic.event_id
+        assert verify_room(shard, room.room_id).problems
+        upgrade(shard)
+        assert state_ids(room)[TOPIC, ""] == topic.event_id
+        assert verify_room(shard, room.room_id).problems == []
+
+    on_shard(check)
+
+
+def test_verify_names_a_room_that_was_taken_over_by_a_reused_id(on_shard, monkeypatch):
+    def check(shard):
+        room = peopled(shard, "2")
+        with monkeypatch.context() as format_4:
+            format_4.setattr(arrival, "check_against_selection", lambda *_: None)
+            receive(room, Branch(room).event(EVE, LEVELS, {"users": {EVE: 100}}, ""))
+        (problem,) = verify_room(shard, room.room_id).problems
+        assert EVE in problem
+
+    on_shard(check)
