@@ -54,12 +54,11 @@ async def test_a_refused_delivery_is_told_and_holds_up_no_other(local):
     assert await inbox(local) == [b"1", b"2"]
 
 
-async def test_a_full_or_old_inbox_loses_its_oldest(local, monkeypatch):
-    monkeypatch.setattr(to_device, "MAX_INBOX_BYTES", 3)
+async def test_an_old_inbox_loses_its_oldest(local, monkeypatch):
     for message in (b"1", b"2", b"3", b"4", b"5"):
         advance(monkeypatch, int(message) * DAY_MS)
         await local.call(to_device.deliver_messages, ADA, message, {"A": message}, FAR)
-    assert await inbox(local) == [b"3", b"4", b"5"]
+    assert await inbox(local) == [b"1", b"2", b"3", b"4", b"5"]
     advance(monkeypatch, 94 * DAY_MS + DAY_MS // 2)
     await local.on_shard(0, to_device.expire_messages)
     assert await inbox(local) == [b"5"]

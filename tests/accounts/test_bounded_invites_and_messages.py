@@ -130,12 +130,22 @@ async def test_previews_from_format_3_are_bounded_counted_and_made_again(local):
     assert await held(local, INVITES) == found["!far"].size < MAX_PREVIEW_BYTES
 
 
-async def test_a_full_inbox_loses_the_messages_of_whoever_fills_it(local, monkeypatch):
-    monkeypatch.setattr(to_device, "MAX_INBOX_BYTES", 4000)
-    await send(local, "near.test", "room key", 500)
-    for number in range(9):
-        await send(local, "far.test", str(number), 1000)
-    assert await inbox(local) == ["room key", "6", "7", "8"]
+async def test_a_device_keeps_all_that_its_class_has_room_for(tmp_path):
+    async with LocalCluster(tmp_path, shards=1, budget=100 << 30) as local:
+        await local.call(create_account, ADA, Account(0), "Ada", NewDevice("A", b"A", None, ""))
+        for number in range(40):
+            await send(local, "far.test", str(number), 1_000_000)
+        kept = await local.on_shard(0, lambda shard: len(list(to_device.MESSAGES.under(shard))))
+    assert kept == 40
+
+
+async def test_a_members_messages_are_never_dropped_to_make_room(local, advance):
+    for name in "ab":
+        await send(local, ADA, name, 10_000)
+    advance(2)
+    with pytest.raises(MatrixError, match="no more space"):
+        await send(local, ADA, "c", 9000)
+    assert await inbox(local) == ["a", "b"]
 
 
 async def test_a_sender_with_no_space_is_refused_until_its_messages_are_old(local, advance):

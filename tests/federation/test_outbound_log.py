@@ -7,7 +7,7 @@ import pytest
 
 from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
 from cairn.cluster.budget.reservations import Ledger, charge, held, own_part
-from cairn.federation.outbound.absences import caught_up, owed_to, write_off
+from cairn.federation.outbound.absences import caught_up, owed_to, without_room, write_off
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.remote.lanes import LANES, Recipients, lane_of
 from cairn.rooms.remote.outbound import broadcast_edu
@@ -174,34 +174,38 @@ async def test_a_late_loan_writes_off_nobody(local, monkeypatch):
     assert await sender.acknowledge(2, {"b.test": 0}) == 0
 
 
-async def test_a_flood_for_one_absent_server_takes_nothing_from_another(local):
-    key = DurableEdu([], b"key", "")
-    await local.call(write_off, "b.test", {}, [key])
-    for number in range(40):
-        await local.call(write_off, "c.test", {}, [DurableEdu([], bytes([number]) * 50_000, "")])
-    assert [edu for _, edu in (await local.call(owed_to, "b.test")).edus] == [key]
-    kept = [edu.json[0] for _, edu in (await local.call(owed_to, "c.test")).edus]
-    assert kept == list(range(kept[0], 40)) and 1 < len(kept) < 20
+async def offer(local, server, edu):
+    """Whether it was taken."""
+    if not (is_full := await local.call(without_room, 0, edu.sender, {server: len(edu.json)})):
+        await local.call(write_off, server, {}, [edu])
+    return not is_full
 
 
-@pytest.mark.parametrize(("servers", "batch"), [(1, 1), (1, 40), (40, 1)])
-async def test_a_member_who_floods_absent_servers_loses_only_their_own(local, servers, batch):
-    keys = [DurableEdu([], bytes([n]) * 20_000, "", "@alice:a.test") for n in range(4)]
-    await local.call(write_off, "s0.test", {}, keys[:3])
+@pytest.mark.parametrize("servers", [1, 40])
+async def test_a_member_who_floods_absent_servers_is_refused_and_nothing_is_lost(local, servers):
+    keys = [DurableEdu([], bytes([n]) * 2000, "", "@alice:a.test") for n in range(4)]
     names = [f"s{n}.test" for n in range(servers)]
-    flood = [DurableEdu([], bytes([n]) * 50_000, "", "@mallory:a.test") for n in range(80)]
-    for n in range(0, len(flood), batch):
-        await local.call(write_off, names[n % servers], {}, flood[n : n + batch])
-    await local.call(write_off, "s0.test", {}, keys[3:])
+    flood = [DurableEdu([], bytes([n]) * 10_000, "", "@mallory:a.test") for n in range(200)]
+    assert all([await offer(local, "s0.test", key) for key in keys[:3]])
+    taken = [edu for n, edu in enumerate(flood) if await offer(local, names[n % servers], edu)]
+    assert await offer(local, "s0.test", keys[3])
+    assert await offer(local, "other.test", flood[0]) == (servers == 1)
+    assert 0 < len(taken) < 40
     kept = []
-    for name in names:
+    for name in [*names, "other.test"]:
         owed = (await local.call(owed_to, name)).edus
-        kept += [edu for _, edu in owed]
+        kept += [edu for _, edu in owed if name in names]
         await local.call(caught_up, name, [], [number for number, _ in owed])
         assert (await local.call(owed_to, name)).edus == []
     assert [edu for edu in kept if edu not in flood] == keys
-    assert len(keys) < len(kept) < 24
+    assert sorted(edu.json for edu in kept if edu in flood) == [edu.json for edu in taken]
     assert await local.on_shard(0, lambda shard: held(shard, OUTBOUND)) == 0
+
+
+async def test_what_was_acknowledged_is_parked_even_past_the_share(local):
+    edus = [DurableEdu([], bytes([number]) * 50_000, "", "@alice:a.test") for number in range(40)]
+    await local.call(write_off, "b.test", {}, edus)
+    assert [edu for _, edu in (await local.call(owed_to, "b.test")).edus] == edus
 
 
 async def test_a_full_log_does_not_push_out_a_parked_key(local):

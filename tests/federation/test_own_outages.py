@@ -34,8 +34,9 @@ OVER_THE_SHARE = [orjson.dumps([number, "x" * 1000]) for number in range(1000)]
 async def rig(tmp_path, monkeypatch):
     async def attempt(self, transaction):
         rig.attempts[self.server] += 1
-        if (status := await rig.answer(self.server)) == 200:
-            rig.taken[self.server] += map(orjson.dumps, orjson.loads(transaction.body)["edus"])
+        edus = list(map(orjson.dumps, orjson.loads(transaction.body)["edus"]))
+        if (status := 500 if rig.poison & set(edus) else await rig.answer(self.server)) == 200:
+            rig.taken[self.server] += edus
         return status
 
     async def promptly(server):
@@ -54,7 +55,7 @@ async def rig(tmp_path, monkeypatch):
     fronts = []
     async with LocalCluster(tmp_path, shards=1, budget=50_000_000) as local:
         rig = SimpleNamespace(local=local, answer=promptly, promptly=promptly, start=start_sender)
-        rig.attempts, rig.taken = defaultdict(int), defaultdict(list)
+        rig.attempts, rig.taken, rig.poison = defaultdict(int), defaultdict(list), set()
         yield rig
         for front in fronts:
             front.stop()
@@ -154,7 +155,7 @@ async def test_sends_wait_for_a_full_log_that_nobody_is_sending(rig, monkeypatch
     room_id = await rig.local.on_shard(0, lambda shard: new_room(shard).room_id)
     message = room_id, ADA, "A", "send", "1", "m.test", b"{}"
     await log(rig, OVER_THE_SHARE)
-    for operation, *arguments in (send_message, *message), (queue_messages, ADA, b"1", []):
+    for operation, *arguments in (send_message, *message), (queue_messages, ADA, b"1", {}, []):
         with pytest.raises(Unavailable, match="other servers"):
             await rig.local.on_shard(0, lambda shard, o=operation, a=arguments: o(shard, *a))
     sending = asyncio.create_task(rig.local.call(send_message, *message))

@@ -127,12 +127,21 @@ async def test_a_proxy_that_answers_400_for_a_while_loses_nothing(network, refus
     assert peer.taken == list(range(30))
 
 
-async def test_only_the_part_that_is_always_refused_is_dropped(network, caplog):
+async def test_only_the_part_that_is_always_refused_is_left_out(network, caplog):
     peer = Peer(lambda parts: 400 if 7 in parts else 413 if len(parts) > 10 else 200)
     sending = to(network, await network.serve("a.test", peer))
     assert await sending.deliver(NUMBERS[:20], NUMBERS[20:], 0)
     assert peer.taken == [number for number in range(30) if number != 7]
     assert "always answers 400 to an EDU" in caplog.text
+    assert sending.refused == {b"7"}
+
+
+async def test_a_proxy_that_takes_only_empty_transactions_is_the_one_at_fault(network):
+    async def answer(request):
+        return web.Response(status=413 if request.content_length > 200 else 200)
+
+    sending = to(network, await network.serve("a.test", answer))
+    assert not await sending.deliver([b'"%b"' % bytes(b"k" * 300)], [], 0)
 
 
 def queue_for(deliver):
@@ -147,7 +156,8 @@ def queue_for(deliver):
         pacer=Pacer(1.0),
         tasks=Tasks(),
     )
-    return Destination(context, SimpleNamespace(server="b", is_connected=True, deliver=deliver))
+    sending = SimpleNamespace(server="b", is_connected=True, deliver=deliver, refused=set())
+    return Destination(context, sending)
 
 
 PARCEL = Parcel(0, 1, 0, 0.0, Pdu(SimpleNamespace(room_id="!r"), "12"), b"{}")

@@ -16,7 +16,7 @@ from hypothesis import strategies as st
 from cairn.cluster.commit import records
 from cairn.federation.inbound.large_transactions import canonical_in_pieces
 from cairn.federation.request_signing import authorisation, parse_authorisation, request_bytes
-from cairn.net.rpc.connection import MAX_FRAME_BYTES, Connection, pack
+from cairn.net.rpc.connection import MAX_FRAME_BYTES, WIRE_VERSION, Connection, pack
 from cairn.protocol.canonical import decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.signing import SigningKey, verify_signature
@@ -144,6 +144,7 @@ def test_a_transaction_has_one_canonical_form_whole_or_in_pieces(body):
 class Wire:
     def write(self, data): ...
     def abort(self): ...
+    def get_extra_info(self, name): ...
     def is_closing(self):
         return False
 
@@ -152,7 +153,7 @@ class Wire:
 
 
 def frame(payload):
-    return b"\1" + len(payload).to_bytes(4) + payload
+    return bytes([WIRE_VERSION]) + len(payload).to_bytes(4) + payload
 
 
 MESSAGES = st.lists(
@@ -188,5 +189,5 @@ def test_no_frame_crashes_a_connection_or_strands_a_call(frames, piece):
 async def test_a_frame_past_the_limit_is_refused_at_its_header():
     connection = Connection({})
     connection.connection_made(Wire())
-    connection.data_received(b"\1" + (MAX_FRAME_BYTES + 1).to_bytes(4))
+    connection.data_received(bytes([WIRE_VERSION]) + (MAX_FRAME_BYTES + 1).to_bytes(4))
     assert not connection.is_open

@@ -1,9 +1,9 @@
 """Each device's inbox of to-device messages, kept until a sync shows that they arrived.
 
 Every message is paid for by its sender: a local user, or another server. When the budget's share
-runs short, heavy senders are refused first. A message that was accepted goes early only if it has
-waited a day, or its device hoards too much. Whoever holds the most then loses, so nobody can flush
-the room keys that others have sent.
+runs short, heavy senders are refused first. A member's message is never dropped to make room.
+A server can be refused only with all that it sends, so as a last resort the heaviest servers lose
+their own messages: those that have waited a day, or are for a device that hoards too much.
 """
 
 from collections import Counter
@@ -23,19 +23,19 @@ from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, Table, parts_of
 from cairn.protocol.errors import too_large
+from cairn.protocol.identifiers import is_user_id
 
 ALL_DEVICES = "*"
 MAX_STEP_BYTES = 2 << 20
-MAX_INBOX_BYTES = 32 << 20
 MAX_PAGE_BYTES = 1 << 20
 MESSAGE_LIFETIME_MS = 90 * DAY_MS
 TRANSACTION_LIFETIME_MS = DAY_MS
 PROTECTED_MS = DAY_MS
-"""A sender is refused, rather than have its own or others' messages dropped before this age."""
+"""A server is refused, rather than have its own or another's messages dropped before this age."""
 LEAST_HOARD_SHARE = 1 / 8
 """Of one owner's share. A smaller inbox is never thinned to make room."""
 MOST_LOSERS = 16
-"""The senders among whose messages old ones are looked for."""
+"""The servers among whose messages old ones are looked for."""
 ROW_BYTES = 48
 """About what a row takes besides its names and its event."""
 
@@ -49,9 +49,7 @@ class Message(msgspec.Struct, array_like=True, gc=False):
 
 
 _CLASSES = (TO_DEVICE, STRANGERS)
-_UNTIL_DELIVERED = Retention(
-    Keep.QUEUE, "Until the device has them, for up to 90 days and 32 MiB a device.", _CLASSES
-)
+_UNTIL_DELIVERED = Retention(Keep.QUEUE, "Until the device has them, for up to 90 days.", _CLASSES)
 MESSAGES = Records(95, "to-device messages", Message, _UNTIL_DELIVERED)
 """By user, device and position."""
 BY_PAYER = Records(135, "to-device messages by sender", tuple[str, str], _UNTIL_DELIVERED)
@@ -126,7 +124,6 @@ def _deliver(
     if is_repeat(shard, transaction):
         shard.await_effects()
         return
-    overfull = []
     for device_id, event in messages.items():
         if DEVICES.get(shard, user_id, device_id):
             position = announce(shard, user_id, device_id)
@@ -135,15 +132,12 @@ def _deliver(
             )
             BY_PAYER.put(shard, payer.class_name, payer.owner, position, value=(user_id, device_id))
             payer.charge(shard, _cost(user_id, device_id, event, payer))
-            if _resize(shard, user_id, device_id, len(event)) > MAX_INBOX_BYTES:
-                overfull.append(device_id)
+            _resize(shard, user_id, device_id, len(event))
     remember(shard, transaction, payer)
-    for device_id in overfull:
-        _thin_inbox(shard, user_id, device_id, MAX_INBOX_BYTES)
 
 
 def _find_room(shard: Shard, user_id: str, messages: dict[str, bytes], payer: Payer) -> None:
-    """Or refuse. Messages for devices that nobody uses any more must not shut out new ones."""
+    """Or refuse. Messages for devices that nobody uses any more must not shut a server out."""
     budget_class, owner = payer.budget_class, payer.owner
     size, most = _cost_of_all(user_id, messages, payer), reservations.most_for_one(shard, TO_DEVICE)
     # A stranger is told to retry even then, as it has more space once it shares a room.
@@ -151,8 +145,12 @@ def _find_room(shard: Shard, user_id: str, messages: dict[str, bytes], payer: Pa
         raise too_large("The message is larger than one sender's share of this server's disk")
     if reservations.make_room(shard, budget_class, owner, size):
         return
-    if budget_class is TO_DEVICE:
-        holders = reservations.holders(shard, budget_class)
+    if budget_class is TO_DEVICE and not is_user_id(owner):
+        holders = {
+            holder: held
+            for holder, held in reservations.holders(shard, budget_class).items()
+            if not is_user_id(holder)
+        }
         is_within_share = holders.get(owner, 0) + size <= most
         heaviest = (
             nlargest(MOST_LOSERS, holders, key=holders.__getitem__) if is_within_share else []
@@ -168,7 +166,7 @@ def _find_room(shard: Shard, user_id: str, messages: dict[str, bytes], payer: Pa
         # Or else one unused device would have the transactions of all who write to it refused.
         for device_id in messages if is_within_share else ():
             if _is_hoard(shard, stored := INBOX_SIZES.get(shard, user_id, device_id) or 0, most):
-                _thin_inbox(shard, user_id, device_id, stored - size)
+                _thin_inbox(shard, user_id, device_id, size + stored // 8)
         is_made_up_for = before - reservations.held(shard, budget_class) >= lacking
         if is_made_up_for or reservations.make_room(shard, budget_class, owner, size):
             return
@@ -209,16 +207,17 @@ for _each in _CLASSES:
     reservations.deletes(_each)(partial(_free, _each))
 
 
-def _thin_inbox(shard: Shard, user_id: str, device_id: str, limit: int) -> None:
-    """It goes an eighth below the limit, since it has to read all of it."""
-    sizes: Counter[Payer | None] = Counter()
-    queues: dict[Payer | None, list[tuple[int, int]]] = {}
+def _thin_inbox(shard: Shard, user_id: str, device_id: str, excess: int) -> None:
+    """Drop other servers' messages. Ask for more than is needed, as it reads all of them."""
+    sizes: Counter[Payer] = Counter()
+    queues: dict[Payer, list[tuple[int, int]]] = {}
     for key, message in MESSAGES.under(shard, user_id, device_id):
-        sizes[message.payer] += len(message.event)
-        queues.setdefault(message.payer, []).append((int.from_bytes(key), len(message.event)))
+        if message.payer and not is_user_id(message.payer.owner):
+            sizes[message.payer] += len(message.event)
+            queues.setdefault(message.payer, []).append((int.from_bytes(key), len(message.event)))
         shard.pause()
     oldest_first = {payer: iter(queue) for payer, queue in queues.items()}
-    excess = sizes.total() - (limit - limit // 8)
+    excess = min(excess, sizes.total())
     while excess > 0:
         [(heaviest, _)] = sizes.most_common(1)
         position, size = next(oldest_first[heaviest])
@@ -261,13 +260,12 @@ def _cost_of_all(user_id: str, messages: dict[str, bytes], payer: Payer) -> int:
     return sum(costs) + ROW_BYTES + len(payer.owner)
 
 
-def _resize(shard: Shard, user_id: str, device_id: str, change: int) -> int:
+def _resize(shard: Shard, user_id: str, device_id: str, change: int) -> None:
     size = (INBOX_SIZES.get(shard, user_id, device_id) or 0) + change
     if size > 0:
         INBOX_SIZES.put(shard, user_id, device_id, value=size)
     else:
         INBOX_SIZES.delete(shard, user_id, device_id)
-    return size
 
 
 @job(3600.0)

@@ -28,11 +28,12 @@ class TransactionMaker:
         self._stem = f"/_matrix/federation/v1/send/{os.urandom(12).hex()}-"
         self._numbers = itertools.count()
 
-    def make(self, pdus: Sequence[bytes], edus: Sequence[bytes]) -> Transaction:
-        body = b'{"edus":[%b],"origin":%b,"origin_server_ts":%d,"pdus":[%b]}' % (
+    def make(self, pdus: Sequence[bytes], edus: Sequence[bytes], padding: int = 0) -> Transaction:
+        body = b'{"edus":[%b],"origin":%b,"origin_server_ts":%d,%b"pdus":[%b]}' % (
             b",".join(edus),
             self._origin,
             now_ms(),
+            b'"padding":"%b",' % (b"-" * padding) if padding else b"",
             b",".join(pdus),
         )
         return Transaction(f"{self._stem}{next(self._numbers)}", body)

@@ -1,10 +1,12 @@
 """Reading a large transaction a few PDUs or EDUs at a time.
 
 Parsed JSON can take 25 times the memory of its text. The signature covers the canonical form, so
-a sender can make us build that before we know who it is.
+a sender can make us build that before we know who it is. A part that is too large is taken to be
+canonical already, and is left out: its sender would repeat a refused transaction for ever.
 """
 
 import asyncio
+import logging
 from collections.abc import Iterator
 from typing import Any
 
@@ -14,6 +16,8 @@ from msgspec import Raw
 from cairn.federation.transactions import MAX_EDUS
 from cairn.protocol.canonical import decode_json, encode_canonical
 from cairn.protocol.errors import bad_json, too_large
+
+logger = logging.getLogger(__name__)
 
 MAX_PIECE_BYTES = 1 << 20
 PART_BYTES = 256 << 10
@@ -27,6 +31,15 @@ _Items = msgspec.defstruct(
     forbid_unknown_fields=True,
 )
 _Lists = msgspec.defstruct("Lists", [(name, _Items | None, None) for name in _LISTS])
+
+
+class _About(msgspec.Struct):
+    user_id: str
+
+
+class _Outline(msgspec.Struct):
+    edu_type: str
+    content: _About
 
 
 async def canonical_in_pieces(body: bytes) -> bytes:
@@ -47,7 +60,10 @@ def parsed_in_parts(items: list[Raw]) -> Iterator[list[Any]]:
             yield part
             part.clear()
             size = 0
-        part.append(decode_json(item))
+        if len(item) <= MAX_PIECE_BYTES:
+            part.append(decode_json(item))
+        elif outline := _outline(item):
+            part.append(outline)
         size += len(item)
     if part:
         yield part
@@ -66,10 +82,18 @@ def split(body: bytes) -> dict[str, list[Raw]]:
         for name, items in found.items()
         if items is not None
     }
-    sizes = [len(item) for items in lists.values() for item in items]
-    if max([len(body) - sum(sizes), *sizes]) > MAX_PIECE_BYTES:
-        raise too_large(f"No one part of a transaction may pass {MAX_PIECE_BYTES} bytes")
+    if len(body) - sum(len(item) for items in lists.values() for item in items) > MAX_PIECE_BYTES:
+        raise too_large(f"A transaction's other fields may not pass {MAX_PIECE_BYTES} bytes")
     return lists
+
+
+def _outline(item: Raw) -> Any:
+    """Enough of an EDU to note that its user's devices have changed."""
+    logger.warning("A part of a transaction is left out, as it has %d bytes", len(item))
+    try:
+        return msgspec.to_builtins(msgspec.json.decode(item, type=_Outline))
+    except (msgspec.DecodeError, RecursionError):
+        return None
 
 
 async def _canonical_list(items: list[Raw]) -> bytes:
@@ -82,4 +106,4 @@ async def _canonical_list(items: list[Raw]) -> bytes:
 
 async def _canonical(piece: Raw) -> bytes:
     await asyncio.sleep(0)
-    return encode_canonical(decode_json(piece))
+    return bytes(piece) if len(piece) > MAX_PIECE_BYTES else encode_canonical(decode_json(piece))

@@ -4,7 +4,6 @@ Each lives on the shard of its name. It is owed one mark for each room, however 
 misses, and each EDU that must not be lost.
 """
 
-import logging
 from itertools import islice
 
 import msgspec
@@ -13,9 +12,8 @@ from cairn.cluster.budget.classes import EVERYONE, OUTBOUND, WORKING
 from cairn.cluster.budget.reservations import (
     charge,
     deletes,
-    has_room,
     make_room,
-    own_part,
+    most_for_one,
     release,
 )
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
@@ -27,11 +25,11 @@ from cairn.rooms.remote.debts import OWED_FOR_MS
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
 from cairn.runtime.clock import now_ms
 
-logger = logging.getLogger(__name__)
-
 FIRST_REST_MS, LONGEST_REST_MS = 15_000, 6 * 3600 * 1000
 ROW_BYTES = 200
 """About what an absence takes, or a parked EDU and its index beside its JSON."""
+SHARE_FOR_ONE_PAIR, FULL_PAIRS_FOR_ONE_SENDER = 1 / 16, 4
+"""Of the class, for what one member has waiting for one server."""
 ROOMS_PER_STEP, EDUS_PER_STEP = 20, 100
 
 
@@ -59,7 +57,7 @@ ABSENCES = Records(144, "absent servers", Absence, _ABSENT)
 _OWED = Retention(Keep.QUEUE, "A row a room, until the server is caught up.", (WORKING,))
 OWED_ROOMS = Records(145, "owed rooms", list[Pdu], _OWED)
 """Like a room's debts, never more than one for a member event that the floor holds anyway."""
-_PARKED = Retention(Keep.EXPIRES, "For 30 days' absence, while their share has room.", (OUTBOUND,))
+_PARKED = Retention(Keep.EXPIRES, "For 30 days' absence.", (OUTBOUND,))
 PARKED_EDUS = Records(146, "parked EDUs", DurableEdu, _PARKED)
 PARKED_SUBJECTS = Records(147, "parked EDU subjects", int, _PARKED)
 PARKED_BY_SENDER = Records(132, "parked EDUs by sender", int, _PARKED)
@@ -82,8 +80,7 @@ None means that it is absent no longer."""
 def write_off(
     shard: Shard, server: str, rooms: dict[str, Pdu | None], edus: list[DurableEdu]
 ) -> None:
-    """Keep these for a server that is not keeping up."""
-    fits = not edus or make_room(shard, OUTBOUND, server, sum(map(_size, edus)))
+    """Keep these for a server that is not keeping up. They were acknowledged, so all are kept."""
     known = ABSENCES.get(shard, server)
     absence = known or Absence(stamp_ms(shard))
     for room_id, removal in rooms.items():
@@ -92,8 +89,26 @@ def write_off(
     for edu in edus:
         _park(shard, server, absence, edu)
     _save(shard, server, absence, is_news=known is None)
-    if not fits:  # Only now, so that these count against their own senders.
-        _shed(shard, server)
+
+
+@operation
+def without_room(shard: Shard, index: int, sender: str, sizes: dict[str, int]) -> list[str]:
+    """The servers for which no more may be taken from this member, as it could not be kept.
+
+    Servers that are gone for good must not shut a member out of the others. So only a member who
+    has several of them at their limit is refused for all of the shard's.
+    """
+    most = int(most_for_one(shard, OUTBOUND) * SHARE_FOR_ONE_PAIR)
+    if (PARKED_BYTES.get(shard, EVERYONE, sender) or 0) > FULL_PAIRS_FOR_ONE_SENDER * most:
+        return list(sizes)
+
+    def has_room_for(server: str, size: int) -> bool:
+        if not (parked := PARKED_BYTES.get(shard, sender, server) or 0):
+            return ABSENCES.get(shard, server) is None or make_room(shard, OUTBOUND, server, size)
+        # With as much again to spare, so that the heaviest senders are refused first.
+        return parked + size <= most and make_room(shard, OUTBOUND, server, parked + size)
+
+    return [server for server, size in sizes.items() if not has_room_for(server, size)]
 
 
 @operation
@@ -163,41 +178,7 @@ def drop_parked(shard: Shard, server: str, before_ms: int) -> None:
         shard.pause()
 
 
-def _shed(shard: Shard, server: str) -> None:
-    """The user with the most parked loses their oldest, for the server where they have the most.
-
-    The outbound log draws on the same share, but cannot take all of it from what is parked.
-    """
-    by_sender, losers = _tallies(shard, EVERYONE), set()
-    spare = sum(by_sender.values()) - own_part(shard, OUTBOUND) // 2
-    while spare > 0 and by_sender and not has_room(shard, OUTBOUND, server, 0):
-        sender = max(by_sender, key=by_sender.__getitem__)
-        if freed := _drop_one_from(shard, sender):
-            by_sender[sender] -= freed
-            spare -= freed
-            losers.add(sender)
-        else:
-            del by_sender[sender]
-        shard.pause()
-    for loser in losers:
-        logger.warning("shares.outbound is full, so the oldest EDUs from %s were dropped", loser)
-
-
-def _drop_one_from(shard: Shard, sender: str) -> int:
-    """Returns the bytes freed."""
-    if not (by_server := _tallies(shard, sender)):
-        return 0
-    server = max(by_server, key=by_server.__getitem__)
-    key, size = next(PARKED_BY_SENDER.under(shard, sender, server))
-    _drop(shard, server, [int.from_bytes(key)])
-    return size
-
-
-def _tallies(shard: Shard, sender: str) -> dict[str, int]:
-    return {parts_of(key, str)[0]: size for key, size in PARKED_BYTES.under(shard, sender)}
-
-
-def _count(shard: Shard, sender: str, server: str, size: int) -> None:
+def count(shard: Shard, sender: str, server: str, size: int) -> None:
     """A negative size releases."""
     charge(shard, OUTBOUND, server, size)
     for key in (EVERYONE, sender), (sender, server):
@@ -207,15 +188,15 @@ def _count(shard: Shard, sender: str, server: str, size: int) -> None:
             PARKED_BYTES.delete(shard, *key)
 
 
-def _size(edu: DurableEdu) -> int:
+def size_of(edu: DurableEdu) -> int:
     return ROW_BYTES + len(edu.json)
 
 
 def _park(shard: Shard, server: str, absence: Absence, edu: DurableEdu) -> None:
     absence.last_parked += 1
     absence.parked_bytes += len(edu.json)
-    _count(shard, edu.sender, server, _size(edu))
-    PARKED_BY_SENDER.put(shard, edu.sender, server, absence.last_parked, value=_size(edu))
+    count(shard, edu.sender, server, size_of(edu))
+    PARKED_BY_SENDER.put(shard, edu.sender, server, absence.last_parked, value=size_of(edu))
     if edu.subject:
         if (superseded := PARKED_SUBJECTS.get(shard, server, edu.subject)) is not None:
             _unpark(shard, server, absence, superseded)
@@ -230,7 +211,7 @@ def _unpark(shard: Shard, server: str, absence: Absence, number: int) -> None:
         # One that was parked before format 4 was never counted.
         if size := PARKED_BY_SENDER.get(shard, edu.sender, server, number):
             PARKED_BY_SENDER.delete(shard, edu.sender, server, number)
-            _count(shard, edu.sender, server, -size)
+            count(shard, edu.sender, server, -size)
         if edu.subject:
             PARKED_SUBJECTS.delete(shard, server, edu.subject)
 

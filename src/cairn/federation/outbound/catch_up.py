@@ -8,6 +8,7 @@ from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.outbound.absences import caught_up, owed_to, write_off
+from cairn.federation.outbound.refusals import set_aside
 from cairn.federation.outbound.transmitter import Transmitter
 from cairn.federation.signer import Signer
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, how_many_fit
@@ -16,7 +17,7 @@ from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.model import Found
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote.debts import essentials_for, owe, settle
-from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
+from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu, SentRow
 from cairn.rooms.remote.reading import Viewer
 from cairn.rooms.remote.servers import readable_up_to
 
@@ -69,20 +70,26 @@ async def write_off_rows(
     await cluster.call(write_off, server, rooms, edus)
 
 
+async def set_aside_rows(front: Front, server: str, rows: list[SentRow]) -> None:
+    rooms = [row.event.room_id for row in rows if isinstance(row, Pdu)]
+    edus = [row for row in rows if isinstance(row, DurableEdu)]
+    await front.cluster.call(set_aside, server, rooms, edus)
+
+
 async def catch_up(front: Front, transmitter: Transmitter) -> bool:
     """Send the next part of what the server is owed. False if it does not take that."""
     cluster, server = front.cluster, transmitter.server
     owed = await cluster.call(owed_to, server)
     if not (owed.rooms or owed.edus):
         return True
-    edus = [edu.json for _, edu in owed.edus]
+    edus = [edu for _, edu in owed.edus]
     pdus = [removal for removal in owed.rooms.values() if removal]
     unread = dict.fromkeys(owed.rooms, 0)
     while unread or edus:
         calls = [cluster.call(missed_events, room, server, after) for room, after in unread.items()]
         pages = dict(zip(unread, await asyncio.gather(*calls), strict=True))
         pdus += [pdu for page in pages.values() for pdu in page.pdus]
-        if not await _send(front.service(Signer), transmitter, edus, pdus):
+        if not await _send(front, transmitter, edus, pdus):
             return False
         unread = {room_id: page.more_after for room_id, page in pages.items() if page.more_after}
         edus, pdus = [], []
@@ -92,15 +99,21 @@ async def catch_up(front: Front, transmitter: Transmitter) -> bool:
 
 
 async def _send(
-    signer: Signer, transmitter: Transmitter, edus: list[bytes], events: list[Pdu]
+    front: Front, transmitter: Transmitter, edus: list[DurableEdu], events: list[Pdu]
 ) -> bool:
+    signer = front.service(Signer)
     while edus or events:
-        edu_count = how_many_fit(edus, MAX_EDUS)
+        texts = [edu.json for edu in edus]
+        edu_count = how_many_fit(texts, MAX_EDUS)
         # Room keys go before the messages that they decrypt.
         most = MAX_PDUS if edu_count == len(edus) else 0
         pdu_count = how_many_fit([pdu.event.json for pdu in events[:most]], most)
         pdus = [signer.pdu(pdu.event, ROOM_VERSIONS[pdu.version]) for pdu in events[:pdu_count]]
-        if not await transmitter.deliver(edus[:edu_count], pdus, patience_s=0):
+        if not await transmitter.deliver(texts[:edu_count], pdus, patience_s=0):
             return False
+        if refused := transmitter.refused:
+            rows: list[SentRow] = [edu for edu in edus[:edu_count] if edu.json in refused]
+            rows += [row for row, text in zip(events, pdus, strict=False) if text in refused]
+            await set_aside_rows(front, transmitter.server, rows)
         edus, events = edus[edu_count:], events[pdu_count:]
     return True

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from cairn.cluster.front import Front
 from cairn.federation.outbound.absences import postpone
-from cairn.federation.outbound.catch_up import catch_up, write_off_rows
+from cairn.federation.outbound.catch_up import catch_up, set_aside_rows, write_off_rows
 from cairn.federation.outbound.pacing import Pacer
 from cairn.federation.outbound.sightings import Sightings
 from cairn.federation.outbound.transmitter import Transmitter, rest_after
@@ -208,6 +208,10 @@ class Destination:
         if not (edus or pdus):
             return
         if await self._sending(self._transmitter.deliver(edus, pdus, self._context.patience_s)):
+            if refused := self._transmitter.refused:
+                sent = *self.pdus[: len(pdus)], *self._edus[:durable_count]
+                rows = [parcel.row for parcel in sent if parcel.json in refused]
+                await set_aside_rows(self._context.front, self.server, rows)
             del self.pdus[: len(pdus)], self._edus[:durable_count]
             self._signals_sent = []
         elif not self._must_write_off:

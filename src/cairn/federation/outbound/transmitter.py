@@ -23,8 +23,11 @@ from cairn.runtime.errors import Unavailable
 logger = logging.getLogger(__name__)
 
 RETRY = Backoff(0.25, 5.0, jitter=0.3)
-MALFORMED = (400, 413)
-REFUSALS_TO_SPLIT, REFUSALS_TO_DROP = 2, 6
+PASSING = (0, 408, 429, 502, 503, 504)
+"""No answer, and those that say that the server is busy or away, whatever it was sent."""
+REFUSALS_TO_BLAME = 2
+PROBE_BYTES = 4096
+"""A server that refuses a transaction of this size takes no ordinary event, so it is at fault."""
 
 
 async def rest_after(error: Exception, what: str, failures: int) -> None:
@@ -53,6 +56,8 @@ class Transmitter:
     def __init__(self, server: str, equipment: Equipment) -> None:
         self.server = server
         self.conduct = Conduct(server, equipment.faults)
+        self.refused: set[bytes] = set()
+        """The parts of the last delivery that the server will not take. The caller keeps them."""
         self._equipment = equipment
         self._make = equipment.transactions.make
         self._connection: Connection | None = None
@@ -66,7 +71,7 @@ class Transmitter:
         self, edus: Sequence[bytes], pdus: Sequence[bytes], patience_s: float
     ) -> bool:
         """Send what fits in one transaction. False if the server fails for longer than that."""
-        self._is_abandoned = False
+        self._is_abandoned, self.refused = False, set()
         self.conduct.begin(is_present=patience_s > 0)
         try:
             return await self._deliver(edus, pdus, patience_s)
@@ -80,23 +85,26 @@ class Transmitter:
             self._connection.close()
 
     async def _deliver(
-        self, edus: Sequence[bytes], pdus: Sequence[bytes], patience_s: float
+        self, edus: Sequence[bytes], pdus: Sequence[bytes], patience_s: float, refusals: int = 0
     ) -> bool:
-        """A 400 may come from a proxy that is having a bad minute. It is blamed on the content only
-        while an empty transaction is accepted, and then the one part at fault is sought."""
-        transaction, refusals = self._make(pdus, edus), 0
+        """A refusal may come from a proxy that is having a bad minute. It is blamed on the content
+        only while mere padding is accepted, and then the parts at fault are sought."""
+        transaction = self._make(pdus, edus)
         for failures in count(1):
             if status := await self._attempt(transaction):
                 self.conduct.note_answer()
             if status == 200:
                 return True
-            if status in MALFORMED and await self._attempt(self._make((), ())) == 200:
-                refusals += 1
-                if refusals >= REFUSALS_TO_SPLIT and len(edus) + len(pdus) > 1:
-                    return await self._deliver_halves(edus, pdus, patience_s)
-                if refusals >= REFUSALS_TO_DROP:
+            if (
+                status not in PASSING
+                and await self._attempt(self._make((), (), PROBE_BYTES)) == 200
+            ):
+                if (refusals := refusals + 1) >= REFUSALS_TO_BLAME:
+                    if len(edus) + len(pdus) > 1:
+                        return await self._deliver_halves(edus, pdus, patience_s)
                     kind = "an event" if pdus else "an EDU"
-                    logger.warning("%s always answers %d to %s: dropped", self.server, status, kind)
+                    logger.warning("%s always answers %d to %s", self.server, status, kind)
+                    self.refused.update(edus, pdus)
                     return True
             elif self._is_abandoned or self.conduct.waited_s() >= patience_s:
                 break
@@ -109,9 +117,9 @@ class Transmitter:
         """EDUs go first, since room keys are among them."""
         half = (len(edus) + len(pdus)) // 2
         pdu_count = max(0, half - len(edus))
-        if not await self._deliver(edus[:half], pdus[:pdu_count], patience_s):
+        if not await self._deliver(edus[:half], pdus[:pdu_count], patience_s, refusals=1):
             return False
-        return await self._deliver(edus[half:], pdus[pdu_count:], patience_s)
+        return await self._deliver(edus[half:], pdus[pdu_count:], patience_s, refusals=1)
 
     async def _attempt(self, transaction: Transaction) -> int:
         """The answer's status, or 0 for none."""

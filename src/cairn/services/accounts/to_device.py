@@ -11,13 +11,15 @@ import msgspec
 from cairn.accounts.to_device import MAX_PAGE_BYTES, deliver_messages, is_repeat, remember
 from cairn.cluster.budget.classes import TO_DEVICE
 from cairn.cluster.budget.payers import Payer
+from cairn.cluster.budget.reservations import RETRY_MS
 from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.inbound.edus import edu_handler
 from cairn.federation.inbound.releasing import is_passing
+from cairn.federation.outbound.absences import without_room
 from cairn.protocol.canonical import JsonObject, encode_checked
-from cairn.protocol.errors import MatrixError, bad_json, invalid_param, too_large
+from cairn.protocol.errors import MatrixError, bad_json, invalid_param, retry_later, too_large
 from cairn.protocol.identifiers import fits_identifier, is_user_id, server_of
 from cairn.protocol.signing import encode_base64
 from cairn.rooms.remote.outbound import queue_edu
@@ -62,23 +64,47 @@ async def send_to_devices(
         for user_id, contents in messages.items()
     }
     name = _digest(who.user_id, who.device_id, kind, transaction_id)
-    edus = []
+    edus: dict[str, list[bytes]] = defaultdict(list)
     for number, (server, part) in enumerate(_remote_parts(front, messages, events)):
         message_id = encode_base64(_digest(name.hex(), str(number)), url_safe=True)
-        edus.append((server, msgspec.json.encode(Edu(who.user_id, kind, message_id, part))))
+        edus[server].append(msgspec.json.encode(Edu(who.user_id, kind, message_id, part)))
     payer = Payer(TO_DEVICE.name, who.user_id)
     await _deliver(front, _deliveries(front, name, events, payer), tells_refusal=True)
     if edus:
-        await front.cluster.call(queue_messages, who.user_id, name, edus)
+        await _queue(front, who.user_id, name, edus)
+
+
+async def _queue(front: Front, sender: str, name: bytes, edus: dict[str, list[bytes]]) -> None:
+    """One server that has too much waiting holds up no other's messages."""
+    sizes = {server: sum(map(len, parts)) for server, parts in edus.items()}
+    checks = [
+        front.cluster.call(without_room, index, sender, {each: sizes[each] for each in servers})
+        for index, servers in front.cluster.by_shard(edus).items()
+    ]
+    full = [server for servers in await asyncio.gather(*checks) for server in servers]
+    await front.cluster.call(queue_messages, sender, name, edus, full)
 
 
 @operation
-def queue_messages(shard: Shard, sender: str, name: bytes, edus: list[tuple[str, bytes]]) -> None:
+def queue_messages(
+    shard: Shard, sender: str, name: bytes, edus: dict[str, list[bytes]], full: list[str]
+) -> None:
     shard.local(OutboundLog).require_room()
-    if not is_repeat(shard, name):
-        for server, content in edus:
-            queue_edu(shard, sender, [server], EDU_TYPE, msgspec.json.decode(content))
-        remember(shard, name, Payer(TO_DEVICE.name, sender))
+    if is_repeat(shard, name):
+        return
+    names = {server: _digest(name.hex(), server) for server in edus}
+    waiting = [server for server in edus if not is_repeat(shard, names[server])]
+    refused, payer = [server for server in waiting if server in full], Payer(TO_DEVICE.name, sender)
+    for server in waiting:
+        if server not in full:
+            for content in edus[server]:
+                queue_edu(shard, sender, [server], EDU_TYPE, msgspec.json.decode(content))
+            if refused:
+                remember(shard, names[server], payer)
+    if refused:
+        message = f"Too much is waiting for {refused[0]}, which does not take it. Try again later"
+        raise retry_later(message, RETRY_MS)
+    remember(shard, name, payer)
 
 
 @edu_handler(EDU_TYPE, durable=True)

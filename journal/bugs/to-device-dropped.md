@@ -1,0 +1,17 @@
+# Acknowledged to-device messages were dropped
+
+`federation/k2_to_device_dropped` (K2), found by the project's own papers, and reproduced by an independent federation tester, a model.
+
+**How it showed.** 71 of 600 messages to one offline device were gone, with nearly all of the class free.
+
+**Cause.** A device was thinned at 32 MiB. When the class was short, anybody's older messages went to make room.
+
+**Fix.** The class is the only bound. A member who does not fit gets a 429, and a member's message is never dropped for room.
+
+**Cost.** Messages for unused devices now hold their space for all 90 days, so members can be refused until `shares.to_device` is raised or `cairn budget free` is used.
+
+**What remains.** A transaction has no error for one EDU, so with the class full a server must either lose a message or have all its traffic refused. Servers' messages still go then, if they have waited a day or their device hoards.
+
+**Tests replaced.** Two asserted the thinning at 32 MiB.
+
+**Test.** `test_a_device_keeps_all_that_its_class_has_room_for` and `test_a_members_messages_are_never_dropped_to_make_room` in `tests/accounts/test_bounded_invites_and_messages.py`.

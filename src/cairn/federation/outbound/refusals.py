@@ -1,0 +1,105 @@
+"""What a server keeps refusing while it takes other things. That steps aside, and is tried again.
+
+Each row lives on the shard of the server's name. Nothing reports a success, so a row that has been
+handed back for sending is forgotten unless it is refused again.
+"""
+
+import logging
+from hashlib import blake2b
+
+from msgspec import Struct
+
+from cairn.cluster.budget.classes import OUTBOUND
+from cairn.cluster.budget.reservations import deletes
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.federation.outbound import absences
+from cairn.federation.outbound.absences import ABSENCES, FIRST_REST_MS, LONGEST_REST_MS
+from cairn.rooms.remote.debts import OWED_FOR_MS
+from cairn.rooms.remote.outbound_rows import DurableEdu
+
+logger = logging.getLogger(__name__)
+
+
+class Refused(Struct, array_like=True):
+    since_ms: int
+    place: int
+    """In the shard's stream, so that they go back in the order in which they came."""
+    edu: DurableEdu | None
+    """None for an event. Its room is caught up again, and the server pulls what it lacks."""
+    due_ms: int = 0
+    is_handed_back: bool = False
+
+
+REFUSED = Records(
+    161, "refused items", Refused, Retention(Keep.EXPIRES, "For 30 days.", (OUTBOUND,))
+)
+"""By server, and the room's ID or a digest of the EDU."""
+
+
+@operation
+def set_aside(shard: Shard, server: str, rooms: list[str], edus: list[DurableEdu]) -> None:
+    items: dict[str, DurableEdu | None] = dict.fromkeys(rooms)
+    for edu in edus:
+        # With no subject, as it must not take the place of a newer one when it is parked.
+        name = blake2b(edu.json, digest_size=16).hexdigest()
+        items[name] = DurableEdu([server], edu.json, "", edu.sender)
+    for name, item in items.items():
+        if (row := REFUSED.get(shard, server, name)) is None:
+            row = Refused(stamp_ms(shard), shard.next_position(), item)
+            _count(shard, server, row, 1)
+        now_ms = aged_ms(shard)
+        row.due_ms = now_ms + min(max(now_ms - row.since_ms, FIRST_REST_MS), LONGEST_REST_MS)
+        row.is_handed_back = False
+        REFUSED.put(shard, server, name, value=row)
+
+
+@job(FIRST_REST_MS / 3000)
+def try_again(shard: Shard) -> None:
+    due: list[tuple[int, str, str]] = []
+    for key, row in REFUSED.under(shard):
+        if row.due_ms <= aged_ms(shard):
+            server, name = parts_of(key, str, str)
+            due.append((row.place, server, name))
+        shard.pause()
+    for _, server, name in sorted(due):
+        if (known := REFUSED.get(shard, server, name)) and known.due_ms <= aged_ms(shard):
+            _follow_up(shard, server, name, known)
+        shard.pause()
+
+
+def _follow_up(shard: Shard, server: str, name: str, row: Refused) -> None:
+    if row.is_handed_back:
+        if ABSENCES.get(shard, server) is None:
+            _forget(shard, server, name, row)
+            return
+    elif row.since_ms < aged_ms(shard) - OWED_FOR_MS:
+        logger.warning("%s has refused an item for 30 days, so it is dropped", server)
+        _forget(shard, server, name, row)
+        return
+    else:
+        rooms, edus = ([], [row.edu]) if row.edu else ([name], [])
+        absences.write_off(shard, server, dict.fromkeys(rooms), edus)
+    row.due_ms, row.is_handed_back = aged_ms(shard) + 4 * FIRST_REST_MS, True
+    REFUSED.put(shard, server, name, value=row)
+
+
+@deletes(OUTBOUND)
+def _free(shard: Shard, server: str, before_ms: int) -> None:
+    for key, _ in REFUSED.under(shard, server):
+        [name] = parts_of(key, str)
+        if (row := REFUSED.get(shard, server, name)) and row.since_ms < before_ms:
+            _forget(shard, server, name, row)
+        shard.pause()
+
+
+def _forget(shard: Shard, server: str, name: str, row: Refused) -> None:
+    REFUSED.delete(shard, server, name)
+    _count(shard, server, row, -1)
+
+
+def _count(shard: Shard, server: str, row: Refused, sign: int) -> None:
+    edu = row.edu or DurableEdu([], b"", "")
+    absences.count(shard, edu.sender, server, sign * absences.size_of(edu))
