@@ -40,6 +40,7 @@ class _Freeing(Struct, forbid_unknown_fields=True):
 class _Compaction(Struct, forbid_unknown_fields=True):
     keep_newest: Count | None = None
     older_than_ms: Count | None = None
+    unless_exempt: bool = False
     dry_run: bool = False
 
 
@@ -107,7 +108,9 @@ async def compact(request: Request, room_id: str) -> Reply:
         age_ms = int(front.settings.of(HistorySettings).min_age * 1000)
     before_ms = max(1000, await time_ago(front, age_ms)) if age_ms else None
     request.is_dispensable = True
-    return await front.service(ByHand).compact(room_id, wish.keep_newest, before_ms, wish.dry_run)
+    return await front.service(ByHand).compact(
+        room_id, wish.keep_newest, before_ms, wish.dry_run, wish.unless_exempt
+    )
 
 
 @route("POST", ADMIN + "/reclaim")

@@ -38,6 +38,7 @@ def command(
 
     def compact(label: str, dry_run: bool) -> list[dict[str, Any]]:
         wish = {"keep_newest": keep_newest, "older_than_ms": older_than, "dry_run": dry_run}
+        wish["unless_exempt"] = room is None
         results = post_all(client, label, [room_path(r, "compact") for r in rooms], wish)
         return [result for result in results if result["events"]]
 

@@ -6,14 +6,14 @@ from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
-from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.compaction.operations import Compaction, compact_room
 from cairn.rooms.registry import open_room, require_room
 from cairn.runtime.clock import now_ms
 
 DAY_MS = 86_400_000
 
 
-class RoomRule(Struct, frozen=True, omit_defaults=True):
+class RoomRule(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     is_exempt: bool = False
     max_age_ms: int | None = None
 
@@ -37,6 +37,16 @@ def set_rule(shard: Shard, room_id: str, rule: RoomRule) -> None:
 @operation
 def list_rules(shard: Shard, index: int) -> dict[str, RoomRule]:
     return {parts_of(key, str)[0]: rule for key, rule in RULES.under(shard)}
+
+
+@operation
+def compact_unless_exempt(
+    shard: Shard, room_id: str, keep_newest: int | None, before_ms: int | None, dry_run: bool
+) -> Compaction:
+    """For those who go through a list of rooms, which may be long out of date."""
+    if retention_of(shard, room_id).is_exempt:
+        return Compaction(room_id, 0, 0, None)
+    return compact_room(shard, room_id, keep_newest, before_ms, dry_run)
 
 
 @job(10.0)

@@ -9,6 +9,7 @@ from weakref import WeakValueDictionary
 from cairn.cluster.front import Front
 from cairn.rooms.compaction.auditing import free_space_now, records_written
 from cairn.rooms.compaction.operations import Compaction, compact_room
+from cairn.rooms.compaction.retention import compact_unless_exempt
 
 LONGEST_TURN_S = 1.0
 """A large room's cut is mostly a background read, and other rooms need not wait for its end."""
@@ -23,14 +24,20 @@ class ByHand:
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def compact(
-        self, room_id: str, keep_newest: int | None, before_ms: int | None, dry_run: bool
+        self,
+        room_id: str,
+        keep_newest: int | None,
+        before_ms: int | None,
+        dry_run: bool,
+        unless_exempt: bool = False,
     ) -> Compaction:
         """One room at a time on each worker, which so has a rest while each cut is committed."""
         cluster, plan = self._cluster, self._cluster.view.plan
         owner = plan[cluster.shard_of(room_id)].owner if plan else ""
+        cut = compact_unless_exempt if unless_exempt else compact_room
         async with self._turns.setdefault(owner, asyncio.Lock()):
             cutting = asyncio.create_task(
-                cluster.call(compact_room, room_id, keep_newest, before_ms, dry_run)
+                cluster.call(cut, room_id, keep_newest, before_ms, dry_run)
             )
             try:
                 await asyncio.wait([cutting], timeout=LONGEST_TURN_S)

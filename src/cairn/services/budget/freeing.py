@@ -11,7 +11,8 @@ from cairn.cluster.front import Front
 from cairn.cluster.shard.ages import read_aged_ms
 from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.compaction.operations import compact_room, expire_anchors, reclaim_anchors
+from cairn.rooms.compaction.operations import expire_anchors, reclaim_anchors
+from cairn.rooms.compaction.retention import compact_unless_exempt
 from cairn.rooms.compaction.settings import HistorySettings
 from cairn.rooms.compaction.surveying import Ages
 from cairn.runtime import clock
@@ -42,7 +43,8 @@ async def cut_history(front: Front, meter: Meter, wanted: int) -> bool:
         logger.info("Compacting %d rooms to free %s", len(cut), format_size(wanted))
 
     async def compact(room_id: str) -> int:
-        return (await front.cluster.call(compact_room, room_id, None, cut[room_id])).events
+        done = await front.cluster.call(compact_unless_exempt, room_id, None, cut[room_id], False)
+        return done.events
 
     return await _in_rooms(front, list(cut), compact) > 0 or await free_anchors(front, rooms)
 
