@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from cairn.accounts.quotas import Quota
 from cairn.accounts.stream import announce
+from cairn.accounts.users import refuse_if_deactivated
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -35,6 +36,7 @@ def read_account_data(shard: Shard, user_id: str, room_id: str, kind: str) -> by
 
 @command
 def write_account_data(shard: Shard, user_id: str, room_id: str, kind: str, content: bytes) -> None:
+    refuse_if_deactivated(shard, user_id)
     if len(content) > MAX_CONTENT_BYTES:
         raise too_large(f"Account data may be at most {MAX_CONTENT_BYTES} bytes")
     replaced = POSITIONS.get(shard, user_id, room_id, kind)

@@ -6,6 +6,7 @@ import msgspec
 
 from cairn.accounts.purging import purge
 from cairn.accounts.quotas import Quota
+from cairn.accounts.users import refuse_if_deactivated
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.restores import unused_from
@@ -54,6 +55,7 @@ LAST_VERSIONS = Records(111, "key backup numbers", int, Retention(Keep.FLOOR, "A
 
 @command
 def create_backup(shard: Shard, user_id: str, algorithm: str, auth_data: bytes) -> int:
+    refuse_if_deactivated(shard, user_id)
     held = _backups_of(shard, user_id)
     if len(held) >= MAX_VERSIONS:
         delete_backup(shard, user_id, held[0].version)

@@ -13,6 +13,7 @@ from cairn.accounts.device_keys import (
 from cairn.accounts.device_lists import SIGNING_UPDATE, Change, publish_change, tell_own_devices
 from cairn.accounts.quotas import Quota
 from cairn.accounts.sessions import DEVICES
+from cairn.accounts.users import refuse_if_deactivated
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -57,6 +58,7 @@ def signing_keys_of(shard: Shard, user_id: str) -> dict[str, JsonObject]:
 @command
 def set_signing_keys(shard: Shard, user_id: str, upload: dict[str, bytes], proven: bool) -> bool:
     """Store keys by usage. False if that would replace an identity and the user is not `proven`."""
+    refuse_if_deactivated(shard, user_id)
     held = signing_keys_of(shard, user_id)
     new = {usage: decode_object(key) for usage, key in upload.items()}
     changed = [u for u in new if u not in held or signed_bytes(held[u]) != signed_bytes(new[u])]

@@ -4,13 +4,12 @@ from typing import ClassVar
 
 from cairn.accounts.device_lists import device_changed
 from cairn.accounts.one_time_keys import Keys, add_keys
-from cairn.accounts.sessions import DEVICES
+from cairn.accounts.sessions import DEVICES, require_device
 from cairn.cluster.settings import Section
 from cairn.cluster.shard.operations import command
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject, decode_object, encode_canonical
-from cairn.protocol.errors import forbidden
 from cairn.protocol.signing import signatures_by, signed_bytes
 
 MAX_KEY_BYTES = 8 << 10
@@ -33,8 +32,7 @@ def upload_keys(
     shard: Shard, user_id: str, device_id: str, identity: bytes | None, once: Keys, fallback: Keys
 ) -> dict[str, int]:
     """Store what a device uploaded, and return its one-time key counts."""
-    if DEVICES.get(shard, user_id, device_id) is None:
-        raise forbidden("This device has been signed out")
+    require_device(shard, user_id, device_id)
     stock = add_keys(shard, user_id, device_id, once, fallback)
     if identity is not None:
         old = device_keys_of(shard, user_id, device_id)

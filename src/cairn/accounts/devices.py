@@ -1,4 +1,8 @@
-"""Signing devices in and out."""
+"""Signing devices in and out.
+
+A sign-out ends all its tokens in one step. What the devices leave behind is too much for that
+step, so it is noted there, and whichever owner has the shard clears it.
+"""
 
 from collections.abc import Callable
 
@@ -19,13 +23,19 @@ from cairn.accounts.sessions import (
 )
 from cairn.accounts.to_device import empty_inbox
 from cairn.accounts.users import require_account
-from cairn.cluster.shard.operations import command, operation
+from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import forbidden, not_found
 from cairn.runtime.clock import now_ms
 
-ON_REMOVAL: list[Callable[[Shard, str, str], None]] = [forget_keys, forget_device_keys]
-"""Each drops what it keeps for a user's device, in the step that removes it, with no pause."""
+ON_SIGN_OUT: list[Callable[[Shard, str], None]] = []
+"""Each ends what a user's former devices could still be sent, in the same step, with no pause."""
+
+SIGNED_OUT = Records(
+    210, "signed-out devices", bool, Retention(Keep.QUEUE, "Until cleared.", (WORKING,))
+)
 
 
 class NewDevice(msgspec.Struct, array_like=True):
@@ -40,6 +50,7 @@ class NewDevice(msgspec.Struct, array_like=True):
 def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | None) -> None:
     """`password_hash` is the one that the front checked. It may have been changed since."""
     with shard.lock(("devices", user_id)):
+        clear_signed_out(shard, user_id)
         account = require_account(shard, user_id)
         if account.is_deactivated or password_hash not in (None, account.password_hash):
             raise forbidden("Invalid username or password")
@@ -63,18 +74,44 @@ def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | Non
 
 @command
 def remove_devices(shard: Shard, user_id: str, device_ids: list[str]) -> None:
-    with shard.lock(("devices", user_id)):
-        for device_id in device_ids:
-            _remove(shard, user_id, device_id)
-            shard.pause()
-        # A run that was cut short may have left its urgent update still on its way.
-        shard.await_effects()
+    ended = []
+    for device_id in device_ids:
+        if device := DEVICES.get(shard, user_id, device_id):
+            DEVICES.delete(shard, user_id, device_id)
+            SIGNED_OUT.put(shard, user_id, device_id, value=True)
+            ended.append(device.token_hash)
+    if ended:
+        update = Sessions(require_account(shard, user_id).is_admin, ended=ended)
+        SESSIONS.publish(shard, user_id, update, urgent=True)
+        for end in ON_SIGN_OUT:
+            end(shard, user_id)
+    clear_signed_out(shard, user_id)
+    # A run that was cut short may have left its urgent update still on its way.
+    shard.await_effects()
 
 
 @command
 def remove_other_devices(shard: Shard, user_id: str, keep: str | None) -> None:
+    remove_devices(shard, user_id, [d for d in list_devices(shard, user_id) if d != keep])
+
+
+def clear_signed_out(shard: Shard, user_id: str) -> None:
+    """None is left when it returns, so a device ID that is used again inherits nothing."""
     with shard.lock(("devices", user_id)):
-        remove_devices(shard, user_id, [d for d in list_devices(shard, user_id) if d != keep])
+        while row := next(SIGNED_OUT.under(shard, user_id), None):
+            [device_id] = parts_of(row[0], str)
+            empty_inbox(shard, user_id, device_id)
+            forget_keys(shard, user_id, device_id)
+            forget_device_keys(shard, user_id, device_id)
+            device_changed(shard, user_id, device_id, {"deleted": True})
+            SIGNED_OUT.delete(shard, user_id, device_id)
+            shard.pause()
+
+
+@job(600.0)
+def finish_sign_outs(shard: Shard) -> None:
+    for key, _ in SIGNED_OUT.under(shard):
+        clear_signed_out(shard, parts_of(key, str, str)[0])
 
 
 @operation
@@ -92,14 +129,3 @@ def rename_device(shard: Shard, user_id: str, device_id: str, name: str | None) 
         device.name = name
         DEVICES.put(shard, user_id, device_id, value=device)
         device_changed(shard, user_id, device_id, device_details(shard, user_id, device_id))
-
-
-def _remove(shard: Shard, user_id: str, device_id: str) -> None:
-    if device := DEVICES.get(shard, user_id, device_id):
-        DEVICES.delete(shard, user_id, device_id)
-        update = Sessions(require_account(shard, user_id).is_admin, ended=[device.token_hash])
-        SESSIONS.publish(shard, user_id, update, urgent=True)
-        for forget in ON_REMOVAL:
-            forget(shard, user_id, device_id)
-        device_changed(shard, user_id, device_id, {"deleted": True})
-    empty_inbox(shard, user_id, device_id)

@@ -15,6 +15,7 @@ from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.cluster.subscriptions.topics import Topic, key_on_shard
 
 PAGE = 256
+LEAVE_ROOMS, SPREAD_PROFILE, FOLLOW_JOIN = "leave rooms", "spread profile", "follow join"
 
 
 class Errand(msgspec.Struct, array_like=True, frozen=True):

@@ -2,6 +2,7 @@
 
 from hashlib import sha256
 
+from cairn.accounts.users import refuse_if_deactivated
 from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
@@ -21,6 +22,7 @@ FILTERS = Records(
 
 @operation
 def store_filter(shard: Shard, user_id: str, definition: bytes) -> str:
+    refuse_if_deactivated(shard, user_id)
     # In decimal, because some clients take the ID for a number.
     filter_id = str(int.from_bytes(sha256(definition).digest()[:6]))
     FILTERS.put(shard, user_id, filter_id, value=(now_ms(), definition))

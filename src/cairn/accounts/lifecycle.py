@@ -4,20 +4,30 @@ from cairn.accounts import account_data
 from cairn.accounts.backups import delete_all_backups
 from cairn.accounts.cross_signing import TRUST_QUOTA, TRUSTED, forget_signing_keys
 from cairn.accounts.device_lists import OWN_CHANGES
-from cairn.accounts.devices import NewDevice, remove_other_devices, sign_in
-from cairn.accounts.errands import Errand, add_errand
+from cairn.accounts.devices import NewDevice, clear_signed_out, remove_other_devices, sign_in
+from cairn.accounts.errands import LEAVE_ROOMS, Errand, add_errand
 from cairn.accounts.filters import FILTERS
 from cairn.accounts.profiles import PROFILES, put_profile, unlist
 from cairn.accounts.purging import purge
 from cairn.accounts.quotas import USED
-from cairn.accounts.sessions import SESSIONS, Sessions
-from cairn.accounts.users import ACCOUNTS, Account, require_account
-from cairn.cluster.shard.operations import command
+from cairn.accounts.sessions import SESSIONS, Sessions, list_devices, require_device
+from cairn.accounts.users import (
+    ACCOUNTS,
+    Account,
+    is_deactivated,
+    refuse_if_deactivated,
+    require_account,
+)
+from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.shard.operations import command, job
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.canonical import decode_object
 from cairn.protocol.errors import MatrixError
 
-LEAVE_ROOMS = "leave rooms"
+CLOSING = Records(
+    211, "accounts being emptied", bool, Retention(Keep.QUEUE, "Until emptied.", (WORKING,))
+)
 
 
 def user_in_use() -> MatrixError:
@@ -41,8 +51,9 @@ def set_password(
     shard: Shard, user_id: str, password_hash: str, sign_out: bool, keep_device: str | None
 ) -> None:
     account = require_account(shard, user_id)
-    if account.is_deactivated:
-        raise MatrixError(403, "M_USER_DEACTIVATED", "This account has been deactivated")
+    refuse_if_deactivated(shard, user_id)
+    if keep_device is not None:
+        require_device(shard, user_id, keep_device)
     account.password_hash = password_hash
     ACCOUNTS.put(shard, user_id, value=account)
     if sign_out:
@@ -67,18 +78,43 @@ def deactivate(shard: Shard, user_id: str, erase: bool) -> None:
     unlist(shard, user_id)
     if erase:
         PROFILES.put(shard, user_id, value=b"{}")
-    remove_other_devices(shard, user_id, None)
     forget_signing_keys(shard, user_id)
-    delete_all_backups(shard, user_id)
-    for records in (account_data.POSITIONS, account_data.ENTRIES, FILTERS, TRUSTED, OWN_CHANGES):
-        purge(shard, records, user_id)
-    for quota in (account_data.QUOTA, TRUST_QUOTA):
-        USED.delete(shard, user_id, quota.name)
+    CLOSING.put(shard, user_id, value=True)
+    remove_other_devices(shard, user_id, None)
+    _empty(shard, user_id)
 
 
 @command
 def reactivate(shard: Shard, user_id: str) -> None:
+    _empty(shard, user_id)
     account = require_account(shard, user_id)
     account.is_deactivated = False
     ACCOUNTS.put(shard, user_id, value=account)
     put_profile(shard, user_id, decode_object(PROFILES.get(shard, user_id) or b"{}"))
+
+
+@job(86_400.0)
+def finish_deactivations(shard: Shard) -> None:
+    for key, _ in ACCOUNTS.table.under(shard):
+        [user_id] = parts_of(key, str)
+        # Before format 5, a fault could leave a closed account with devices and no note.
+        if is_deactivated(shard, user_id) and list_devices(shard, user_id):
+            deactivate(shard, user_id, False)
+        shard.pause()
+    for key, _ in CLOSING.under(shard):
+        _empty(shard, *parts_of(key, str))
+
+
+def _empty(shard: Shard, user_id: str) -> None:
+    """Drop a closed account's private data, unless that is done."""
+    with shard.lock(("closing", user_id)):
+        if CLOSING.get(shard, user_id) is None:
+            return
+        delete_all_backups(shard, user_id)
+        for rows in (account_data.POSITIONS, account_data.ENTRIES, FILTERS, TRUSTED):
+            purge(shard, rows, user_id)
+        clear_signed_out(shard, user_id)
+        purge(shard, OWN_CHANGES, user_id)
+        for quota in (account_data.QUOTA, TRUST_QUOTA):
+            USED.delete(shard, user_id, quota.name)
+        CLOSING.delete(shard, user_id)

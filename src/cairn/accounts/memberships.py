@@ -10,7 +10,10 @@ from functools import partial
 
 import msgspec
 
+from cairn.accounts.errands import LEAVE_ROOMS, Errand, add_errand
+from cairn.accounts.joins import follow_join
 from cairn.accounts.previews import bare_preview, preview_of
+from cairn.accounts.users import is_deactivated
 from cairn.cluster.budget.classes import DAY_MS, INVITES, STRANGERS, WORKING, BudgetClass
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.budget.reservations import deletes
@@ -136,6 +139,10 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
             return
     membership.position, membership.recorded_ms = shard.next_position(), now_ms()
     _store(shard, user_id, room_id, membership)
+    if membership.membership in ("join", *PENDING) and is_deactivated(shard, user_id):
+        add_errand(shard, Errand(LEAVE_ROOMS, user_id))
+    elif membership.membership == "join":
+        follow_join(shard, user_id, room_id, membership.event_id)
 
 
 @postable("accounts.memberships.revise_preview")

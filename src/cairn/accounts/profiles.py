@@ -4,7 +4,8 @@ import re
 import unicodedata
 from collections.abc import Iterator
 
-from cairn.accounts.errands import Errand, add_errand
+from cairn.accounts.errands import SPREAD_PROFILE, Errand, add_errand
+from cairn.accounts.users import is_deactivated, refuse_if_deactivated
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
@@ -16,7 +17,6 @@ MAX_PROFILE_BYTES = 64 << 10
 MAX_WORDS = 16
 MEMBER_FIELDS = ("displayname", "avatar_url")
 """The fields that are copied into membership events."""
-SPREAD_PROFILE = "spread profile"
 
 PROFILES = Records(103, "profiles", bytes, Retention(Keep.FLOOR, "Up to 64 KiB a user."))
 WORDS = Records(112, "user directory", bool, Retention(Keep.FLOOR, "Up to 16 rows a user."))
@@ -29,8 +29,12 @@ def read_profile(shard: Shard, user_id: str) -> bytes | None:
 
 
 @command
-def set_profile_field(shard: Shard, user_id: str, field: str, value: bytes | None) -> None:
+def set_profile_field(
+    shard: Shard, user_id: str, field: str, value: bytes | None, by_admin: bool = False
+) -> None:
     """Set a field to a JSON value, or with none remove it."""
+    if not by_admin:
+        refuse_if_deactivated(shard, user_id)
     stored = PROFILES.get(shard, user_id)
     if stored is None:
         raise not_found("There is no such user")
@@ -51,8 +55,9 @@ def put_profile(shard: Shard, user_id: str, profile: JsonObject) -> None:
         raise MatrixError(400, "M_PROFILE_TOO_LARGE", message)
     unlist(shard, user_id)
     PROFILES.put(shard, user_id, value=encoded)
-    for word in indexed_words(user_id, profile):
-        WORDS.put(shard, word, user_id, value=True)
+    if not is_deactivated(shard, user_id):
+        for word in indexed_words(user_id, profile):
+            WORDS.put(shard, word, user_id, value=True)
 
 
 def unlist(shard: Shard, user_id: str) -> None:

@@ -2,7 +2,7 @@
 
 from cairn.accounts.sessions import DEVICES, SESSIONS, Renewal, Sessions
 from cairn.accounts.users import require_account
-from cairn.cluster.shard.operations import command
+from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
 
@@ -16,10 +16,17 @@ def refresh_session(
         if (old := device.renewal) and presented in (old.token_hash, old.earlier_hash):
             device_id, ended = parts_of(key, str)[0], device.token_hash
             device.token_hash = token_hash
-            device.renewal = Renewal(renewal.token_hash, renewal.expires_ms, presented)
+            device.renewal = Renewal(renewal.token_hash, renewal.expires_ms, presented, ended)
             DEVICES.put(shard, user_id, device_id, value=device)
             is_admin = require_account(shard, user_id).is_admin
             update = Sessions(is_admin, [device.started(device_id)], [ended])
             SESSIONS.publish(shard, user_id, update, urgent=True)
             return True
     return False
+
+
+@operation
+def was_refreshed(shard: Shard, user_id: str, device_id: str, token_hash: bytes) -> bool:
+    """Whether a token that has ended was only replaced, and its device is still signed in."""
+    device = DEVICES.get(shard, user_id, device_id)
+    return bool(device and device.renewal and device.renewal.replaced_hash == token_hash)

@@ -8,6 +8,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import Topic
 from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import forbidden
 from cairn.runtime.clock import now_ms
 
 MAX_DEVICES = 500
@@ -24,6 +25,8 @@ class Renewal(msgspec.Struct, array_like=True):
     """When the access token stops working."""
     earlier_hash: bytes = b""
     """Of the refresh token before, until the client shows that it got the new ones."""
+    replaced_hash: bytes = b""
+    """Of the access token before, whose requests may still be under way."""
 
 
 class Device(msgspec.Struct, array_like=True):
@@ -65,6 +68,12 @@ DEVICES = Records(
 @operation
 def list_devices(shard: Shard, user_id: str) -> dict[str, Device]:
     return {parts_of(key, str)[0]: device for key, device in DEVICES.under(shard, user_id)}
+
+
+def require_device(shard: Shard, user_id: str, device_id: str) -> None:
+    """For a write whose request was authenticated before its device was signed out."""
+    if DEVICES.get(shard, user_id, device_id) is None:
+        raise forbidden("This device has been signed out")
 
 
 def _all_sessions(shard: Shard, user_id: str) -> Sessions:

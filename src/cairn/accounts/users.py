@@ -5,7 +5,7 @@ import msgspec
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
-from cairn.protocol.errors import not_found
+from cairn.protocol.errors import MatrixError, not_found
 
 
 class Account(msgspec.Struct, array_like=True):
@@ -31,3 +31,14 @@ def require_account(shard: Shard, user_id: str) -> Account:
     if account is None:
         raise not_found("There is no such user")
     return account
+
+
+def is_deactivated(shard: Shard, user_id: str) -> bool:
+    account = ACCOUNTS.get(shard, user_id)
+    return account is not None and account.is_deactivated
+
+
+def refuse_if_deactivated(shard: Shard, user_id: str) -> None:
+    """For a write whose request was authenticated before the account closed."""
+    if is_deactivated(shard, user_id):
+        raise MatrixError(403, "M_USER_DEACTIVATED", "This account has been deactivated")

@@ -59,6 +59,8 @@ class Request(ABC):
     """Its task is cancelled if the client leaves."""
     on_body: Callable[[int], Awaitable[None]] | None = None
     """Awaited with the body's true length, before the handler gets it."""
+    recheck: Callable[[], Awaitable[None]] | None = None
+    """Raises if the sender has lost the right that let the request in."""
     _query: dict[str, list[str]] | None = None
 
     @abstractmethod
@@ -82,7 +84,13 @@ class Request(ABC):
         body = await self.gather_body(limit)
         if self.on_body is not None:
             await self.on_body(len(body))
+        await self.confirm_sender()
         return body
+
+    async def confirm_sender(self) -> None:
+        """Call it after any wait whose length the client chooses."""
+        if self.recheck is not None:
+            await self.recheck()
 
     @property
     def query(self) -> dict[str, list[str]]:

@@ -5,17 +5,13 @@ import hmac
 from cairn.api.client.auth import access_token, authenticate
 from cairn.api.http import Request
 from cairn.cluster.site import Site
-from cairn.protocol.errors import forbidden
 
 
 async def require_admin(request: Request) -> str | None:
     """The admin's user ID, or None for the operator."""
     if _presents(request, request.front.service(Site).access.home.admin_secret()):
         return None
-    requester = await authenticate(request)
-    if not requester.is_admin:
-        raise forbidden("You are not a server admin")
-    return requester.user_id
+    return (await authenticate(request, as_admin=True)).user_id
 
 
 async def require_watcher(request: Request) -> None:

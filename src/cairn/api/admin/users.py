@@ -200,8 +200,8 @@ async def _apply(front: Front, user_id: str, changes: Changes) -> None:
     if changes.admin is not None:
         await call(lifecycle.set_admin, user_id, changes.admin)
     if changes.displayname is not None:
-        await change_profile(front, user_id, "displayname", changes.displayname)
+        await change_profile(front, user_id, "displayname", changes.displayname, by_admin=True)
     if changes.avatar_url is not None:
-        await change_profile(front, user_id, "avatar_url", changes.avatar_url)
+        await change_profile(front, user_id, "avatar_url", changes.avatar_url, by_admin=True)
     if changes.deactivated:
         await call(lifecycle.deactivate, user_id, False)

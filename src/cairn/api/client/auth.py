@@ -1,5 +1,7 @@
 """Who is making a client request."""
 
+from functools import partial
+
 from cairn.api.http import Request
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.runtime.clock import wall_s
@@ -8,6 +10,7 @@ from cairn.services.accounts.authenticator import (
     Authenticator,
     Requester,
     expired_token,
+    not_an_admin,
 )
 from cairn.services.accounts.limits import Rate, limit_rate
 
@@ -21,7 +24,9 @@ def access_token(request: Request) -> str | None:
     return header[7:] if header[:7].lower() == "bearer " else None
 
 
-async def authenticate(request: Request, rate: Rate | None = None) -> Requester:
+async def authenticate(
+    request: Request, rate: Rate | None = None, as_admin: bool = False
+) -> Requester:
     """The signed-in user, or a 401. With a `rate`, the request counts against that limit."""
     token = access_token(request)
     if not token:
@@ -33,6 +38,9 @@ async def authenticate(request: Request, rate: Rate | None = None) -> Requester:
     if now_s > session.seen_s + SEEN_INTERVAL_S:
         authenticator.note_seen(session, request.peer_address())
     request.sender = session.requester.user_id
+    if as_admin and not session.requester.is_admin:
+        raise not_an_admin()
+    request.recheck = partial(authenticator.confirm, session, as_admin)
     if rate is not None:
         limit_rate(request.front, rate, session.requester.user_id)
     return session.requester

@@ -1,6 +1,7 @@
 """Uploading and downloading files."""
 
 import re
+from collections.abc import AsyncIterator
 
 from cairn.accounts.media.files import ORIGINAL, File
 from cairn.accounts.media.settings import MediaSettings
@@ -99,7 +100,13 @@ async def _receive(request: Request, medium: Medium, user_id: str) -> None:
     size = int(length) if (length := request.header("content-length") or "").isdigit() else 0
     check_size(request.front, size)
     file = described(request.header("content-type"), request.param("filename"), user_id)
-    await store(request.front, medium, ORIGINAL, file, request.chunks(), size)
+    await store(request.front, medium, ORIGINAL, file, _pieces(request), size)
+
+
+async def _pieces(request: Request) -> AsyncIterator[bytes]:
+    async for piece in request.chunks():
+        yield piece
+    await request.confirm_sender()
 
 
 def _response(request: Request, file: File, name: str = "") -> Response:

@@ -16,4 +16,6 @@ async def sliding_sync(request: Request) -> Reply:
     body = await request.json(Body, empty=b"{}")
     pos, timeout_s = request.param("pos") or None, request.count("timeout", 0) / 1000
     asked = SlidingRequest(who.user_id, who.device_id, pos, timeout_s, body)
-    return await request.front.service(SlidingSyncs).sync(asked)
+    reply = await request.front.service(SlidingSyncs).sync(asked)
+    await request.confirm_sender()
+    return reply

@@ -15,7 +15,7 @@ async def sync(request: Request) -> Reply:
     who, presence = await authenticate(request), request.param("set_presence") or ONLINE
     if presence not in (ONLINE, UNAVAILABLE, OFFLINE):
         raise invalid_param("set_presence must be online, unavailable or offline")
-    return await request.front.service(Homes).sync(
+    reply = await request.front.service(Homes).sync(
         SyncRequest(
             who.user_id,
             who.device_id,
@@ -27,6 +27,8 @@ async def sync(request: Request) -> Reply:
             presence,
         )
     )
+    await request.confirm_sender()
+    return reply
 
 
 @route("GET", "/_matrix/client/v3/keys/changes")

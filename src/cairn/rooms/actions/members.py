@@ -4,7 +4,8 @@ from itertools import islice
 
 from msgspec import Struct
 
-from cairn.cluster.shard.operations import command
+from cairn.accounts.profiles import MEMBER_FIELDS
+from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object
@@ -80,12 +81,35 @@ def change_other_membership(
 
 
 @command
-def show_profile(shard: Shard, room_id: str, user_id: str, profile: JsonObject) -> None:
-    """Never a join: a user who has left meanwhile stays out."""
-    if (room := open_room(shard, room_id)) is not None:
-        with room.writing():
-            if room.membership(user_id) == "join":
-                set_state(room, user_id, names.MEMBER, user_id, profile | {"membership": "join"})
+def show_profile(
+    shard: Shard, room_id: str, user_id: str, profile: JsonObject, kept: list[str], replaces: str
+) -> tuple[str, bool] | None:
+    """The member's event, and whether this made it. None if there is nothing to change.
+
+    It writes only over the event that it `replaces`, which the caller saw before reading the
+    profile. So a caller that was held up cannot undo a newer one. The `kept` fields stay.
+    """
+    if (room := open_room(shard, room_id)) is None:
+        return None
+    with room.writing():
+        event = room.state_event((names.MEMBER, user_id))
+        if event is None or event.membership != "join":
+            return None
+        shown = {field: event.content[field] for field in MEMBER_FIELDS if field in event.content}
+        wanted = profile | {field: value for field, value in shown.items() if field in kept}
+        if wanted == shown:
+            return None
+        if event.event_id != replaces:
+            return event.event_id, False
+        content = wanted | {"membership": "join"}
+        return set_state(room, user_id, names.MEMBER, user_id, content), True
+
+
+@operation
+def servers_of(shard: Shard, room_id: str) -> list[str]:
+    """The others in the room, once a join that is still importing it has ended."""
+    room = open_room(shard, room_id)
+    return [name for name in room.joined_servers if name != shard.server_name] if room else []
 
 
 def other_servers(room: Room) -> list[str]:

@@ -6,14 +6,18 @@ public room they would be most of the traffic, and nobody would use them.
 """
 
 from collections.abc import Callable, Iterator
+from zlib import crc32
 
 from cairn.accounts.device_lists import LISTENERS, Change
+from cairn.accounts.joins import LONGEST_JOIN_MS, devices_may_have_changed
 from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import job, operation, postable
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol import names
+from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.cards import ENCRYPTION_KEY
 from cairn.rooms.client.latest import Latest
 from cairn.rooms.client.updates import DeviceChange
@@ -43,6 +47,11 @@ ENROLLING = Records(
     bool,
     Retention(Keep.QUEUE, "Until members are tracked.", (WORKING,)),
 )
+REMOTE_SLOTS = 1024
+REMOTE_CHANGES = Records(
+    213, "recent remote device changes", int, Retention(Keep.FLOOR, f"{REMOTE_SLOTS} rows.")
+)
+"""By a hash of the user, so that outsiders cannot grow it: about when devices last changed."""
 
 
 on_shared: Hook[Callable[[Shard, str, str], None]] = Hook()
@@ -82,10 +91,31 @@ def set_shared(shard: Shard, user_id: str, room_id: str, is_shared: bool) -> Non
     shard.local(_Cache).rooms.pop(user_id)
     if is_shared:
         SHARED.put(shard, user_id, room_id, value=True)
+        if _may_have_missed_a_change(shard, user_id, room_id):
+            post(shard, note_device_change, room_id, user_id)
         for observer in on_shared.observers:
             observer(shard, user_id, room_id)
     else:
         SHARED.delete(shard, user_id, room_id)
+
+
+def _may_have_missed_a_change(shard: Shard, user_id: str, room_id: str) -> bool:
+    """The room announced the join a while ago, and changes have not been going to it."""
+    if server_of(user_id) == shard.server_name:
+        return devices_may_have_changed(shard, user_id, room_id)
+    stamp = REMOTE_CHANGES.get(shard, _slot_of(user_id))
+    return stamp is not None and stamp > aged_ms(shard) - 2 * LONGEST_JOIN_MS
+
+
+def _note_remote_change(shard: Shard, change: Change) -> None:
+    if server_of(change.user_id) != shard.server_name:
+        slot, now = _slot_of(change.user_id), stamp_ms(shard)
+        if (REMOTE_CHANGES.get(shard, slot) or 0) < now - LONGEST_JOIN_MS:
+            REMOTE_CHANGES.put(shard, slot, value=now)
+
+
+def _slot_of(user_id: str) -> int:
+    return crc32(user_id.encode()) % REMOTE_SLOTS
 
 
 @postable("rooms.client.companions.note_device_change")
@@ -140,7 +170,7 @@ def spread_slowly(shard: Shard, user_id: str) -> None:
         shard.pause()
 
 
-LISTENERS.append(_spread)
+LISTENERS.extend((_note_remote_change, _spread))
 
 
 def track_members(room: Room, changes: list[StateChange]) -> None:

@@ -8,9 +8,10 @@ import math
 from collections import OrderedDict
 from dataclasses import dataclass, field, replace
 
+from cairn.accounts.refreshing import was_refreshed
 from cairn.accounts.sessions import SESSIONS, Sessions, note_seen
 from cairn.cluster.front import Front
-from cairn.protocol.errors import MatrixError
+from cairn.protocol.errors import MatrixError, forbidden
 from cairn.runtime.clock import wall_s
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.accounts.tokens import hash_token, user_named_in
@@ -52,6 +53,10 @@ def expired_token() -> MatrixError:
     )
 
 
+def not_an_admin() -> MatrixError:
+    return forbidden("You are not a server admin")
+
+
 class Authenticator:
     def __init__(self, front: Front) -> None:
         self._front = front
@@ -77,6 +82,20 @@ class Authenticator:
             if session is not None:
                 return session
         raise unknown_token()
+
+    async def confirm(self, session: Session, as_admin: bool = False) -> None:
+        """Refuse a request that has outlived its session. A refresh ends no request."""
+        who = session.requester
+        if not self._feed.is_current(who.user_id):
+            await self._feed.follow([who.user_id])
+        user = self._users.get(who.user_id)
+        is_signed_in = session.token_hash in self._sessions or await self._front.cluster.call(
+            was_refreshed, who.user_id, who.device_id, session.token_hash
+        )
+        if not is_signed_in:
+            raise unknown_token()
+        if as_admin and not (user and user.is_admin):
+            raise not_an_admin()
 
     def note_seen(self, session: Session, address: str) -> None:
         session.seen_s, who = wall_s(), session.requester

@@ -39,7 +39,9 @@ async def profile_of(front: Front, user_id: str, field: str | None = None) -> Js
     return {k: value for k, value in profile.items() if field in (None, k) and value is not None}
 
 
-async def change_profile(front: Front, user_id: str, field: str, value: Any) -> None:
+async def change_profile(
+    front: Front, user_id: str, field: str, value: Any, by_admin: bool = False
+) -> None:
     """Set a field. None removes it, and so does an empty name or avatar."""
     if not fits_identifier(field):
         raise MatrixError(400, "M_KEY_TOO_LARGE", "A field's name may have at most 255 bytes")
@@ -50,7 +52,7 @@ async def change_profile(front: Front, user_id: str, field: str, value: Any) -> 
             raise invalid_param(f"{field} must be text of at most {MAX_LENGTHS[field]} characters")
         value = value or None
     encoded = None if value is None else encode_checked(value, strict=False)
-    await front.cluster.call(set_profile_field, user_id, field, encoded)
+    await front.cluster.call(set_profile_field, user_id, field, encoded, by_admin)
 
 
 async def _remote_profile(front: Front, user_id: str, field: str | None) -> JsonObject:

@@ -69,12 +69,6 @@ def queue_update(shard: Shard, user_id: str, servers: list[str], pending: Errand
     queue_edu(shard, user_id, servers, edu_type, content, subject=f"{edu_type} {user_id}")
 
 
-async def introduce_devices(front: Front, user_id: str, room_id: str) -> None:
-    """After a join by handshake, during which the room's servers were told of no change."""
-    [servers] = await scatter(front, servers_in, [room_id])
-    await front.cluster.call(queue_introduction, user_id, sorted(servers))
-
-
 @operation
 def queue_introduction(shard: Shard, user_id: str, servers: list[str]) -> None:
     """An update that follows no other makes its receiver fetch the whole list."""

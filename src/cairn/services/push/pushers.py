@@ -4,13 +4,14 @@ from collections.abc import Iterator
 
 import msgspec
 
-from cairn.accounts.devices import ON_REMOVAL
-from cairn.cluster.shard.operations import command, operation, postable
+from cairn.accounts.devices import ON_SIGN_OUT
+from cairn.accounts.sessions import DEVICES, require_device
+from cairn.cluster.shard.operations import command, job, operation, postable
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import PagedTopic, key_on_shard
-from cairn.protocol.errors import too_large
+from cairn.protocol.errors import MatrixError, too_large
 
 MAX_PUSHERS = 20
 
@@ -61,11 +62,23 @@ def read_pushers(shard: Shard, user_id: str) -> list[Pusher]:
 def add_pusher(shard: Shard, user_id: str, pusher: Pusher, progress: str) -> None:
     pushers = read_pushers(shard, user_id)
     others = [p for p in pushers if p.id != pusher.id]
-    if len(others) >= MAX_PUSHERS:
-        raise too_large(f"An account may have at most {MAX_PUSHERS} pushers")
-    if len(others) == len(pushers):
+    if len(others) < len(pushers):
+        require_device(shard, user_id, pusher.device_id)
+    else:
+        _admit(shard, user_id, pusher, len(others))
         PROGRESS.put(shard, user_id, *pusher.id, value=progress)
     _store(shard, user_id, [*others, pusher])
+
+
+def _admit(shard: Shard, user_id: str, pusher: Pusher, count: int) -> None:
+    """A refusal gives back the push key that was claimed for it."""
+    try:
+        require_device(shard, user_id, pusher.device_id)
+        if count >= MAX_PUSHERS:
+            raise too_large(f"An account may have at most {MAX_PUSHERS} pushers")
+    except MatrixError:
+        post(shard, release_pushkey, pusher.pushkey, pusher.app_id, user_id)
+        raise
 
 
 @postable("services.push.pushers.remove_pusher")
@@ -125,9 +138,19 @@ def _store(shard: Shard, user_id: str, pushers: list[Pusher]) -> None:
     PUSHED_USERS.publish(shard, key, {user_id: kept})
 
 
-def _sign_out(shard: Shard, user_id: str, device_id: str) -> None:
-    if pushers := read_pushers(shard, user_id):
-        _store(shard, user_id, [pusher for pusher in pushers if pusher.device_id != device_id])
+def _drop_signed_out(shard: Shard, user_id: str) -> None:
+    pushers = read_pushers(shard, user_id)
+    kept = [pusher for pusher in pushers if DEVICES.get(shard, user_id, pusher.device_id)]
+    if len(kept) < len(pushers):
+        _store(shard, user_id, kept)
 
 
-ON_REMOVAL.append(_sign_out)
+ON_SIGN_OUT.append(_drop_signed_out)
+
+
+@job(86_400.0)
+def drop_older_strays(shard: Shard) -> None:
+    """Before format 5, a pusher that was set during its device's sign-out stayed."""
+    for key, _ in PUSHERS.under(shard):
+        _drop_signed_out(shard, *parts_of(key, str))
+        shard.pause()

@@ -29,7 +29,7 @@ from cairn.rooms.actions.listings import set_published
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.rooms.aliases import checked_alias
-from cairn.services.rooms.membership import change_membership
+from cairn.services.rooms.membership import change_membership, note_join
 from cairn.services.rooms.settings import RoomSettings
 
 MAX_INITIAL_STATE = 500
@@ -102,6 +102,7 @@ async def start_room(
     while not await front.cluster.call(found_room, create.room_id, create, version.identifier):
         later = create.origin_server_ts + 1
         create = _create_event(front, creator, version, create_content, later)
+    await note_join(front, creator, create.room_id, {})
     target = Alias(create.room_id, creator)
     if alias is not None and not await front.cluster.call(swap_alias, alias, None, target):
         raise MatrixError(400, "M_ROOM_IN_USE", f"The alias {alias} is taken")

@@ -1,25 +1,20 @@
 """Changing a membership, in the room's shard if we are in the room and by handshake if not."""
 
-import asyncio
-import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 
+from cairn.accounts.joins import begin_join
 from cairn.accounts.memberships import PENDING, membership_in, rooms_of
+from cairn.accounts.profiles import MEMBER_FIELDS
 from cairn.accounts.users import read_account
 from cairn.cluster.front import Front
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, encode_checked
-from cairn.protocol.errors import MatrixError, bad_json, forbidden, invalid_param, not_found
+from cairn.protocol.errors import bad_json, forbidden, invalid_param, not_found
 from cairn.protocol.identifiers import is_room_id, is_user_id, server_of
 from cairn.rooms.actions import members
 from cairn.rooms.actions.members import Elsewhere, NeedsRooms
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.federation import membership as handshakes
-from cairn.services.keys.device_lists import introduce_devices
-
-logger = logging.getLogger(__name__)
-
-ROOMS_AT_ONCE = 32
 
 
 async def change_membership(
@@ -44,6 +39,8 @@ async def change_membership(
     if membership in ("invite", "join", "knock") and front.is_local(target):
         if target != sender and await front.cluster.call(read_account, target) is None:
             raise not_found(f"There is no user {target}")
+        if target == sender and membership == "join":
+            await note_join(front, sender, room_id, content)
         content = await member_profile(front, target) | content
     if target == sender:
         return await _change_own(front, sender, room_id, content, via)
@@ -55,33 +52,10 @@ async def change_membership(
     )
 
 
-async def refresh_profile(front: Front, user_id: str) -> None:
-    """Show the user's current name and avatar in each of their rooms."""
-
-    async def show(room_id: str) -> None:
-        # Read afresh, so that a slow change does not undo a later one in the remaining rooms.
-        profile = await member_profile(front, user_id)
-        await front.cluster.call(members.show_profile, room_id, user_id, profile)
-
-    await _in_each(await front.cluster.call(rooms_of, user_id), show)
-
-
-async def leave_everywhere(front: Front, user_id: str) -> None:
-    rooms = await front.cluster.call(rooms_of, user_id, ("join", *PENDING))
-    await _in_each(
-        rooms, lambda room: change_membership(front, user_id, room, user_id, "leave", {})
-    )
-
-
-async def _in_each(room_ids: list[str], action: Callable[[str], Awaitable[object]]) -> None:
-    async def attempt(room_id: str) -> None:
-        try:
-            await action(room_id)
-        except MatrixError as refusal:
-            logger.info("%s refused a member's change: %s", room_id, refusal.message)
-
-    for start in range(0, len(room_ids), ROOMS_AT_ONCE):
-        await asyncio.gather(*map(attempt, room_ids[start : start + ROOMS_AT_ONCE]))
+async def note_join(front: Front, user_id: str, room_id: str, chosen: JsonObject) -> None:
+    """Before any join. `chosen` is the content that the client gave."""
+    copied = [field for field in MEMBER_FIELDS if field not in chosen]
+    await front.cluster.call(begin_join, user_id, room_id, copied)
 
 
 async def _change_own(
@@ -122,7 +96,6 @@ async def _by_handshake(
         raise not_found("No server is known to be in that room")
     elif membership == "join":
         await handshakes.join_remote(front, user_id, room_id, servers, content)
-        await introduce_devices(front, user_id, room_id)
     else:
         await handshakes.knock_remote(front, user_id, room_id, servers, content)
     after = await front.cluster.call(membership_in, user_id, room_id)

@@ -1,0 +1,66 @@
+"""Joins that are under way, which a change to their account can overtake.
+
+A change goes to the rooms that its user is known to be in. So each join catches up once it is
+recorded here, with whatever it has missed since it began.
+"""
+
+import msgspec
+
+from cairn.accounts.device_lists import OWN_CHANGES
+from cairn.accounts.errands import FOLLOW_JOIN, Errand, add_errand
+from cairn.accounts.users import refuse_if_deactivated
+from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
+from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+
+LONGEST_JOIN_MS = 3_600_000
+
+
+class _Begun(msgspec.Struct, array_like=True):
+    stamp_ms: int
+    position: int
+    """The shard's, at the first attempt."""
+    copied: list[str]
+
+
+class Joined(msgspec.Struct, array_like=True):
+    """The details of a `FOLLOW_JOIN` errand."""
+
+    room_id: str
+    event_id: str
+    copied: list[str]
+    """The fields that the event took from the profile. The client chose the others."""
+
+
+BEGUN = Records(212, "joins under way", _Begun, Retention(Keep.EXPIRES, "An hour.", (WORKING,)))
+
+
+@operation
+def begin_join(shard: Shard, user_id: str, room_id: str, copied: list[str]) -> None:
+    refuse_if_deactivated(shard, user_id)
+    earlier = BEGUN.get(shard, user_id, room_id)
+    position = earlier.position if earlier else shard.position
+    BEGUN.put(shard, user_id, room_id, value=_Begun(stamp_ms(shard), position, copied))
+
+
+def follow_join(shard: Shard, user_id: str, room_id: str, event_id: str) -> None:
+    begun = BEGUN.get(shard, user_id, room_id)
+    joined = Joined(room_id, event_id, begun.copied if begun else [])
+    add_errand(shard, Errand(FOLLOW_JOIN, user_id, msgspec.msgpack.encode(joined)))
+
+
+def devices_may_have_changed(shard: Shard, user_id: str, room_id: str) -> bool:
+    """Since the user began to join the room."""
+    begun = BEGUN.get(shard, user_id, room_id)
+    return begun is None or (OWN_CHANGES.get(shard, user_id, user_id) or 0) > begun.position
+
+
+@job(LONGEST_JOIN_MS / 6000)
+def forget_old_joins(shard: Shard) -> None:
+    for key, _ in BEGUN.under(shard):
+        begun = BEGUN.get(shard, *parts_of(key, str, str))
+        if begun and begun.stamp_ms < aged_ms(shard) - LONGEST_JOIN_MS:
+            BEGUN.table.delete(shard, key)
+        shard.pause()
