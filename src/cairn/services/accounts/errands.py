@@ -20,17 +20,22 @@ logger = logging.getLogger(__name__)
 Runner = Callable[[Front, Errand], Awaitable[None]]
 
 MAX_RUNNING = 64
+MAX_HELD = 10_000
+"""With those that rest or wait for their turn, which must keep no other from running."""
 ADOPT_INTERVAL_S = 0.25
 FIRST_RETRY_S, LAST_RETRY_S = 0.5, 300.0
 
 _RUNNERS: dict[str, Runner] = {}
+_UNORDERED: set[str] = set()
 
 
-def errand(kind: str) -> Callable[[Runner], Runner]:
+def errand(kind: str, *, in_order: bool = True) -> Callable[[Runner], Runner]:
     """Say how a kind of errand is done. It must be harmless to repeat, even at the same time."""
 
     def register(runner: Runner) -> Runner:
         _RUNNERS[kind] = runner
+        if not in_order:
+            _UNORDERED.add(kind)
         return runner
 
     return register
@@ -44,7 +49,8 @@ class Errands:
         self._shards = {key_on_shard(index, count): index for index in range(count)}
         self._bells = {key: asyncio.Event() for key in self._shards}
         self._watchers: dict[str, asyncio.Task[None]] = {}
-        self._slots = asyncio.Semaphore(MAX_RUNNING)
+        self._slots = asyncio.Semaphore(MAX_HELD)
+        self._turns = asyncio.Semaphore(MAX_RUNNING)
         self._last: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._feed = front.feeds.open(DOORBELL, lambda key, *_: self._ring(key), self._ring)
         front.tasks.repeat(self._adopt, ADOPT_INTERVAL_S)
@@ -75,9 +81,9 @@ class Errands:
             await self._bells[key].wait()
 
     def _start(self, pending: Errand) -> None:
-        """One user's errands of one kind run in order."""
+        """One user's errands of one kind run in order, unless the kind needs none."""
         lane = (pending.user_id, pending.kind)
-        work = self._run(pending, self._last.get(lane))
+        work = self._run(pending, None if pending.kind in _UNORDERED else self._last.get(lane))
         task = self._last[lane] = self._front.tasks.spawn(work)
 
         def finished(_: object) -> None:
@@ -93,7 +99,8 @@ class Errands:
         rest_s = FIRST_RETRY_S
         while True:
             try:
-                await _RUNNERS[pending.kind](self._front, pending)
+                async with self._turns:
+                    await _RUNNERS[pending.kind](self._front, pending)
                 await self._front.cluster.call(finish_errand, pending.user_id, pending.number)
                 return
             except (Unavailable, MatrixError) as error:

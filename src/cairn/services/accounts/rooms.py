@@ -28,13 +28,13 @@ logger = logging.getLogger(__name__)
 ROOMS_AT_ONCE = 32
 
 
-@errand(SPREAD_PROFILE)
+@errand(SPREAD_PROFILE, in_order=False)
 async def spread_profile(front: Front, pending: Errand) -> None:
     rooms = await front.cluster.call(rooms_of, pending.user_id)
     await _in_each(rooms, lambda room_id: _show_profile(front, pending.user_id, room_id))
 
 
-@errand(LEAVE_ROOMS)
+@errand(LEAVE_ROOMS, in_order=False)
 async def leave_rooms(front: Front, pending: Errand) -> None:
     user_id = pending.user_id
 
@@ -52,7 +52,7 @@ def must_leave(shard: Shard, user_id: str, room_id: str, closed_at: int) -> bool
     return held is not None and (held.position < closed_at or is_deactivated(shard, user_id))
 
 
-@errand(FOLLOW_JOIN)
+@errand(FOLLOW_JOIN, in_order=False)
 async def catch_up_with_account(front: Front, pending: Errand) -> None:
     user_id, joined = pending.user_id, msgspec.msgpack.decode(pending.details, type=Joined)
     await _introduce_devices(front, user_id, joined.room_id, pending.number)
