@@ -1,6 +1,6 @@
 # A damaged cluster.json was believed
 
-**Found by** an independent storage tester, a model, by reading. A test then showed it.
+**Found by** an independent storage tester, a model, by reading, and shown by another: `t-ops/damaged_shard_count` and `t-ops/damaged_roster_version`.
 
 **How it showed.** A flipped digit was read as it stood. A raised roster version spreads to every machine, after which real changes are ignored. A changed count of shards misroutes requests.
 

@@ -31,9 +31,22 @@ def test_no_flipped_bit_changes_what_is_read(home):
 
 def test_a_file_with_no_checksum_is_read_as_before(home):
     sound, fields = home.read_charter(), json.loads(home.charter_file.read_text())
-    del fields["checksum"], fields["has_run"]
+    del fields["checksum"], fields["has_run"], fields["key_digest"]
     home.charter_file.write_text(json.dumps(fields))
+    home.stamp()
     assert home.read_charter() == sound
+
+
+def test_no_node_starts_with_a_damaged_signing_key(start_cairn):
+    server = start_cairn(shards=2)
+    server.stop()
+    home = Home(server.data)
+    key = home.read_key()
+    home.key_file.write_bytes(key[:-9] + (b"B" if key[-9:-8] == b"A" else b"A") + key[-8:])
+    refusal = server.run("node", "run", check=False, timeout_seconds=30).stderr
+    assert "signing.key is damaged" in refusal
+    home.key_file.write_bytes(key.strip())
+    server.start()
 
 
 async def test_a_running_node_writes_it_again(start_cairn):

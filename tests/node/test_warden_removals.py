@@ -69,11 +69,16 @@ async def admit(control, node):
         return None
 
     charter = SimpleNamespace(budget_bytes=10**10, roster=Roster(1, NODES), has_etcd=True)
-    warden = Warden(SimpleNamespace(charter=charter), control, lambda: True, agree)
+
+    async def answer(*_):
+        return "run"
+
+    access = SimpleNamespace(charter=charter, dialer=SimpleNamespace(call=answer))
+    warden = Warden(access, control, lambda: True, agree)
     warden._check_turn = agree
     for _ in range(2):
         with contextlib.suppress(Unavailable):
-            return await warden.admit(node)
+            return await warden.admit(node, "run")
     return None
 
 

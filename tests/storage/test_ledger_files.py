@@ -171,3 +171,11 @@ async def test_files_that_are_written_over_lose_nothing_and_invent_nothing(tmp_p
     await write(ledger, entry(200))
     await ledger.release({0: 200})
     assert size_of(tmp_path) == 0
+
+
+async def test_a_file_that_cannot_be_read_costs_only_its_own_records(tmp_path):
+    await write(Ledger(tmp_path, ROOMY), entry(1))
+    await write(Ledger(tmp_path, ROOMY), entry(2))
+    (tmp_path / "0.ledger").unlink()
+    (tmp_path / "0.ledger").mkdir()
+    assert on_disk(tmp_path) == [entry(2)]

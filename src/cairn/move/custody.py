@@ -25,7 +25,7 @@ logger = logging.getLogger(__name__)
 
 
 def keys_for(home: Home, server_name: str, target: str, rotations: bytes | None) -> Keys:
-    return lock_key(home.key_file.read_bytes(), server_name, target, rotations)
+    return lock_key(home.read_key(), server_name, target, rotations)
 
 
 def lock_key(content: bytes, server_name: str, target: str, rotations: bytes | None) -> Keys:

@@ -1,5 +1,6 @@
 """Directories that one running process holds: a node's, and that of `cairn up`."""
 
+import errno
 import fcntl
 import os
 import re
@@ -14,6 +15,8 @@ from cairn.runtime.clock import monotonic_s
 MAX_SOCKET_PATH_BYTES = 100
 LOCK_PATIENCE_S = 1.0
 """Others take the lock for an instant, to see whether it is held."""
+_PASSING_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.ENOMEM, errno.ENOENT}
+"""A full disk can still be read, and a directory that is gone is noticed by its lock."""
 _MARK = re.compile(r"[\w-]+ of cluster \w+\n")
 
 
@@ -67,6 +70,7 @@ class NodeDirectory:
         self.log = self.path / "log"
         self.etcd = self.log / "etcd"
         self.etcd_release = self.log / "etcd-release"
+        self.etcd_wiped = self.log / "etcd-wiped"
         self.ledger = self.log / "ledger"
         self.engines = self.path / "engines"
         self.vault = self.path / "vault"
@@ -86,6 +90,17 @@ class NodeDirectory:
                 f"{self.path} holds the data of {found}, but this is {own}. Put the right "
                 "directory there, or empty this one, which the other nodes will then refill."
             )
+
+    def require_usable(self) -> None:
+        """Refuse a disk that is dead or has turned read-only. This needs no room on it."""
+        try:
+            os.utime(self.run.path)
+        except OSError as error:
+            if error.errno not in _PASSING_ERRORS:
+                raise SetupError(
+                    f"{self.path} cannot be written to: {error.strerror}. Mend or replace its "
+                    "disk, and start the node again."
+                ) from error
 
     def has_fragments(self) -> bool:
         return any(self.vault.glob("[!.]*/*"))

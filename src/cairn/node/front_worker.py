@@ -54,6 +54,8 @@ async def serve(assignment: Assignment) -> None:
     cluster = Cluster(assignment.node, charter.shard_count, access.dialer)
     name = f"{assignment.node}/{assignment.name}"
     settings = Settings(assignment.settings)
+    with contextlib.suppress(FileNotFoundError):
+        access.home.read_key()
     front = Front(name, charter.server_name, access.home.key_file, settings, cluster)
     front.service(Site).access = access
     front.service(Scratch)  # Clears what an earlier run left.

@@ -60,6 +60,7 @@ def log_part(
     directory: NodeDirectory,
     links: LinkWatch,
     on_line: Callable[[str, bytes], None],
+    run_id: str,
 ) -> LogPart:
     if not access.entry().is_storage:
         return NoPart()
@@ -68,4 +69,4 @@ def log_part(
     # gRPC is slow to import, and a server of one node never needs it.
     from cairn.node.etcd.member import Member
 
-    return Member(access, directory, links, on_line)
+    return Member(access, directory, links, on_line, run_id)

@@ -25,7 +25,7 @@ MAX_ROTATIONS = 48
 
 async def read_own_keys(access: Access) -> list[OwnKey]:
     try:
-        text = access.home.key_file.read_text()
+        text = access.home.read_key().decode()
     except FileNotFoundError:
         raise SetupError("This cluster holds no key: it is a standby, or has moved.") from None
     first = SigningKey.from_text(access.charter.server_name, text)

@@ -28,6 +28,8 @@ def run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> No
     cluster_id = home.read_charter().cluster_id
     check_authority(home, cluster_id)
     directory.check_belonging(cluster_id)
+    with contextlib.suppress(FileNotFoundError):
+        home.read_key()
     home.stamp()
 
     async def supervise() -> None:

@@ -30,6 +30,7 @@ from cairn.monitoring.activity import Board, add_activity, read_activity
 from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
 from cairn.node.disk import DiskMeter
+from cairn.node.identity import Run, require_no_twin, require_not_replaced, run_id_of
 from cairn.node.launcher import STOP_AT_ONCE, Loan
 from cairn.node.log_parts import log_part
 from cairn.node.ports import Lane, bind_address, is_loopback, open_lanes
@@ -45,6 +46,7 @@ from cairn.storage.vault.fragment_files import FragmentFiles
 logger = logging.getLogger("cairn.node.supervisor")
 
 FOLLOW_INTERVAL_S = 0.5
+FITNESS_INTERVAL_S = 2.0
 SCRUB_INTERVAL_S = 60.0
 LOCAL_CONNECT_TIMEOUT_S = 20.0
 """Nodes on one machine lose no packets, but all shake hands at once on the same cores. If they gave
@@ -61,7 +63,8 @@ class Supervisor:
         self._entry = self._access.entry()
         self._directory = directory
         self._loan = loan
-        self._run_id = secrets.token_hex(4)
+        self._run = Run(secrets.token_hex(4))
+        require_not_replaced(directory, self._entry)
         log = NodeLog(name, directory.process_logs, allowances(self._access.charter).process_logs)
         start_logging("supervisor", settings.of(ProcessSettings).log_level, log.write)
         counts = worker_counts(self._access.charter, self._entry, settings.of(ProcessSettings))
@@ -71,7 +74,7 @@ class Supervisor:
         self._tasks = Tasks()
         own_address = self._access.address_of(self._entry)
         self._links = LinkWatch(self._access.dialer, self._tasks, own_address, self._other_stores)
-        self._log_part = log_part(self._access, directory, self._links, log.take_line)
+        self._log_part = log_part(self._access, directory, self._links, log.take_line, self._run.id)
         self._meter = DiskMeter(directory.path)
         self._server = Server()
         self._server.provide(
@@ -79,10 +82,12 @@ class Supervisor:
         )
         self._stop: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         """Its result says whether to drain first."""
-        self._refusal: UnknownFormat | None = None
+        self._refusal: UnknownFormat | SetupError | None = None
 
     async def run(self) -> None:
         self._watch_for_stop()
+        await require_no_twin(self._access, self._entry, self._run)
+        self._server.provide(self._run, run_id_of)
         self._server.provide(self, node_report)
         self._server.provide(Board(), add_activity, read_activity)
         files = FragmentFiles(self._directory.vault) if self._entry.is_storage else None
@@ -98,6 +103,7 @@ class Supervisor:
         if self._loan is None or self._loan.terms.has_workers:
             self._workers.start()
         self._tasks.repeat(self._check_place, FOLLOW_INTERVAL_S)
+        self._tasks.repeat(self._check_fitness, FITNESS_INTERVAL_S)
         logger.info("Started as process %d", os.getpid())
 
         is_gentle = await self._stop
@@ -118,7 +124,7 @@ class Supervisor:
         prefix, workers = f"{self._entry.name}/", self._workers
         return NodeReport(
             pid=os.getpid(),
-            run_id=self._run_id,
+            run_id=self._run.id,
             directory=str(self._directory.path),
             disk=await self._meter.parts(),
             free_bytes=shutil.disk_usage(self._access.home.path).free,
@@ -172,14 +178,25 @@ class Supervisor:
     async def _check_place(self) -> None:
         """Stop, or shed shards, if this node is no longer what it was when it started."""
         entry = self._access.charter.roster.find(self._entry.name)
+        own = self._entry.generation, self._entry.host
         if self._has_lost_directory():
             self._request_stop(False)
-        elif entry is None or entry.generation != self._entry.generation:
+        elif entry is None or (entry.generation, entry.host) != own:
             if not self._stop.done():
                 logger.warning("This node has been %s", "replaced" if entry else "removed")
             self._request_stop(True)
         elif entry.is_leaving:
             await self._workers.retire_shard_workers()
+
+    async def _check_fitness(self) -> None:
+        """A node that cannot do its work stops, so that the others take it over."""
+        try:
+            await asyncio.to_thread(self._directory.require_usable)
+            if self._access.charter.roster.find(self._entry.name) == self._entry:
+                await require_no_twin(self._access, self._entry, self._run)
+        except SetupError as error:
+            self._refusal = error
+            self._request_stop(False)
 
     async def _follow_log(self) -> None:
         """Give a new log its roster and budget, and keep this machine's copy of them fresh."""

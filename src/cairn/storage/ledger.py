@@ -90,8 +90,13 @@ class Ledger:
         self._thread = ThreadPoolExecutor(1, "ledger")
         self._open: tuple[int, int] | None = None
         directory.mkdir(parents=True, exist_ok=True)
-        for number in sorted(int(path.stem) for path in directory.glob("*.ledger")):
-            data = self._path(number).read_bytes()
+        names = (path.stem for path in directory.glob("*.ledger"))
+        for number in sorted(int(name) for name in names if name.isdecimal()):
+            try:
+                data = self._path(number).read_bytes()
+            except OSError as error:  # As with a damaged frame, the new boot vouches for nothing.
+                logger.warning("A file of the ledger cannot be read: %s", error)
+                data = b""
             self._files.append(_File(number, len(data)))
             for entry in _entries_in(data):
                 self._keep(entry)

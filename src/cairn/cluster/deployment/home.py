@@ -13,6 +13,7 @@ import json
 import os
 import time
 from collections.abc import Iterator
+from hashlib import sha256
 from pathlib import Path
 from typing import Any
 from zlib import crc32
@@ -49,6 +50,8 @@ class Charter(msgspec.Struct, frozen=True, kw_only=True):
     """This copy of a standby's charter has the name and shards of the server that moved in."""
     has_run: bool = False
     """The log has started. Empty nodes are then missing disks, and no new cluster."""
+    key_digest: str = ""
+    """Of the signing key. A standby has none, as it compares its key with the one handed over."""
     founders: list[str]
     """The storage nodes at creation, which start the log together."""
     budget_bytes: int
@@ -140,13 +143,29 @@ class Home:
 
     def stamp(self) -> None:
         """Call before storing anything, so that no earlier release opens what it would misread."""
-        while self.read_charter().format < FORMAT_VERSION:
+        while (found := self.read_charter()) != self._stamped(found):
             try:
                 with self._lock():
-                    stamped = msgspec.structs.replace(self.read_charter(), format=FORMAT_VERSION)
-                    self.write_charter(stamped)
+                    self.write_charter(self._stamped(self.read_charter()))
             except BlockingIOError:
                 time.sleep(LOCK_RETRY_S)
+
+    def _stamped(self, charter: Charter) -> Charter:
+        digest = charter.key_digest
+        if not (digest or charter.is_standby):
+            with contextlib.suppress(FileNotFoundError):
+                digest = digest_key(self.key_file.read_bytes())
+        return msgspec.structs.replace(charter, format=FORMAT_VERSION, key_digest=digest)
+
+    def read_key(self) -> bytes:
+        """The signing key's file. `FileNotFoundError` means a standby, or one that has moved."""
+        content = self.key_file.read_bytes()
+        if self.read_charter().key_digest not in ("", digest_key(content)):
+            raise SetupError(
+                f"{self.key_file} is damaged, or is not this server's key. "
+                "Copy it from another node, or from a backup."
+            )
+        return content
 
     def admin_secret(self) -> str:
         return self.admin_secret_file.read_text().strip()
@@ -164,6 +183,10 @@ class Home:
             yield
         finally:
             os.close(descriptor)
+
+
+def digest_key(content: bytes) -> str:
+    return sha256(b" ".join(content.split())).hexdigest()[:16]
 
 
 def _checksum(fields: dict[str, Any]) -> str:

@@ -8,6 +8,7 @@ import msgspec
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.roster import NodeEntry
 from cairn.net.rpc.peers import Remote, remote
+from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
 
 P = ParamSpec("P")
@@ -55,7 +56,7 @@ async def ask_every_node(
         try:
             async with asyncio.timeout(REPORT_TIMEOUT_S):
                 return await access.dialer.call(access.address_of(node), function, *args, **kwargs)
-        except (Unavailable, TimeoutError):
+        except (Unavailable, MatrixError, TimeoutError):
             return None
 
     nodes = access.charter.roster.nodes

@@ -37,15 +37,16 @@ class Control:
         self._keys = rpc.KVStub(self._channel)
         self._cluster = rpc.ClusterStub(self._channel)
         self._maintenance = rpc.MaintenanceStub(self._channel)
+        self.is_defragmenting = False
 
-    async def status(self) -> Any:
-        return await _call(self._maintenance.Status, rpc.StatusRequest(), QUICK_TIMEOUT_S)
+    async def status(self, timeout_s: float = QUICK_TIMEOUT_S) -> Any:
+        return await _call(self._maintenance.Status, rpc.StatusRequest(), timeout_s)
 
-    async def read(self, key: bytes) -> bytes | None:
+    async def read(self, key: bytes, status_timeout_s: float = QUICK_TIMEOUT_S) -> bytes | None:
         """Succeeds only if there is a quorum, and this member has all that it has committed."""
         request = rpc.RangeRequest(key=key)
         # A full etcd refuses every transaction, and a barred one refuses every plain read.
-        if has_alarm(await self.status(), "CORRUPT"):
+        if has_alarm(await self.status(status_timeout_s), "CORRUPT"):
             wrapped = rpc.TxnRequest(success=[rpc.RequestOp(request_range=request)])
             reply = (await _call(self._keys.Txn, wrapped)).responses[0].response_range
         else:
@@ -80,11 +81,17 @@ class Control:
     async def hand_over(self, member_id: int) -> None:
         await _call(self._maintenance.MoveLeader, rpc.MoveLeaderRequest(targetID=member_id))
 
-    async def compact(self, revision: int) -> None:
-        await _call(self._keys.Compact, rpc.CompactionRequest(revision=revision))
+    async def compact(self, revision: int, is_physical: bool = False) -> None:
+        """If `is_physical`, it returns only once this member has removed the old revisions."""
+        request = rpc.CompactionRequest(revision=revision, physical=is_physical)
+        await _call(self._keys.Compact, request)
 
     async def defragment(self) -> None:
-        await _call(self._maintenance.Defragment, rpc.DefragmentRequest(), DEFRAGMENT_TIMEOUT_S)
+        self.is_defragmenting = True
+        try:
+            await _call(self._maintenance.Defragment, rpc.DefragmentRequest(), DEFRAGMENT_TIMEOUT_S)
+        finally:
+            self.is_defragmenting = False
 
     async def bar_writes(self) -> None:
         """Raise the one alarm that stops every write. The quota's lets nested transactions by."""

@@ -17,11 +17,13 @@ from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry
 from cairn.cluster.ownership.links import ROUND_S, LinkWatch
 from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
-from cairn.node.etcd import audit
+from cairn.node.etcd import audit, wiping
 from cairn.node.etcd import standing as calls
 from cairn.node.etcd.control import Control
+from cairn.node.etcd.joining import Joining
 from cairn.node.etcd.leading import LOOK_INTERVAL_S
 from cairn.node.etcd.process import EtcdProcess, UnusableCopy
+from cairn.node.etcd.pulse import Pulse
 from cairn.node.etcd.recovery import Found, Plan, Reseed, Testimony, Wait, decide, excuse
 from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each
 from cairn.node.etcd.upkeep import purge_released_files, shrink_database
@@ -56,20 +58,26 @@ class Member:
         directory: NodeDirectory,
         links: LinkWatch,
         on_line: Callable[[str, bytes], None],
+        run_id: str,
     ) -> None:
-        self.state = "looking for the others"
+        self._state = "looking for the others"
+        self._run_id = run_id
         self._access = access
         self._directory = directory
         self._dialer = access.dialer
         self._links = links
-        links.is_voting = lambda: self.is_voting
+        # Not `is_voting`: behind a slow leader, every follower may be out of touch.
+        links.is_voting = lambda: self._is_seated and not self._pulse.is_silent
         self._entry = access.entry()
         self._process = EtcdProcess(access, directory, on_line)
         self._control = Control(self._entry.log_address, access.credentials)
         self._auditor = audit.Auditor(access, self._control, self._step_aside)
         self._warden = Warden(
-            access, self._control, lambda: self.is_voting, self._auditor.require_sound
+            access, self._control, lambda: self._is_seated, self._auditor.require_sound
         )
+        self._pulse = Pulse(self._control)
+        self._joining = Joining(directory)
+        self._wiper = wiping.Wiper(directory, self._control, self._process.kill)
         self._phase = Phase.OUTSIDE
         self._tasks = Tasks()
         self._patience_s = FIRST_PATIENCE_S
@@ -79,7 +87,16 @@ class Member:
         self._last_outcome: Plan | Wait | None = None
 
     @property
+    def state(self) -> str:
+        return (self._is_seated and self._pulse.complaint) or self._state
+
+    @property
     def is_voting(self) -> bool:
+        return self._is_seated and not self._pulse.complaint
+
+    @property
+    def _is_seated(self) -> bool:
+        """Its etcd has run ever since it last voted, so it may vote again at any moment."""
         return self._phase is Phase.VOTING and self._process.is_running
 
     def start(self, server: Server) -> None:
@@ -92,13 +109,15 @@ class Member:
         serve_ledger(server, ledger, self._access.log, self._tasks)
         self._tasks.repeat(self._live_once, RETRY_S)
         self._tasks.repeat(self._keep_small, UPKEEP_INTERVAL_S)
+        self._tasks.repeat(self._feel_pulse, UPKEEP_INTERVAL_S)
+        self._tasks.repeat(self._wipe, wiping.LOOK_INTERVAL_S)
         self._tasks.repeat(self._audit, audit.INTERVAL_S)
         self._tasks.repeat(self._warden.tend, UPKEEP_INTERVAL_S)
         self._tasks.repeat(self._warden.hand_over_if_slow, LOOK_INTERVAL_S)
         self._tasks.repeat(self._yield_lead_if_slow, ROUND_S)
 
     async def stop(self, *, is_gentle: bool) -> None:
-        while is_gentle and self.is_voting and not self._is_wanted() and await self._has_leader():
+        while is_gentle and self._is_seated and not self._is_wanted() and await self._has_leader():
             await asyncio.sleep(RETRY_S)  # The removal of its seat may need this member's vote.
         if is_gentle:
             await self._process.resign()
@@ -109,15 +128,17 @@ class Member:
 
     async def standing(self) -> Standing:
         has_leader = leads = False
-        release = ""
+        release, database_bytes = "", 0
         if self._process.is_running:
             with contextlib.suppress(Unavailable):
                 status = await self._control.status()
                 # A learner never stands for election, so it never notices that its leader is gone.
                 has_leader = bool(status.leader) and not status.isLearner
-                leads = is_leader(status) and self.is_voting
-                release = status.version
-        return Standing(self._phase, has_leader, leads, self._access.charter.roster, release)
+                leads = is_leader(status) and self._is_seated
+                release, database_bytes = status.version, status.dbSize
+        roster = self._access.charter.roster
+        is_stalled = self._phase is Phase.LEARNING and self._joining.is_stalled
+        return Standing(self._phase, has_leader, leads, roster, release, database_bytes, is_stalled)
 
     async def testimony(self) -> Testimony:
         try:
@@ -127,7 +148,7 @@ class Member:
         except UnusableCopy as trouble:
             return Testimony(None, has_remains=True, trouble=str(trouble))
         has_remains = is_damaged or self._access.charter.has_run or self._directory.has_fragments()
-        return Testimony(copy, self.is_voting, has_remains)
+        return Testimony(copy, self._is_seated, has_remains)
 
     async def endorse(self, plan: Plan, seconds: float) -> bool:
         endorsed, until = self._endorsed
@@ -148,26 +169,39 @@ class Member:
             await self._enter()
             self._phase, self._endorsed = Phase.VOTING, (None, 0.0)
             self._patience_s = FIRST_PATIENCE_S
+            self._pulse.reset()
+            self._joining.note_success()
             self._say("voting")
             await self._stay()
             self._leader_seen_at = monotonic_s()
             self._say("stopped")
-        except Unavailable as reason:
+        except (Unavailable, OSError) as reason:
+            if self._phase is Phase.LEARNING:
+                self._joining.note_failure(str(reason))
             self._say(str(reason))
         finally:
             await self._process.kill()
             self._phase = Phase.OUTSIDE
 
     async def _stay(self) -> None:
-        """Return when etcd ends, or when it must stop because only its copy can revive the log."""
+        """Return when etcd ends or hangs, or must stop because only its copy can revive the log."""
         leaderless = 0
         while await self._process.outlasts(UPKEEP_INTERVAL_S):
             leaderless = 0 if await self._has_leader() else leaderless + 1
             if leaderless >= LEADERLESS_ROUNDS:
                 with contextlib.suppress(Unavailable):
-                    plan, _ = await self._deliberate(await self._survey())
+                    standings = await self._survey()
+                    if self._pulse.is_hung and self._can_return(standings):
+                        logger.warning("etcd has hung. Starting it again.")
+                        return
+                    plan, _ = await self._deliberate(standings)
                     if plan == Reseed(self._entry.name):
                         return
+
+    def _can_return(self, standings: dict[str, Standing]) -> bool:
+        """Otherwise an end to this member would have the log wait for nodes that are down."""
+        is_everyone = len(standings) == len(self._access.charter.roster.storage())
+        return is_everyone or any(each.has_leader for each in standings.values())
 
     async def _enter(self) -> None:
         standings = await self._survey()
@@ -175,7 +209,9 @@ class Member:
         if any(each.has_leader for each in standings.values()):
             self._leader_seen_at = monotonic_s()
             await self._process.choose_program([each.release for each in standings.values()])
-            await self._join(self._leader_among(standings))
+            leader = self._leader_among(standings)
+            await self._joining.require_ready(standings[leader.name].database_bytes)
+            await self._join(leader.address())
             return
         voting = sum(each.phase is Phase.VOTING for each in standings.values())
         is_recent = monotonic_s() - self._leader_seen_at < ELECTION_PATIENCE_S
@@ -194,18 +230,20 @@ class Member:
                 raise Unavailable("learning of changes to the cluster")
         return standings
 
-    def _leader_among(self, standings: dict[str, Standing]) -> str:
+    def _leader_among(self, standings: dict[str, Standing]) -> NodeEntry:
         for node in self._access.charter.roster.storage():
             if node.name in standings and standings[node.name].is_leader:
-                return node.address()
+                return node
         raise Unavailable("waiting for the leader")
 
     async def _join(self, leader: str) -> None:
-        admission = await self._dialer.call(leader, calls.admit, self._entry)
+        admission = await self._dialer.call(leader, calls.admit, self._entry, self._run_id)
+        self._joining.begin()
         self._phase = Phase.LEARNING
         self._say("catching up")
         # The old seat's removal has committed, so a quorum holds all that this copy acknowledged.
         self._auditor.forget()
+        self._wiper.forget()
         await self._process.start_empty(admission.peers, is_founding=False)
         await self._process.persist(lambda: self._earn_vote(admission))
         await self._process.persist(lambda: self._control.read(ROSTER_KEY))
@@ -213,10 +251,12 @@ class Member:
     async def _earn_vote(self, admission: Admission) -> None:
         """Judged by the files, as etcd often takes 7 s to open its port, and others are waiting."""
         copy = await self._process.read_copy()
-        if copy is None or copy.position[1] < admission.index:
+        index = copy.position[1] if copy else 0
+        await self._joining.note_progress(index)
+        if index < admission.index:
             raise Unavailable("catching up")
         leader = self._leader_among(await self._survey())
-        await self._dialer.call(leader, calls.promote, admission.member_id)
+        await self._dialer.call(leader.address(), calls.promote, admission.member_id)
 
     async def _deliberate(self, standings: dict[str, Standing]) -> tuple[Plan, list[NodeEntry]]:
         """The plan, and the nodes on whose word it rests."""
@@ -261,8 +301,16 @@ class Member:
             await self._process.start_from_disk()
         await self._process.persist(lambda: self._control.read(ROSTER_KEY))
 
-    async def _audit(self) -> None:
+    async def _feel_pulse(self) -> None:
+        if self._is_seated and not self._process.is_paused:
+            await self._pulse.probe(may_lag=self._links.verdict.is_slow)
+
+    async def _wipe(self) -> None:
         if self.is_voting:
+            await self._wiper.wipe_if_due(len(self._access.charter.roster.storage()))
+
+    async def _audit(self) -> None:
+        if self._is_seated:
             await self._auditor.require_sound()
 
     def _step_aside(self, reason: str) -> None:
@@ -270,7 +318,7 @@ class Member:
         self._process.condemn(reason)
 
     async def _keep_small(self) -> None:
-        if self.is_voting:
+        if self._is_seated:
             await asyncio.to_thread(purge_released_files, self._process.data)
             allowance_bytes = allowances(self._access.charter).log
             await shrink_database(self._control, allowance_bytes, self._process.kill)
@@ -298,8 +346,8 @@ class Member:
 
     def _say(self, state: str) -> None:
         now = monotonic_s()
-        if state != self.state:
-            self.state, self._state_since = state, now
+        if state != self._state:
+            self._state, self._state_since = state, now
             logger.info("The log's member: %s", state)
         elif now - self._state_since > COMPLAIN_AFTER_S:
             self._state_since = now + 6 * COMPLAIN_AFTER_S

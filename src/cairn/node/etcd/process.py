@@ -49,7 +49,7 @@ class EtcdProcess:
         self, access: Access, directory: NodeDirectory, on_line: Callable[[str, bytes], None]
     ) -> None:
         self._etcd = find_etcd()
-        self.has_had_fit_program = False
+        self.has_had_fit_program = self.is_paused = False
         self.data = directory.etcd
         self._access = access
         self._directory = directory
@@ -179,9 +179,11 @@ class EtcdProcess:
         child = self._child
         if child is not None:
             child.send(signal.SIGSTOP)
+        self.is_paused = True
         try:
             yield
         finally:
+            self.is_paused = False
             if child is not None:
                 child.send(signal.SIGCONT)
 

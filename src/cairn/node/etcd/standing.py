@@ -33,6 +33,9 @@ class Standing(msgspec.Struct, frozen=True):
     roster: Roster
     release: str = ""
     """The version of its etcd, if that is running."""
+    database_bytes: int = 0
+    is_stalled: bool = False
+    """It is a learner that has long received nothing."""
 
 
 class Admission(msgspec.Struct, frozen=True):
@@ -54,7 +57,7 @@ class Peer(Protocol):
 
 
 class Sponsor(Protocol):
-    async def admit(self, node: NodeEntry) -> Admission: ...
+    async def admit(self, node: NodeEntry, run_id: str) -> Admission: ...
 
     async def promote(self, member_id: int) -> None: ...
 
@@ -81,8 +84,8 @@ async def declare_lost(peer: Peer, names: list[str]) -> None:
 
 
 @remote
-async def admit(sponsor: Sponsor, node: NodeEntry) -> Admission:
-    return await sponsor.admit(node)
+async def admit(sponsor: Sponsor, node: NodeEntry, run_id: str) -> Admission:
+    return await sponsor.admit(node, run_id)
 
 
 @remote

@@ -28,13 +28,18 @@ async def shrink_database(
     is_too_large = status.dbSize > max(allowance_bytes, 1.3 * status.dbSizeInUse)
     if (is_wasteful or is_too_large) and chance.random() < DEFRAGMENT_CHANCE:
         logger.info("Shrinking the log from %d bytes to %d", status.dbSize, status.dbSizeInUse)
-        await control.read(ROSTER_KEY)  # Succeeds only on a member that is up to date.
-        try:
-            await control.defragment()
-        finally:
-            if (await control.status()).raftIndex >= status.raftIndex + ENTRIES_KEPT_FOR_FOLLOWERS:
-                logger.warning("The log moved far on while it shrank. Copying it afresh.")
-                await rejoin()
+        await defragment(control, rejoin)
+
+
+async def defragment(control: Control, rejoin: Callable[[], Awaitable[None]]) -> None:
+    index = (await control.status()).raftIndex
+    await control.read(ROSTER_KEY)  # Succeeds only on a member that is up to date.
+    try:
+        await control.defragment()
+    finally:
+        if (await control.status()).raftIndex >= index + ENTRIES_KEPT_FOR_FOLLOWERS:
+            logger.warning("The log moved far on while it shrank. Copying it afresh.")
+            await rejoin()
 
 
 def purge_released_files(data: Path) -> None:

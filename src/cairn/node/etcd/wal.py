@@ -20,6 +20,8 @@ from cairn.cluster.deployment.roster import NodeEntry
 from cairn.node.etcd.placeholders import Placeholders
 from cairn.node.etcd.recovery import LogCopy
 
+FILE_BYTES = 64_000_000
+"""etcd sets this much aside for each write-ahead file."""
 _METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = range(1, 6)
 _CONFIGURATION_ENTRY = 1
 _ADD_VOTER, _REMOVE, _READDRESS, _ADD_LEARNER = range(4)

@@ -25,7 +25,8 @@ from cairn.node.etcd.seats import (
     padding_step,
     tidying_step,
 )
-from cairn.node.etcd.standing import Admission, Phase, ask_each, standing
+from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each, standing
+from cairn.node.identity import run_id_at
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change
 from cairn.storage.logs.etcd import is_leader
@@ -62,7 +63,9 @@ class Warden:
         self._first_allowance = allowances(access.charter).log
         """Writers hold back by the allowance that they started with, even if the budget rises."""
 
-    async def admit(self, node: NodeEntry) -> Admission:
+    async def admit(self, node: NodeEntry, run_id: str) -> Admission:
+        if await run_id_at(self._access, node) != run_id:
+            raise Unavailable(f"the log's leader cannot reach this process at {node.address()}")
         async with self._lock:
             roster, seats = await self._take_stock()
             if node.log_peer_address not in _addresses(roster):
@@ -134,7 +137,7 @@ class Warden:
         learners = {seat.address for seat in seats if seat.is_learner} - {node.log_peer_address}
         others = [each for each in roster.storage() if each.log_peer_address in learners]
         is_reserved = self._clock() < self._reserved_until
-        if others and (is_reserved or Phase.LEARNING in (await self._phases(others)).values()):
+        if others and (is_reserved or any(map(_is_learning, await self._standings(others)))):
             raise Unavailable(f"{others[0].name} is joining first")
 
     async def _end_reseeding(self, roster: Roster, seats: list[Seat]) -> None:
@@ -142,7 +145,7 @@ class Warden:
         if is_durable(seats, _addresses(roster)):
             await self._control.allow_writes()
             return
-        phases = list((await self._phases(roster.storage())).values())
+        phases = [each.phase for each in await self._standings(roster.storage())]
         is_complete = all(phase is Phase.VOTING for phase in phases)
         if is_complete and (step := padding_step(seats, _addresses(roster), len(phases))):
             await self._take(step, seats)
@@ -162,9 +165,9 @@ class Warden:
             with contextlib.suppress(Unavailable):  # Refused if done already, or writes are barred.
                 await self._control.compact(revision)
 
-    async def _phases(self, nodes: Iterable[NodeEntry]) -> dict[str, Phase]:
+    async def _standings(self, nodes: Iterable[NodeEntry]) -> list[Standing]:
         answers = await ask_each(nodes, lambda at: self._access.dialer.call(at, standing))
-        return {name: answer.phase for name, answer in answers.items()}
+        return list(answers.values())
 
     def _last_removal(self) -> Removal:
         return decode(self._removal, type=Removal) if self._removal else Removal()
@@ -180,6 +183,10 @@ class Warden:
                 raise Unavailable("Another node has changed the log's members")
         logger.info("Changing the log's members: %s", step)
         await self._control.take(step)
+
+
+def _is_learning(other: Standing) -> bool:
+    return other.phase is Phase.LEARNING and not other.is_stalled
 
 
 def _addresses(roster: Roster) -> list[str]:

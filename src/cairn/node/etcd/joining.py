@@ -1,0 +1,57 @@
+"""A joiner's manners. There is one learner's seat, so one that cannot use it must not keep it."""
+
+import asyncio
+import shutil
+
+import humanfriendly
+
+from cairn.node.directories import NodeDirectory
+from cairn.node.disk import allocated_bytes
+from cairn.node.etcd.wal import FILE_BYTES
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.errors import Unavailable
+
+FIRST_REST_S, LAST_REST_S = 1.0, 30.0
+STALL_S = 20.0
+"""And twice the last rest besides, in case the machine is only slow."""
+
+
+class Joining:
+    def __init__(self, directory: NodeDirectory) -> None:
+        self._directory = directory
+        self._rest_s = self._rest_until = self._moved_at = 0.0
+        self._failure = ""
+        self._most_bytes = self._index = 0
+
+    @property
+    def is_stalled(self) -> bool:
+        return monotonic_s() > self._moved_at + STALL_S + 2 * self._rest_s
+
+    async def require_ready(self, database_bytes: int) -> None:
+        """Call before the old seat and copy are given up."""
+        if monotonic_s() < self._rest_until:
+            raise Unavailable(self._failure)
+        if (lacking := FILE_BYTES + database_bytes - await asyncio.to_thread(self._room)) > 0:
+            size = humanfriendly.format_size(-(-lacking // 10**6) * 10**6)
+            raise Unavailable(f"its disk is too full to take the log, so free at least {size}")
+
+    def begin(self) -> None:
+        self._most_bytes, self._index, self._moved_at = 0, 0, monotonic_s()
+
+    async def note_progress(self, index: int) -> None:
+        """A database shows in no index until it has all arrived. A failed try frees its bytes."""
+        size = await asyncio.to_thread(allocated_bytes, self._directory.etcd)
+        if size > self._most_bytes or index > self._index:
+            self._moved_at = monotonic_s()
+        self._most_bytes, self._index = max(size, self._most_bytes), max(index, self._index)
+
+    def note_failure(self, reason: str) -> None:
+        self._rest_s = min(max(2 * self._rest_s, FIRST_REST_S), LAST_REST_S)
+        self._failure, self._rest_until = reason, monotonic_s() + self._rest_s
+
+    def note_success(self) -> None:
+        self._rest_s = self._rest_until = 0.0
+
+    def _room(self) -> int:
+        self._directory.log.mkdir(exist_ok=True)
+        return shutil.disk_usage(self._directory.log).free + allocated_bytes(self._directory.etcd)
