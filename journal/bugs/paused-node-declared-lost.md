@@ -13,6 +13,6 @@ The kernel does that for a paused process.
 
 **Still open.** A node that is cut off, or whose whole machine is suspended, looks exactly like a dead one. Only the operator can know.
 
-**Twins.** `replace` judged by this machine's copy of the roster, and so could look for the node at a host that it had left. It now refuses a copy that is out of date.
+**Twins.** `replace` judged by this machine's copy of the roster, and so could look for the node at a host that it had left. See [stale-copy-of-the-roster.md](stale-copy-of-the-roster.md).
 
 **Test.** `tests/node/test_node_paused_is_not_lost.py`.

@@ -4,7 +4,7 @@ import pytest
 
 from cairn.cluster.deployment.profiles import Certificate, NodeProfile
 from cairn.move.comparison import compare
-from tests.move.moving_rig import move, refusal, start_pair
+from tests.move.moving_rig import in_thread, move, refusal, start_pair
 
 NOW_MS = 1000
 
@@ -56,3 +56,13 @@ async def test_a_rehearsal_and_a_cutover_are_refused_until_forced(start_cairn):
         assert "history.min_age is lower" in reason
     assert (await move(old, "status"))["phase"] == "copying"
     assert (await move(old, "cutover", "--force"))["is_active"]
+
+
+async def test_a_new_node_that_is_down_is_judged_as_it_last_ran(start_cairn):
+    kept = {"history.min_age": "30d"}
+    old, new = await start_pair(start_cairn, {"settings": kept, "shards": 2}, {"nodes": 3})
+    await move(old, "start", "--to", new.data)
+    *_, last = new.nodes()
+    new.kill(last)
+    await in_thread(new.wait_ready)
+    assert f"{last.name}: history.min_age is lower" in await refusal(old, "cutover")

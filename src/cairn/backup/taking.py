@@ -59,6 +59,7 @@ class _NameReused(Exception):
 async def take_backup(
     access: Access, store: Store, bytes_per_s: int, keep: int, tell: Tell
 ) -> Outcome:
+    await patiently(access.catch_up)
     await patiently(lambda: pairing.adopt_terms(access))
     try:
         signing_key = access.home.key_file.read_bytes()
@@ -267,7 +268,7 @@ class _Backup:
         return is_archived or await self._cluster.call(is_listed, index, name)
 
     async def _refresh_view(self) -> None:
-        await self._access.refresh()
+        await self._access.catch_up()
         (rows,) = await self._access.log.read([directory.VIEW_SPAN])
         self._cluster.adopt(directory.parse_view(rows))
 

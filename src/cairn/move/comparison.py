@@ -37,7 +37,7 @@ class Comparison:
 def compare(
     server_name: str, old: NodeProfile, new: dict[str, NodeProfile | None], now_ms: int
 ) -> Comparison:
-    """`new` has None for a node that is down."""
+    """`new` has None for a node that is down, and left no record of its settings."""
     hazards: dict[str, list[str]] = {}
     changed: set[str] = set()
     for node, profile in new.items():

@@ -73,6 +73,7 @@ class Operator:
 
     async def start(self, invitation: Invitation, bytes_per_s: int) -> None:
         cutover.start(await self._departure(), invitation.cluster_id)
+        await _persist(self._access.catch_up)
         await _persist(lambda: pairing.adopt_terms(self._access))
         terms, size = await self._terms(bytes_per_s), await _persist(self._measure)
         try:
@@ -89,13 +90,15 @@ class Operator:
     async def abort(self) -> None:
         await self._request(cutover.abort)
 
-    async def cut_over(self, is_rehearsal: bool, is_forced: bool = False) -> None:
+    async def cut_over(
+        self, is_rehearsal: bool, is_forced: bool, tell: Callable[[str], None]
+    ) -> None:
         """Return once the attempt has succeeded. After a real one, the new cluster is serving."""
         if not is_forced:
             await self._refuse_hazards()
         if shortage := await self._shortage_before_cutover():
             raise Refused(f"{shortage}\nThe old cluster is still serving.")
-        told = await self._have_copy_read()
+        told = await self._have_copy_read(tell)
         asked = await self._request(lambda now: cutover.begin(now, is_rehearsal, told))
         while True:
             now = await self._departure()
@@ -167,7 +170,13 @@ class Operator:
         old = next(filter(None, ours.values()), None)
         if old is None or not any(theirs.values()):
             raise Unavailable("No node gave its settings")
-        return compare(self._access.charter.server_name, old, theirs, clock.now_ms())
+        found = compare(self._access.charter.server_name, old, theirs, clock.now_ms())
+        unknown = [
+            f"The settings of the new {node} are not known. Start that node, or remove it."
+            for node, profile in theirs.items()
+            if profile is None
+        ]
+        return Comparison([*found.hazards, *unknown], found.differences)
 
     async def _refuse_hazards(self) -> None:
         departure = await self._departure()
@@ -181,7 +190,7 @@ class Operator:
             advice = "The old cluster is still serving. If this is as you want it, add --force."
             raise Refused("\n".join([*hazards, advice]))
 
-    async def _have_copy_read(self) -> int:
+    async def _have_copy_read(self, tell: Callable[[str], None]) -> int:
         """A copy may have waited for weeks, and only reading shows what has decayed since.
 
         Returns the latest attempt that the new cluster has been told of.
@@ -192,7 +201,8 @@ class Operator:
             if (await read_standing(self._log)).phase is not Phase.COPYING:
                 return 0
             peer = self._peer(await pairing.stored_invitation(self._log))
-            if await peer.call(target.unread_shards, command):
+            if left := await peer.call(target.unread_shards, command):
+                tell(f"The new cluster is reading its copy: {left} shards to go.")
                 return None
             return await peer.call(target.latest_attempt)
 

@@ -14,7 +14,7 @@ from cairn.cluster.deployment.profiles import NodeProfile, node_profile
 from cairn.cluster.deployment.repair import count_unaudited
 from cairn.cluster.deployment.reports import ask_every_node
 from cairn.cluster.front import Front
-from cairn.cluster.ownership.directory import ROTATIONS_KEY, VIEW_SPAN, parse_view
+from cairn.cluster.ownership.directory import ROTATIONS_KEY, VIEW_SPAN, decode, encode, parse_view
 from cairn.move import custody, cutover, pairing, space
 from cairn.move.cutover import Handover, Heads, Prepare, Prove, Refused, Reply, Request, Swap
 from cairn.move.follower import prove_shard, report_progress
@@ -25,7 +25,7 @@ from cairn.net.rpc.peers import remote
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
-from cairn.storage.log import read_key
+from cairn.storage.log import Change, read_key
 
 CLOSE_S = 3.0
 """A copy that lags by more than this is not asked for a proof."""
@@ -175,7 +175,23 @@ async def relay(target: Target, index: int, name: str, body: Raw) -> Raw:
 
 @remote
 async def node_profiles(target: Target) -> dict[str, NodeProfile | None]:
-    return await ask_every_node(target.access, node_profile)
+    """A node that is down is taken to come back as it last ran."""
+    profiles = await ask_every_node(target.access, node_profile)
+    for node in [node for node, profile in profiles.items() if profile is None]:
+        if stored := await read_key(target.access.log, _profile_key(target.access, node)):
+            profiles[node] = decode(stored, type=NodeProfile)
+    return profiles
+
+
+async def record_profile(access: Access) -> None:
+    """For each node of a standby, whenever it starts."""
+    profile = await access.dialer.call(access.supervisor_of(access.node), node_profile)
+    await access.log.commit([Change(put=[(_profile_key(access, access.node), encode(profile))])])
+
+
+def _profile_key(access: Access, name: str) -> bytes:
+    node = access.charter.roster.find(name)
+    return f"v/profile/{name}/{node.generation if node else 0}".encode()
 
 
 OFFERED = (

@@ -112,6 +112,8 @@ class Usher:
             if (terms := await pairing.stored_terms(access.log)) and terms.addresses:
                 secret = pairing.derive(access.home, b"channel")
                 self.peer = self.peer or Peer(terms.addresses, secret)
+            if self.stage is Stage.STARTING:
+                await target.record_profile(access)
             self._front.service(Throttle)
             self._enter(Stage.STANDING_BY)
         elif standing.departure and standing.departure.handover:

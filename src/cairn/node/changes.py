@@ -46,13 +46,15 @@ async def add_node(access: Access, node: NodeEntry) -> None:
             "Create a larger cluster with --standby, and use cairn move."
         )
     if node.is_storage:
-        check_budget(charter.budget_bytes, len(charter.roster.storage()) + 1, True)
+        await _catch_up(access)
+        check_budget(charter.budget_bytes, len(access.charter.roster.storage()) + 1, True)
         await _require_room_to_grow(access)
     await _edit(access, lambda nodes: [*nodes, node])
 
 
 async def remove_nodes(access: Access, names: list[str], progress: Progress) -> None:
     """Nodes leave the roster only when the others can do without their fragments."""
+    await _catch_up(access)
     nodes = [find_node(access, name) for name in names]
     if any(node.is_storage for node in nodes):
         await _require_majority_without(access, names)
@@ -71,19 +73,16 @@ async def remove_nodes(access: Access, names: list[str], progress: Progress) -> 
 
 async def replace_node(access: Access, name: str, host: str | None) -> None:
     """Give a dead node's place to an empty one."""
+    if access.charter.has_etcd or not find_node(access, name).is_storage:
+        # That a majority lives also shows that this disk does not have the last copy of the log.
+        await _catch_up(access)
     node, directory = find_node(access, name), NodeDirectory(access.home, name)
-    running = f"{name} is running, though it may be paused. Stop it, or use cairn node remove."
     if await _shows_life(access, node):
-        raise SetupError(running)
+        raise SetupError(
+            f"{name} is running, though it may be paused. Stop it, or use cairn node remove."
+        )
     if node.is_storage and not access.charter.has_etcd:
         raise SetupError(f"{name} holds the only copy of the data, so nothing can replace it.")
-    # Reading the log shows that a majority lives, so that this disk is not the last of anything.
-    roster = decode(await _stored_roster(access), type=Roster)
-    if roster.find(name) != node:
-        await access.remember(roster, access.charter.budget_bytes)
-        raise SetupError(
-            f"This copy of the directory was out of date about {name}. Run this again."
-        )
     shutil.rmtree(directory.path, ignore_errors=True)
     await _edit_nodes(access, [name], host=host or node.host, generation=node.generation + 1)
 
@@ -277,8 +276,12 @@ async def _edit(access: Access, edit: Callable[[list[NodeEntry]], list[NodeEntry
     change = Change([(ROSTER_KEY, stored)], [(ROSTER_KEY, encode(new))])
     if not await commit_for_certain(access.log, change):
         raise SetupError("Someone else changed the nodes at the same moment. Run this again.")
-    while access.charter.roster.version < new.version:
+    while access.home.read_charter().roster.version < new.version:
         await access.remember(new, access.charter.budget_bytes)
+
+
+async def _catch_up(access: Access) -> None:
+    await persist(access.catch_up, POLL_S, LOG_PATIENCE_S)
 
 
 async def _stored_roster(access: Access) -> bytes:

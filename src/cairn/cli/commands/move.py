@@ -12,6 +12,7 @@ from rich.progress import BarColumn, Progress, TextColumn
 
 from cairn.cli import options
 from cairn.cli.connect import with_access
+from cairn.cli.progress import show_progress
 from cairn.cli.rates import rate_option
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, write_whole
@@ -105,7 +106,8 @@ def cutover(rehearse: bool, force: bool, directory: Path, as_json: bool) -> None
 
     async def work(operator: Operator) -> Status:
         await _await_copy(operator)
-        await operator.cut_over(rehearse, force)
+        with show_progress() as progress:
+            await operator.cut_over(rehearse, force, progress)
         return await operator.review()
 
     _report(_operate(directory, work), as_json)

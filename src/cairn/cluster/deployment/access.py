@@ -4,15 +4,17 @@ import asyncio
 import contextlib
 from functools import cached_property
 
+from msgspec.structs import replace
+
 from cairn.cluster.commit.log_service import RemoteLog
 from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.certificates import MEMBER_NAME, issue
 from cairn.cluster.deployment.fragments import connect_vault
 from cairn.cluster.deployment.home import Home, SetupError
-from cairn.cluster.deployment.roster import NodeEntry, Roster
-from cairn.cluster.ownership.directory import WORKER_PREFIX
+from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
+from cairn.cluster.ownership.directory import WORKER_PREFIX, decode
 from cairn.net.rpc.peers import Dialer
-from cairn.storage.log import Log
+from cairn.storage.log import Log, read_key
 from cairn.storage.vault.striped import StripedVault
 
 
@@ -29,10 +31,19 @@ class Access:
         # node's machine does not answer, and that node is never counted twice.
         self.dialer = Dialer(self.credentials.context(is_server=False, checks_host=True))
         self._supervisor_socket = supervisor_socket
+        self._logged: Roster | None = None
 
     async def refresh(self) -> None:
         """Take up the roster and budget that the supervisor last heard of."""
         self.charter = self.home.read_charter()
+        if self._logged and self._logged.version > self.charter.roster.version:
+            self.charter = replace(self.charter, roster=self._logged)
+
+    async def catch_up(self) -> None:
+        """Take up the log's roster. Where no node runs, nothing keeps this machine's copy fresh."""
+        if stored := await read_key(self.log, ROSTER_KEY):
+            self._logged = decode(stored, type=Roster)
+        await self.refresh()
 
     async def remember(self, roster: Roster, budget_bytes: int) -> None:
         """Bring this machine's copy up to date, unless another process is doing so."""

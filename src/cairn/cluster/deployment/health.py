@@ -165,15 +165,19 @@ async def examine(access: Access) -> Health:
     if has_voter:
         with contextlib.suppress(TimeoutError, Unavailable):
             view = await asyncio.wait_for(_read_view(access.log), VIEW_PATIENCE_S)
+            if view:
+                await access.catch_up()
             view = view and await after_handovers(access.log, view)
             found = await read_ensembles(access.log)
             ledgers = {index: set(ensemble.members) for index, ensemble in found.items()}
+    if access.charter.roster != roster:
+        return await examine(access)
     health = Health(roster, reports, view, is_standby=access.charter.is_standby, ledgers=ledgers)
     if view is None:
         return health
     if health.is_standby and view.arrival is None:
         return replace(health, unrepaired=0)  # It has no shards yet.
-    if view.plan and access.charter.roster == roster:
+    if view.plan:
         health = await _count_unrepaired(access, view, health)
     if not (view.seal or health.absent() or view.is_served()):
         health = replace(health, lost=health.lost | await find_lost_blobs(access, view))
