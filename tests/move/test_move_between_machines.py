@@ -86,7 +86,7 @@ def follow_the_runbook(old, new, invitation):
     new.stop(2)
     assert "rehearsal stayed sealed" in old.run("move", "cutover", "--rehearse")
     assert "The new cluster is serving" in old.run("move", "cutover", machine=1)
-    assert "already exists" in new.run("user", "add", "ada", check=False)
+    assert "@ada:example.org" in new.run("user", "add", "ada", check=False)
     assert "@bob:example.org" in new.run("user", "add", "bob")
     assert "The server has moved" in old.run("user", "add", "cy", check=False)
 

@@ -29,7 +29,10 @@ def add(name: str, password: str | None, admin: bool, directory: Path, as_json: 
     password = password or _read_password()
     made_up = {} if password else {"password": secrets.token_urlsafe(15)}
     account = {"user_id": user_id, "password": password, "admin": admin, **made_up}
-    client.call("POST", f"{ADMIN}/users", account)
+    try:
+        client.call("POST", f"{ADMIN}/users", account)
+    except click.ClickException as refusal:
+        raise click.ClickException(f"{user_id}: {refusal.message}") from refusal
     if as_json:
         options.print_json({"user_id": user_id, **made_up})
     else:

@@ -24,6 +24,8 @@ LIFETIME_MS = 7 * DAY_MS
 MAX_THREADS = 20
 """For each reader, as all of them are applied in the step that stores the join."""
 ROW_BYTES = 100
+OVERDRAFT_SHARE = 1 / 4
+"""Of the shard's own part of the class."""
 
 
 class _Waiting(msgspec.Struct, array_like=True):
@@ -54,13 +56,19 @@ class _Rooms:
 
 
 def hold(shard: Shard, room_id: str, receipt: Receipt, is_server_in_room: bool) -> None:
-    """With no space it is dropped, as a refusal would also hold up the join that it waits for."""
+    """A refusal would also hold up the join that it waits for. So receipts may overdraw a share
+    that events have filled, and only past that are they dropped."""
     user_id = receipt.user_id
-    others = [each for each in take(shard, room_id, user_id) if each.thread_id != receipt.thread_id]
+    known = WAITING.get(shard, room_id, user_id)
+    others = (
+        [each for each in known.receipts if each.thread_id != receipt.thread_id] if known else []
+    )
     payer = Payer((INBOX if is_server_in_room else STRANGERS).name, server_of(user_id))
     waiting = _Waiting([*others, receipt][-MAX_THREADS:], payer, stamp_ms(shard))
     size = waiting.size(room_id)
-    if not reservations.is_overdrawn(shard, payer.budget_class, payer.owner, size):
+    overdraft = int(reservations.own_part(shard, payer.budget_class) * OVERDRAFT_SHARE)
+    if not reservations.is_overdrawn(shard, payer.budget_class, payer.owner, size - overdraft):
+        take(shard, room_id, user_id)
         WAITING.put(shard, room_id, user_id, value=waiting)
         shard.local(_Rooms).may_have_rows[room_id] = True
         payer.charge(shard, size)

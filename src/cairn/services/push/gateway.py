@@ -1,6 +1,8 @@
 """Talking to push gateways: https://spec.matrix.org/latest/push-gateway-api/"""
 
 import logging
+from collections import deque
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 import msgspec
@@ -12,6 +14,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.push_rules import Actions, tweaks_of
 from cairn.rooms.client.unread import Notification
 from cairn.runtime.backoff import Backoff
+from cairn.runtime.errors import Unavailable
 from cairn.services.push.pushers import Pusher, remove_pusher
 
 logger = logging.getLogger(__name__)
@@ -40,36 +43,60 @@ def message_for(notification: Notification) -> Message:
     return Message(fields, notification.actions)
 
 
+class _Rejected(Exception):
+    """The gateway wants no more for this push key."""
+
+
 async def deliver(
     front: Front, user_id: str, pusher: Pusher, messages: list[Message], unread: int
 ) -> None:
-    for message in messages:
+    """Raises `Unavailable` while the gateway is down, so that what is owed stays owed."""
+
+    async def send(message: Message) -> bool:
         rejected = await _post(front, pusher.url, _body(pusher, message, unread))
-        if rejected is None:
-            return
-        if pusher.pushkey in rejected:
-            await front.cluster.call(remove_pusher, user_id, pusher.app_id, pusher.pushkey)
-            return
+        if rejected and pusher.pushkey in rejected:
+            raise _Rejected
+        return rejected is not None
+
+    try:
+        await send_all(messages, send)
+    except _Rejected:
+        await front.cluster.call(remove_pusher, user_id, pusher.app_id, pusher.pushkey)
+
+
+async def send_all(messages: list[Message], send: Callable[[Message], Awaitable[bool]]) -> None:
+    """One is given up only if it is refused between two mere counts that are taken."""
+
+    async def require_gateway() -> None:
+        if not await send(Message({}, [])):
+            raise Unavailable("The push gateway takes nothing")
+
+    waiting, failures = deque(messages), 0
+    while waiting and failures <= RETRIES:
+        if failures:
+            await RETRY.wait(failures)
+        if await send(message := waiting.popleft()):
+            failures = 0
+        else:
+            waiting.append(message)
+            failures += 1
+    if waiting:
+        await require_gateway()
+    for message in waiting:
+        if not await send(message):
+            await require_gateway()
+            logger.warning("A push gateway always refuses %s", message.fields.get("event_id"))
 
 
 async def _post(front: Front, url: str, body: bytes) -> list[str] | None:
-    """The push keys that the gateway rejects, or None if it never answered properly."""
+    """The push keys that the gateway rejects, or None if it did not take the request."""
     headers = {"Content-Type": "application/json"}
-    for failures in range(RETRIES + 1):
-        if failures:
-            await RETRY.wait(failures)
-        try:
-            answer = await web(front).fetch(
-                "POST", url, body, headers=headers, limit=MAX_REPLY_BYTES
-            )
-        except MatrixError as error:
-            logger.info("A push gateway failed: %s", error)
-            continue
-        if 200 <= answer.status < 300:
-            return _rejected_in(answer.body)
-        if answer.status < 500 and answer.status != 429:
-            break
-    return None
+    try:
+        answer = await web(front).fetch("POST", url, body, headers=headers, limit=MAX_REPLY_BYTES)
+    except MatrixError as error:
+        logger.info("A push gateway failed: %s", error)
+        return None
+    return _rejected_in(answer.body) if 200 <= answer.status < 300 else None
 
 
 def _rejected_in(body: bytes) -> list[str]:

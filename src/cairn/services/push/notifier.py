@@ -1,8 +1,8 @@
 """Sending notifications. For each pusher, one front syncs on its user's behalf.
 
 So a room's shard does nothing for push, and a slow gateway holds up no other pusher. The token is
-stored after each round of sending, which makes delivery at least once. A gateway that stays down
-misses what it was owed.
+stored after each round of sending, which makes delivery at least once. For a gateway that stays
+down, the pusher starts again from that token, and so sends only what is still unread.
 """
 
 import asyncio

@@ -1,0 +1,13 @@
+# A receipt that waited for its reader's join was dropped
+
+`federation/k9_early_receipt_dropped` (K9), from the project's own papers, and reproduced by an independent federation tester, a model.
+
+**How it showed.** With the origin's share of the inbox full of events, 45 receipts got a 200 and 3 were kept.
+
+**Cause.** Receipts and events drew on the same bytes, and a receipt with no room also removed its reader's earlier ones.
+
+**Fix.** Receipts may overdraw by a quarter of the shard's own part, which events cannot take. Earlier ones stay.
+
+**What remains.** Past that overdraft, or after a week, they are still dropped. A refusal would hold up the very parent that the join waits for.
+
+**Test.** `tests/rooms/test_early_receipts_in_a_full_share.py`.

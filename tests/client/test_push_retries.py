@@ -1,0 +1,47 @@
+"""A notification is owed until its gateway has taken it."""
+
+import json
+from types import SimpleNamespace
+
+import pytest
+
+from cairn.runtime.backoff import Backoff
+from cairn.runtime.errors import Unavailable
+from cairn.services.push import gateway
+from cairn.services.push.pushers import Pusher
+
+PUSHER = Pusher("app", "key", "A", 0, "https://push.test", b'{"data": {"url": ""}}')
+EVENTS = ["$a", "$b", "$c"]
+
+
+@pytest.fixture
+def deliver(monkeypatch):
+    async def deliver(status_of):
+        async def fetch(method, url, body, **_):
+            event_id = json.loads(body)["notification"].get("event_id")
+            if (status := status_of(event_id)) == 200 and event_id:
+                taken.append(event_id)
+            return SimpleNamespace(status=status, body=b"{}")
+
+        taken = []
+        monkeypatch.setattr(gateway, "web", lambda _: SimpleNamespace(fetch=fetch))
+        messages = [gateway.Message({"event_id": each}, []) for each in EVENTS]
+        await gateway.deliver(None, "@ada:a.test", PUSHER, messages, 1)
+        return sorted(taken)
+
+    monkeypatch.setattr(gateway, "RETRY", Backoff(0.001, 0.001))
+    return deliver
+
+
+async def test_one_404_loses_nothing(deliver):
+    statuses = iter([404])
+    assert await deliver(lambda _: next(statuses, 200)) == EVENTS
+
+
+async def test_one_that_is_always_refused_holds_up_no_other(deliver):
+    assert await deliver(lambda event_id: 413 if event_id == "$a" else 200) == EVENTS[1:]
+
+
+async def test_a_gateway_that_stays_down_is_still_owed_the_round(deliver):
+    with pytest.raises(Unavailable):
+        await deliver(lambda _: 503)

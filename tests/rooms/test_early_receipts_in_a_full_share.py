@@ -1,0 +1,25 @@
+from cairn.cluster.budget.classes import INBOX
+from cairn.cluster.budget.reservations import charge, make_room, most_for_one
+from cairn.rooms.client import early_receipts
+from cairn.rooms.client.updates import Receipt
+from tests.rigs.local import LocalCluster
+
+
+async def test_receipts_wait_even_if_events_have_filled_the_share_but_not_without_end(tmp_path):
+    readers = [f"@reader{number}:far.test" for number in range(2000)]
+
+    def fill(shard):
+        most = most_for_one(shard, INBOX)
+        assert make_room(shard, INBOX, "far.test", most)
+        charge(shard, INBOX, "far.test", most)
+
+    def kept(shard):
+        for reader in readers:
+            early_receipts.hold(shard, "!room", Receipt(0, reader, "m.read", "", "$a", 0), True)
+        return [reader for reader in readers if early_receipts.take(shard, "!room", reader)]
+
+    async with LocalCluster(tmp_path, shards=1, budget=100_000_000) as local:
+        await local.on_shard(0, fill)
+        found = await local.on_shard(0, kept)
+    assert found[:45] == readers[:45]
+    assert len(found) < len(readers)
