@@ -8,7 +8,7 @@
 The limit was checked only after the atomic write had returned, so the failure was never counted against the event.
 
 **Fix.** The join posts one message, whose operation does that work with pauses (`untrack_members`). A shard that was stuck takes the join at its next opening.
-Any other error that closes the shard while a remote event is judged is counted too. So after two closings the event is refused.
+`Shard.atomically` now checks the size itself, and any other error that closes the shard while a remote event is judged is counted too. So after two closings the event is refused.
 
 **Twins.** A device change was posted to all its user's rooms in one step, and past 1,000 rooms now pauses too. The other indexers are bounded: a step has at most 128 changes of state, and `hand_over` 1 MiB.
 

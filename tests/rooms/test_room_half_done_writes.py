@@ -1,9 +1,12 @@
 """A write that fails half way commits nothing, and no event can keep closing its shard."""
 
+from functools import partial
+
 import pytest
 
 from cairn.accounts.device_lists import device_changed
 from cairn.cluster.shard import shard as shards
+from cairn.federation.inbound.receiving import receive_events
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.rooms.client import companions
 from cairn.rooms.compaction.operations import verify_room
@@ -11,7 +14,7 @@ from cairn.rooms.model import Unknown, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.schema import PINS
-from cairn.rooms.write import failures
+from cairn.rooms.write import failures, ingest
 from cairn.runtime.errors import Unavailable
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
@@ -145,3 +148,30 @@ async def test_a_device_change_reaches_any_number_of_rooms(tmp_path, small_steps
             return companions.device_changes(room, since, shard.position)
 
         await eventually(lambda: local.on_shard(0, is_noted))
+
+
+@pytest.mark.parametrize("fault", ["writes too much", "fails before it is stored"])
+async def test_any_event_that_closes_the_shard_is_refused_in_the_end(
+    tmp_path, small_steps, monkeypatch, fault
+):
+    def write_too_much(room, entry):
+        PINS.put(room.shard, b"too much", bytes(256 << 10))
+
+    def fail(room, *_):
+        PINS.put(room.shard, b"half done", b"")
+        raise KeyError("state")
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        room_id = await local.on_shard(0, lambda shard: new_room(shard).room_id)
+        bad = await local.on_shard(0, lambda s: Branch(open_room(s, room_id)).say(body="bad"))
+        if fault == "writes too much":
+            monkeypatch.setattr(INDEXERS.event_added, "indexers", [write_too_much])
+        else:
+            monkeypatch.setattr(ingest, "admit", fail)
+        for _ in range(failures.ATTEMPTS):
+            shard = await local.on_shard(0, lambda shard: shard)
+            with pytest.raises((Unavailable, KeyError)):
+                await shard.run(partial(receive_events, shard, 0, "far.test", [bad]))
+            assert not shard.is_open
+        errors = await local.on_shard(0, lambda s: receive_events(s, 0, "far.test", [bad]))
+        assert errors == {bad.event_id: failures.REASON}

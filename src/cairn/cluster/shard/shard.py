@@ -186,7 +186,9 @@ class Shard:
         """
         was_atomic, self._is_atomic = self._is_atomic, True
         try:
-            return write(*args)
+            result = write(*args)
+            self._check_step_size()  # Here, so that the caller learns which write was too large.
+            return result
         except Exception as failure:
             self.host.give_up(self, failure)
             raise Unavailable("The shard closed in the middle of a write") from failure
@@ -407,10 +409,13 @@ class Shard:
         if not self.is_open:
             raise Unavailable("The shard closed")
 
+    def _check_step_size(self) -> None:
+        if self.store.pending_bytes > CROWDED_BYTES + MAX_STEP_BYTES:
+            raise RuntimeError("An operation wrote too much without a pause")
+
     def _end_step(self) -> None:
         if self.store.write_count != self._step_writes:
-            if self.store.pending_bytes > CROWDED_BYTES + MAX_STEP_BYTES:
-                raise RuntimeError("An operation wrote too much without a pause")
+            self._check_step_size()
             self._step_writes, self.call.has_written = self.store.write_count, True
         if self._alone is not None:
             self._alone = None
