@@ -1,5 +1,7 @@
 # Letting old topics go
 
+This was [taken back](bugs/old-topic-returns-empty.md): an old topic that won again had no content.
+
 **Problem.** Topics, names and custom state were to be kept only while current or inside the anchor horizon, and were kept
 for ever. Dropping one is not safe as it stands: a state event keeps its anchor for good, so it can be the parent of any later
 event, and that event's state holds the topic of the day. If the branch bans whoever set the newer topic, the old one wins.

@@ -9,7 +9,6 @@ import pytest
 from cairn.cluster.sealed.cache import BLOCKS
 from cairn.cluster.sealed.rewriting import seal
 from cairn.protocol.client_format import client_json
-from cairn.protocol.events import redact_event
 from cairn.rooms.client import listing, state_pages, stretch
 from cairn.rooms.client.catch_up import Question, Want, catch_up
 from cairn.rooms.client.filters import EventFilter
@@ -185,18 +184,6 @@ def test_a_redacted_name_leaves_the_lists(on_shard, selection, is_during_a_read)
             redact()
         assert b"Rude" not in members()
         assert USERS[0].encode() in members()
-
-    on_shard(work)
-
-
-def test_a_lapsed_event_is_listed_redacted(on_shard):
-    def work(shard):
-        room = new_room(shard)
-        with room.writing():
-            topic = room.send(ADA, "m.room.topic", {"topic": "Old"}, "")
-        assert b"Old" in b"".join(listed(room, Selection(), room.current))
-        room.events.keep_lapsed(topic.number, redact_event(topic.event, room.version))
-        assert b"Old" not in b"".join(listed(room, Selection(), room.current))
 
     on_shard(work)
 

@@ -114,7 +114,7 @@ def _from_sheet(room: Room, wanted: list[int], form: _Form) -> Batches:
 
 
 def _key(room: Room, number: int, form: _Form) -> tuple[int, int, _Form]:
-    changes = room.events.lapses + (0 if form is _profile else state_redactions(room))
+    changes = 0 if form is _profile else state_redactions(room)
     return room.history.owner + number // SHEET_NUMBERS, changes, form
 
 

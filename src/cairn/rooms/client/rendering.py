@@ -47,7 +47,7 @@ class _Cache:
         """Of state, in each room. An event's content is also shown with whatever replaced it."""
 
     def key(self, room: Room, number: int) -> tuple[bytes, int, int]:
-        changes = self.redactions.get(room.prefix, 0) + room.events.lapses + room.head.restorations
+        changes = self.redactions.get(room.prefix, 0) + room.head.restorations
         return room.prefix, changes, number
 
     def keep(self, key: tuple[bytes, int, int], event: StateEvent) -> StateEvent:

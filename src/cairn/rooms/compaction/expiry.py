@@ -1,7 +1,7 @@
 """Moving a room's anchor horizon. State events keep their anchors for ever."""
 
 from cairn.cluster.shard.ages import stamp_ms
-from cairn.rooms.compaction import lapsing, pins
+from cairn.rooms.compaction import pins
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.head import save_head
@@ -43,4 +43,3 @@ def expire(room: Room, horizon: int) -> None:
         if int.from_bytes(noted_at) <= horizon:
             schema.FETCHED_AGAIN.delete(shard, key)
         shard.pause()
-    lapsing.lapse(room)

@@ -105,8 +105,6 @@ class EventStore:
         self.novelty = Novelty(head, self.version)
         self.held: dict[int, Event] = {}
         """Those of the room's `Ground`, which outlast their place in the cache."""
-        self.lapses = 0
-        """How many events have lapsed since the room was opened, for those who keep copies."""
         self._shard = shard
         self._prefix = prefix
         self._head = head
@@ -335,11 +333,6 @@ class EventStore:
     def forget_numbers(self) -> None:
         """For repairs, after an anchor is deleted."""
         _numbers.clear()
-
-    def keep_lapsed(self, number: int, redacted: Event) -> None:
-        schema.LAPSED.put(self._shard, self.key(number), self._body(redacted))
-        self.lapses += 1
-        _events.put(self._owner + number, redacted)
 
     def discard_message(self, record: Record) -> None:
         """Forget an outlier that is being stored again under a new number."""

@@ -24,7 +24,6 @@ _MEMBER = Retention(Keep.FLOOR, "At most a row for each entry of a room's curren
 _STATE = Retention(Keep.FLOOR, "At most a row for each state event or change of state.")
 _CUT = Retention(Keep.COMPACTED, "Until the cut passes the event.")
 _HORIZON = Retention(Keep.COMPACTED, "Until the anchor horizon passes the event.")
-_IN_FORCE = Retention(Keep.FLOOR, "While some state inside the anchor horizon has the event.")
 
 ROOM_PREFIXES = Table(20, "room prefixes", _ROOM)
 HEADS = Table(21, "room heads", _ROOM)
@@ -37,9 +36,9 @@ RECORDS = SealedTable(
 )
 MESSAGES = SealedTable(25, "messages", _CUT, EVENTS, is_expiring=True, group_bytes=PREFIX_BYTES)
 AUTH_EVENTS = SealedTable(26, "auth events", _STATE, EVENTS, group_bytes=PREFIX_BYTES)
-OTHER_STATE = SealedTable(27, "other state events", _IN_FORCE, EVENTS, group_bytes=PREFIX_BYTES)
+OTHER_STATE = SealedTable(27, "other state events", _STATE, EVENTS, group_bytes=PREFIX_BYTES)
 LAPSED = SealedTable(54, "lapsed state events", _STATE, EVENTS, group_bytes=PREFIX_BYTES)
-"""The redacted form of each that has left `OTHER_STATE`."""
+"""The redacted form of each that format 4 took out of `OTHER_STATE`."""
 PINNED = Table(28, "pinned messages", Retention(Keep.COMPACTED, "Until a cut finds no need."))
 
 TIMELINE = SealedTable(29, "timeline", _CUT, group_bytes=PREFIX_BYTES, is_expiring=True)
