@@ -31,6 +31,8 @@ it, and could have left a folded state current for good. Our events now cite par
 
 ## Parents past the horizon
 
+Each such message is [now judged alone](bugs/expired-messages-return.md).
+
 **Problem.** A late event's parents are fetched until a known one is reached. Past the anchor horizon the old messages are unknown again, so they were
 shown a second time, and one that had been redacted was shown whole.
 

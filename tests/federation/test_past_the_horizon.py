@@ -9,6 +9,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
 from cairn.cluster.ownership import directory
 from cairn.rooms.compaction.operations import expire_anchors
+from cairn.rooms.write.expired import NOT_SHOWN
 from sim.remote import hosting
 from sim.remote.room import Room
 from tests.federation.scenes import COMPACTED, Scene, bodies, text
@@ -72,13 +73,13 @@ async def test_another_server_cannot_bring_a_redacted_message_back(cairn, peers,
 async def test_nor_can_its_own_server(cairn, peers, new_user):
     story = await expired_story(cairn, peers, new_user)
     alice, room = story.alice, story.room
-    assert await story.link.send(story.old[4:5]) == {}
+    assert await story.link.send(story.old[4:5]) == {story.old[4].id: NOT_SHOWN}
 
     async def has_its_verdict():
         return await story.status_of(story.old[4]) != "unknown_or_expired"
 
     await eventually(has_its_verdict)
-    assert await story.link.send([*story.old, story.late]) == {}
+    assert (await story.link.send([*story.old, story.late])).keys() == {e.id for e in story.old}
     timeline = (await alice.sync(0, EVERYTHING))["rooms"]["join"][room.id]["timeline"]
     assert [event["event_id"] for event in timeline["events"]] == [story.late.id]
     assert await bodies(alice, room.id) == ["new", "late"]

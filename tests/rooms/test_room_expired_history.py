@@ -3,14 +3,16 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from cairn.federation.inbound.forgotten_senders import note_sender, plan_sender_search
+from cairn.federation.inbound.receiving import receive_events
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
 from cairn.rooms.model import Compacted, Missing, Unknown, Verdict
-from cairn.rooms.write import last_heard
-from cairn.runtime.clock import now_ms
+from cairn.rooms.write import expired, last_heard
 from tests.rooms.room_rig import (
+    ADA,
     BEN,
     Branch,
     facts,
@@ -30,7 +32,7 @@ def expired_story(shard):
     for n in range(80):
         say(room, f"new {n}")
     compact_room(shard, room.room_id, 3)
-    expire_anchors(shard, room.room_id, now_ms() + 1)
+    expire_anchors(shard, room.room_id, 2**62)
     assert isinstance(room.lookup(old[-1].event_id), Unknown)
     return room, branch, old, state
 
@@ -65,9 +67,9 @@ def test_expired_messages_that_are_fetched_again_stay_compacted(on_shard, way):
 
 
 @pytest.mark.parametrize("cuts_since", [0, 2])
-@pytest.mark.parametrize("first_cut_by", ["format 3", "format 4"])
+@pytest.mark.parametrize("first_cut_by", ["format 3", "format 5"])
 def test_a_server_with_no_figures_cannot_replay(on_shard, monkeypatch, first_cut_by, cuts_since):
-    """Format 3 kept none. Under format 4, a server has none only if it had no message cut."""
+    """Format 3 kept none. Since format 5, a server has none only if it had no message cut."""
 
     def check(shard):
         room = new_room(shard)
@@ -83,7 +85,7 @@ def test_a_server_with_no_figures_cannot_replay(on_shard, monkeypatch, first_cut
                 say(room, f"new {n}")
             compact_room(shard, room.room_id, 3)
             monkeypatch.undo()
-        expire_anchors(shard, room.room_id, now_ms() + 1)
+        expire_anchors(shard, room.room_id, 2**62)
         assert isinstance(room.lookup(old.event_id), Unknown)
         with room.writing():
             sent = SimpleNamespace(
@@ -129,5 +131,125 @@ def test_fetched_messages_that_are_too_new_to_have_expired_are_shown(on_shard):
             room.note_fetched([*old, missed])
         receive(room, *old, missed, branch.say(body="late"))
         assert bodies(room)[3:] == ["missed", "late"]
+
+    on_shard(check)
+
+
+BOB, CAROL = "@bob:far.test", "@carol:away.test"
+
+
+def shared_room(shard, version="12"):
+    branch = Branch(room := new_room(shard, version))
+    branch.clock -= 60_000
+    receive(room, branch.member(BOB), branch.member(CAROL))
+    return room, branch
+
+
+def expire(room):
+    for _ in range(80):
+        say(room, "new")
+    compact_room(room.shard, room.room_id, 1)
+    expire_anchors(room.shard, room.room_id, 2**62)
+
+
+def walk_back(room, fetched, late):
+    with room.writing():
+        room.note_fetched(fetched)
+    receive(room, *fetched, late)
+
+
+@pytest.mark.parametrize("oddity", ["dated tomorrow", "rejected state", "never seen"])
+def test_one_odd_ancestor_brings_no_other_back(on_shard, oddity):
+    def check(shard):
+        room, branch = shared_room(shard)
+        state, clock, overtaker = dict(branch.state), branch.clock, Branch(room)
+        if oddity == "dated tomorrow":
+            branch.clock += 86_400_000
+            odd = branch.say(BOB, "odd")
+        elif oddity == "rejected state":
+            odd = branch.event(BOB, "m.room.topic", {}, "")
+        else:
+            odd = branch.say(CAROL, "odd")
+        branch.state, branch.clock = state, clock
+        old = [branch.say(BOB, f"old {n}") for n in range(3)]
+        if oddity == "never seen":
+            overtaker.depth, overtaker.clock = branch.depth, branch.clock
+            receive(room, overtaker.say(BOB))
+        else:
+            receive(room, odd, *old)
+        expire(room)
+        walk_back(room, [odd, *old], late := branch.say(CAROL, "late"))
+        assert bodies(room) == ["new", *["odd"] * (oddity == "never seen"), "late"]
+        assert late.event_id in room.extremities and odd.event_id not in room.extremities
+        assert verify_room(shard, room.room_id).problems == []
+
+    on_shard(check)
+
+
+def test_a_message_that_came_into_a_gap_is_not_shown_when_it_is_sent_again(on_shard):
+    def check(shard):
+        room, branch = shared_room(shard)
+        secret, child = branch.say(CAROL, "secret"), branch.say(BOB)
+        with room.writing():
+            room.receive(child, {secret.event_id: room.current})
+            room.backfill([secret])
+        expire(room)
+        errors = receive_events(shard, 0, "away.test", [secret])
+        assert (bodies(room), errors) == (["new"], {secret.event_id: expired.NOT_SHOWN})
+
+    on_shard(check)
+
+
+def test_fetched_messages_past_their_servers_reach_are_shown(on_shard):
+    def check(shard):
+        room, branch = shared_room(shard)
+        receive(room, heard := branch.say(CAROL, "heard"))
+        queued = [branch.say(CAROL, f"queued {n}") for n in range(3)]
+        expire(room)
+        walk_back(room, [heard, *queued[:2]], queued[2])
+        assert bodies(room) == ["new", "queued 0", "queued 1", "queued 2"]
+        errors = receive_events(shard, 0, "away.test", [heard, *queued])
+        assert errors == {heard.event_id: expired.NOT_SHOWN}
+
+    on_shard(check)
+
+
+def test_a_backdated_child_does_not_pull_the_timeline_behind_the_horizon(on_shard):
+    def check(shard):
+        room, branch = shared_room(shard)
+        receive(room, branch.say(BOB), branch.say(BOB))
+        expire(room)
+        say(room, "recent")
+        branch = Branch(room)
+        first = branch.say(BOB, "first")
+        branch.clock = branch.depth = 1
+        with room.writing():
+            room.note_fetched([second := branch.say(BOB, "second")])
+            room.receive(second, {first.event_id: room.current})
+        assert isinstance(room.lookup(second.event_id), Compacted)
+        receive(room, first)
+        assert bodies(room)[:2] == ["new", "recent"]
+
+    on_shard(check)
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_nor_does_a_parent_that_is_written_after_its_child(on_shard, is_cut):
+    def check(shard):
+        room, branch = shared_room(shard, "2")
+        unborn = "$unborn:far.test"
+        with room.writing():
+            room.receive(
+                replace(branch.say(BOB, "bait"), prev_events=(unborn,)), {unborn: room.current}
+            )
+        say(room, "old")
+        if is_cut:
+            compact_room(shard, room.room_id, 1)
+        branch = Branch(room)
+        branch.clock += 5000
+        receive(room, branch.say(ADA, "recent"))
+        before = {entry.number: entry.cursor for entry in whole_timeline(room)[0]}
+        receive(room, replace(branch.say(BOB, "parent"), event_id=unborn))
+        assert before.items() <= {e.number: e.cursor for e in whole_timeline(room)[0]}.items()
 
     on_shard(check)

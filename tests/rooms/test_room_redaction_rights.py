@@ -6,7 +6,6 @@ import pytest
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.sight import is_withheld
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
-from cairn.runtime.clock import now_ms
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 
 MOD, FRIEND = "@mod:far.test", "@friend:far.test"
@@ -121,7 +120,7 @@ def test_one_that_passes_for_expired_history_does_not_reach_new_events(on_shard,
         for _ in range(80):
             say(room)
         compact_room(shard, room.room_id, 3)
-        expire_anchors(shard, room.room_id, now_ms() + 1)
+        expire_anchors(shard, room.room_id, 2**62)
         target = says(room)
         redaction = branch.event(MOD, REDACTION, {"redacts": target})
         with room.writing():

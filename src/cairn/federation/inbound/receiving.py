@@ -25,7 +25,7 @@ from cairn.rooms.registry import open_room
 from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
-from cairn.rooms.write import blank_copies
+from cairn.rooms.write import blank_copies, expired
 from cairn.runtime import clock
 
 NOT_IN_ROOM = "This server is not in the room"
@@ -112,6 +112,9 @@ def set_aside(
             return False
         if escort.origin not in room.joined_servers:
             return False
+        old = (event for event in events if room.head.horizon and event.room_id == room_id)
+        if any(expired.is_hidden(room, event, escort.origin) for event in old):
+            return False
         if not shard.local(Inbox).has_space(room_id, escort.origin, size_of(escort, events)):
             return False
     if not shard.local(Escorted).add(escort, events):
@@ -184,6 +187,8 @@ def _receive_some(
         event = waiting.popleft()
         if (error := _receive(shard, room, origin, event, is_acknowledged)) is not None:
             errors[event.event_id] = error
+        elif room and room.head.horizon and expired.is_hidden(room, event, origin):
+            errors[event.event_id] = expired.NOT_SHOWN
         if room is None or not room.is_settled or clock.monotonic_s() > deadline:
             return
         shard.pause()

@@ -6,12 +6,14 @@ later goes into the slot of its earliest child, ahead of that child, under a lon
 
 from bisect import bisect_left, insort
 from collections.abc import Iterable, Sequence
+from math import inf
 from typing import Protocol
 
 import msgspec
 
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.events import Event
+from cairn.protocol.versions import EventIds
 from cairn.rooms.model import END, START, Cursor, Gap, Page, Verdict
 from cairn.rooms.store.event_store import LIVE, EventStore
 from cairn.rooms.store.head import Head, save_head
@@ -79,6 +81,10 @@ class Timeline:
     @property
     def cut(self) -> Cursor:
         return self.boundary_after(self._head.cut)
+
+    @property
+    def horizon(self) -> int:
+        return self._head.horizon
 
     def is_behind_cut(self, cursor: Cursor) -> bool:
         return int.from_bytes(cursor[:NUMBER_BYTES]) <= self._head.cut
@@ -286,7 +292,17 @@ class GapFiller:
 
         They move oldest first, so the order is causal at every pause. If the event goes behind the
         cut, so do they: anywhere else they would follow a descendant that some reader holds.
+
+        So that no member can hide the room's history in that way, nothing moves to where a date
+        alone can put a child, past the anchor horizon. And where senders choose IDs, a child can
+        name a parent that is written later, so nothing moves that is dated after the child came.
         """
+        slot = int.from_bytes(cursor[:NUMBER_BYTES])
+        if slot <= self._timeline.horizon:
+            return
+        latest_ms = inf
+        if self._events.version.event_ids is EventIds.CHOSEN:
+            latest_ms = (self._events.kept_record(slot).received_s + 1) * 1000
         floor = max(cursor, self._timeline.cut)
         late: dict[int, Cursor] = {}
         pending = list(event.prev_events)
@@ -297,7 +313,10 @@ class GapFiller:
                 continue
             if (place := self._events.cursor(record) or START) >= floor:
                 late[record.number] = place
-                pending += self._events.event(record.number).prev_events
+                ancestor = self._events.event(record.number)
+                if ancestor.origin_server_ts > latest_ms or event.event_id in ancestor.prev_events:
+                    return
+                pending += ancestor.prev_events
         for number in sorted(late, key=late.__getitem__):
             self._timeline.move(number, self._before(cursor) if cursor == floor else cursor)
             self._shard.pause()

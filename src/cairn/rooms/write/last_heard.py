@@ -1,97 +1,122 @@
-"""How far each other server's compacted messages reach, for when their anchors have expired.
+"""How far each server's compacted messages reach, for when their anchors have expired.
 
-A server sends its events in order. So one that is neither deeper nor newer than its last
-compacted message has either been here before, or was overtaken by messages that are gone.
+A message that is deeper or newer than all of them cannot have been among them. Any other has
+either been here before, or was overtaken by messages that are gone.
 
-Cuts before format 4 kept no figures. For a server that has none, the date of the last such cut
-stands in.
+Cuts before format 5 read only each remote server's last message, and those before format 4 none.
+For what is dated before the last such cut, the figures are only a guess.
 """
 
 from collections.abc import Iterator
 from typing import NamedTuple
 
+import msgspec
+
 from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.model import ACCEPTED, SOFT_FAILED
 from cairn.rooms.store import checkpoints
-from cairn.rooms.store.record import MESSAGE, PLACED, REDACTED, author_in
-from cairn.rooms.store.schema import RECORDS
+from cairn.rooms.store.schema import MESSAGES
 from cairn.rooms.stored_room import StoredRoom
 
-_LIVE_MESSAGES = {MESSAGE | PLACED | r | v for r in (0, REDACTED) for v in (ACCEPTED, SOFT_FAILED)}
-"""The flags of those that joined the end of the timeline."""
-_BEFORE_FORMAT_4 = ""
-"""Stands for a server, in the row that has the date of the last cut that kept no figures."""
+CLOCK_ERROR_MS = 3_600_000
+"""How far ahead of ours a sender's clock may be without that being noted."""
+_EARLIER_CUTS = ""
+"""Stands for a server, in each table's row that has the date of the last cut before that table."""
 
 
 class Reach(NamedTuple):
     depth: int
     origin_server_ts: int
 
+    def covers(self, event: Event) -> bool:
+        return event.depth <= self.depth and event.origin_server_ts <= self.origin_server_ts
 
-LAST_HEARD = Records(
-    68,
-    "reach of compacted messages",
-    Reach,
-    Retention(Keep.FLOOR, "A row for each server that has had a room's message compacted."),
-)
+    def joined(self, other: "Reach | None") -> "Reach":
+        return Reach(*map(max, self, other or self))
 
 
-def is_covered(room: StoredRoom, event: Event) -> bool:
-    reach = LAST_HEARD.get(room.shard, room.room_id, server_of(event.sender))
-    if reach is None:
-        return event.origin_server_ts < _last_cut_without_figures(room).origin_server_ts
-    return event.depth <= reach.depth and event.origin_server_ts <= reach.origin_server_ts
+class Heard(msgspec.Struct, array_like=True):
+    reach: Reach
+    ahead: Reach | None = None
+    """Of those that were dated well after they arrived."""
+
+
+class _Message(msgspec.Struct, gc=False):
+    sender: str
+    depth: int
+    origin_server_ts: int
+
+
+_RETENTION = Retention(Keep.FLOOR, "A row for each server that has had a room's message compacted.")
+HEARD = Records(176, "reach of all compacted messages", Heard, _RETENTION)
+LAST_HEARD = Records(68, "reach of compacted messages", Reach, _RETENTION)
+"""As format 4 left it."""
+
+_decode_message = msgspec.json.Decoder(_Message).decode
+
+
+def is_covered(room: StoredRoom, event: Event, is_from_sender: bool) -> bool:
+    """Whether it may be among the compacted messages.
+
+    A guess hides more of what we fetch, since only a message that is sent to us gets an error.
+    """
+    server = server_of(event.sender)
+    if (heard := HEARD.get(room.shard, room.room_id, server)) and heard.reach.covers(event):
+        return True
+    guessed_ms = _last_cut_before_format_5(room)
+    if not guessed_ms or event.origin_server_ts > guessed_ms + CLOCK_ERROR_MS:
+        return False
+    if not is_from_sender:
+        return True
+    if (last := LAST_HEARD.get(room.shard, room.room_id, server)) is not None:
+        return event.depth <= last.depth or event.origin_server_ts <= last.origin_server_ts
+    unread = LAST_HEARD.get(room.shard, room.room_id, _EARLIER_CUTS)
+    return event.origin_server_ts < (unread.origin_server_ts if unread else guessed_ms)
+
+
+def may_be_dated_ahead(room: StoredRoom, event: Event) -> bool:
+    """Whether it may be a compacted message that had arrived long before its date."""
+    heard = HEARD.get(room.shard, room.room_id, server_of(event.sender))
+    return heard is not None and heard.ahead is not None and heard.ahead.covers(event)
 
 
 def note_cut(room: StoredRoom, cut: int) -> None:
-    """Before the cut is made. It reads every record, but only one body of each server. Pauses."""
-    LAST_HEARD.put(
-        room.shard, room.room_id, _BEFORE_FORMAT_4, value=_last_cut_without_figures(room)
-    )
-    newest: dict[str, int] = {}
-    for author, number in _newest_by_author(room, cut):
-        if author:
-            server = room.graph.server_of_member(author)
-        elif entry := room.entry(number):
-            server = server_of(entry.event.sender)
-        else:
-            continue
-        newest[server] = max(number, newest.get(server, 0))
-        room.shard.pause()
-    newest.pop(room.shard.server_name, None)
-    for number in sorted(newest.values()):
-        if entry := room.entry(number):
-            _extend(room, entry.event)
-        room.shard.pause()
+    """Before the cut is made. It reads every message that the cut drops. Pauses."""
+    shard, guessed = room.shard, Heard(Reach(0, _last_cut_before_format_5(room)))
+    HEARD.put(shard, room.room_id, _EARLIER_CUTS, value=guessed)
+    found: dict[str, Heard] = {}
+    for message, is_ahead in _messages(room, cut):
+        server, reach = server_of(message.sender), Reach(message.depth, message.origin_server_ts)
+        if (heard := found.get(server)) is None:
+            heard = found[server] = HEARD.get(shard, room.room_id, server) or Heard(reach)
+        heard.reach = reach.joined(heard.reach)
+        if is_ahead:
+            heard.ahead = reach.joined(heard.ahead)
+    found.pop(_EARLIER_CUTS, None)
+    for server, heard in found.items():
+        HEARD.put(shard, room.room_id, server, value=heard)
+        shard.pause()
 
 
-def _last_cut_without_figures(room: StoredRoom) -> Reach:
-    if (row := LAST_HEARD.get(room.shard, room.room_id, _BEFORE_FORMAT_4)) is not None:
-        return row
+def _last_cut_before_format_5(room: StoredRoom) -> int:
+    if (row := HEARD.get(room.shard, room.room_id, _EARLIER_CUTS)) is not None:
+        return row.reach.origin_server_ts
     last = checkpoints.latest(room)
-    return Reach(0, last.created_ts if last else 0)
+    return last.created_ts if last else 0
 
 
-def _newest_by_author(room: StoredRoom, cut: int) -> Iterator[tuple[int, int]]:
-    """Numbers of member events and messages. Each from before format 4 comes, with no author."""
+def _messages(room: StoredRoom, cut: int) -> Iterator[tuple[_Message, bool]]:
+    """Each with whether it was dated well after it arrived. Pauses."""
     start, end = room.events.key(room.head.cut + 1), room.events.key(cut + 1)
-    newest: dict[int, bytes] = {}
     while start < end:
-        rows, start = RECORDS.leading(room.shard, start, end, PAGE_ROWS)
-        for key, data in rows.items():
-            if data and data[0] in _LIVE_MESSAGES:
-                if not (author := author_in(data)):
-                    yield 0, int.from_bytes(key[-8:])
-                elif key > newest.get(author, b""):
-                    newest[author] = key
+        rows, start = MESSAGES.leading(room.shard, start, end, PAGE_ROWS)
+        latest_ms = -(2**63)  # that an arrival so far explains. Arrivals rise with their numbers.
+        for key, body in sorted(rows.items()):
+            if body:
+                message = _decode_message(body[2 + body[1] :])
+                if message.origin_server_ts > latest_ms:
+                    record = room.events.kept_record(int.from_bytes(key[-8:]))
+                    latest_ms = record.received_s * 1000 + CLOCK_ERROR_MS
+                yield message, message.origin_server_ts > latest_ms
         room.shard.pause()
-    yield from ((author, int.from_bytes(key[-8:])) for author, key in newest.items())
-
-
-def _extend(room: StoredRoom, event: Event) -> None:
-    key = room.room_id, server_of(event.sender)
-    old = LAST_HEARD.get(room.shard, *key) or Reach(0, 0)
-    new = Reach(max(old.depth, event.depth), max(old.origin_server_ts, event.origin_server_ts))
-    LAST_HEARD.put(room.shard, *key, value=new)
