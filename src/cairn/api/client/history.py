@@ -10,7 +10,7 @@ from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.pages import Walk
 from cairn.rooms.client.state_pages import Selection, read_state_event
 from cairn.services.history import state, timeline
-from cairn.services.history.viewers import check_remembered, viewer_of
+from cairn.services.history.viewers import check_remembered, read_ignored, viewer_of
 from cairn.services.sync.homes import Homes
 from cairn.services.sync.paging import PageRequest
 
@@ -30,9 +30,8 @@ async def messages(request: Request, room_id: str) -> Reply:
 @route("GET", ROOM + "/event/{event_id}")
 async def event(request: Request, room_id: str, event_id: str) -> Reply:
     who = await authenticate(request)
-    return await timeline.event(
-        request.front, room_id, Viewer(who.user_id, who.device_id), event_id
-    )
+    viewer = Viewer(who.user_id, who.device_id, await read_ignored(request.front, who.user_id))
+    return await timeline.event(request.front, room_id, viewer, event_id)
 
 
 @route("GET", ROOM + "/context/{event_id}")

@@ -3,6 +3,7 @@
 from itertools import chain
 
 import msgspec
+from msgspec.structs import replace
 
 from cairn.cluster.shard.eras import ANY_ERA, Eras
 from cairn.cluster.shard.operations import operation
@@ -37,6 +38,8 @@ class Want(msgspec.Struct, array_like=True, gc=False):
     view: int = 0
     needs_count: bool = False
     """Give the room's unread counts even if it has no news."""
+    is_outside: bool = False
+    """The reader's own shard tells of their membership. Give only a departure that it replaced."""
 
 
 class Question(msgspec.Struct, array_like=True):
@@ -119,6 +122,10 @@ def _add_room(shard: Shard, question: Question, want: Want, answer: Answer) -> b
     if (room := open_room(shard, want.room_id)) is None:
         return True
     sight = Sight(room, question.viewer)
+    if want.is_outside:
+        if (left_at := sight.standing.left_position) <= (question.since or 0):
+            return True
+        want = replace(want, moved_at=max(want.moved_at, left_at))
     if want.has_left:
         answer.left.append(_departure(sight, question, want))
         return True
@@ -145,14 +152,16 @@ def _joined(
     if question.views[want.view] == QUIET:
         devices = _devices(sight, question, want, through)
         return News(room.room_id, devices=devices) if devices else None
-    since = None if want.is_new or want.is_unsent else question.since
+    held_to, was_joined = _held_before_joining(sight, question, want)
+    since = None if (want.is_new and not was_joined) or want.is_unsent else question.since
     news = News(room.room_id, is_snapshot=since is None or question.full_state)
     if since is None or room.position > since or question.full_state:
-        stretch = Stretch(sight, question.views[want.view], news, since, through)
+        start = held_to if since is None else since
+        stretch = Stretch(sight, question.views[want.view], news, start, through)
         stretch.add_timeline()
         # One who rejoins may still hold a timeline, which this one does not continue.
-        news.is_limited |= want.is_new and question.since is not None
-        if stretch.add_state(full=question.full_state):
+        news.is_limited |= want.is_new and since is None and question.since is not None
+        if stretch.add_state(full=question.full_state or want.is_new):
             news.summary = summary_of(room)
             stretch.add_heroes(news.summary)
     if (typing := typists.since(room.room_id, since)) is not None:
@@ -163,6 +172,18 @@ def _joined(
     news.presence = presence_in(room.shard, room.room_id, known_to)
     has_news = news.prev_batch or news.receipts or news.devices or news.presence
     return news if has_news or news.typing is not None else None
+
+
+def _held_before_joining(sight: Sight, question: Question, want: Want) -> tuple[int | None, bool]:
+    """For one who is back: how far their device has the room, and if they were in it till then."""
+    if not want.is_new or want.is_unsent or not question.since:
+        return None, False
+    # A token can pass a join before the reader's own shard has heard of it.
+    room, held_to = sight.room, min(question.since, want.moved_at - 1)
+    then = room.membership(question.viewer.user_id, room.state_at(held_to) or 0)
+    if not sight.standing.left_position and then not in ("leave", "ban"):
+        return None, False
+    return held_to, then == "join" and held_to == question.since
 
 
 def _devices(sight: Sight, question: Question, want: Want, through: int) -> list[DeviceChange]:

@@ -10,7 +10,7 @@ import msgspec
 
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.protocol.client_format import Gist, gist_of
-from cairn.protocol.names import MEMBER, StateKey
+from cairn.protocol.names import HISTORY_VISIBILITY_KEY, MEMBER, StateKey
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
 from cairn.rooms.write.past_states import PastState
@@ -105,11 +105,19 @@ def _find_replaced(room: Room, entry: Entry, row: _Row | None) -> Gist | None:
 def member_gists(
     room: Room, user_id: str, number: int, may_write: bool
 ) -> tuple[Gist, Gist | None]:
+    """Like `own_gists`, as every member may see them."""
+    gist, replaced = own_gists(room, user_id, number, may_write)
+    return gist, replaced if replaced and _is_past_open(room, number) else None
+
+
+def own_gists(
+    room: Room, user_id: str, number: int, may_write: bool = False
+) -> tuple[Gist, Gist | None]:
     """A member event and the one that it replaced. If `may_write`, it is the current one."""
     if (row := _row(room, user_id, number)) and row.version > 1:
         return row.gist, row.replaced
     gist = row.gist if row else gist_of(room.event(number))
-    replaced = replaced_gist(room, (MEMBER, user_id), number)
+    replaced = _cited_gist(room, user_id, number)
     if may_write:
         _keep(room, user_id, _Row(number, gist, replaced, version=2))
     return gist, replaced
@@ -117,24 +125,46 @@ def member_gists(
 
 def replaced_gist(room: Room, key: StateKey, number: int) -> Gist | None:
     """The event that a piece of state replaced, unless it is unknown or not for every member."""
-    previous = _replaced_number(room, key, number)
+    if key[0] == MEMBER:
+        return _cited_gist(room, key[1], number) if _is_past_open(room, number) else None
+    before = _state_before(room, number)
+    if before is None or visibility_in(room, before) not in OPEN_HISTORY:
+        return None
+    return gist_at(room, key, previous) if (previous := before.number(room, key)) else None
+
+
+def _is_past_open(room: Room, number: int) -> bool:
+    """Whether every member may see the state before an event. If unknown, today's rule holds."""
+    return (
+        has_always_been_open(room)
+        or visibility_in(room, _state_before(room, number)) in OPEN_HISTORY
+    )
+
+
+def has_always_been_open(room: Room) -> bool:
+    if number := room.state_number(HISTORY_VISIBILITY_KEY):
+        before = _state_before(room, number)
+        if before is None or before.number(room, HISTORY_VISIBILITY_KEY):
+            return False
+    return not room.head.veils and visibility_in(room) in OPEN_HISTORY
+
+
+def _state_before(room: Room, number: int) -> PastState | None:
+    record = room.events.record(number)
+    if record is None or (version := record.states[0]) is None:
+        return None
+    return PastState.at_event(room, version, number)
+
+
+def _cited_gist(room: Room, user_id: str, number: int) -> Gist | None:
+    """A member's last event is cited, and so known even if this one came with no state."""
+    node, key = room.graph.node, (MEMBER, user_id)
+    previous = next((cited for cited in node(number).auth if node(cited).key == key), 0)
     return gist_at(room, key, previous) if previous else None
 
 
-def _replaced_number(room: Room, key: StateKey, number: int) -> int:
-    if key[0] == MEMBER:
-        # It is cited, and so known even for an event that came with a join and has no state.
-        node = room.graph.node
-        return next((cited for cited in node(number).auth if node(cited).key == key), 0)
-    record = room.events.record(number)
-    if record is None or (version := record.states[0]) is None:
-        return 0
-    before = PastState.at_event(room, version, number)
-    return before.number(room, key) if visibility_in(room, before) in OPEN_HISTORY else 0
-
-
 def keep_gist(room: Room, user_id: str, number: int, gist: Gist) -> None:
-    replaced = replaced_gist(room, (MEMBER, user_id), number)
+    replaced = _cited_gist(room, user_id, number)
     _keep(room, user_id, _Row(number, gist, replaced, version=2))
 
 

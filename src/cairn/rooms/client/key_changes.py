@@ -24,7 +24,7 @@ def rooms_since(memberships: dict[str, Membership], known: int) -> Rooms:
     for room_id, held in memberships.items():
         if held.membership == "join":
             (rooms.joined if held.position > known else rooms.stayed).append(room_id)
-        elif held.position > known and not held.shown:
+        elif held.position > known:
             rooms.left.append(room_id)
     return rooms
 

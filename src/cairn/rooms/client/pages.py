@@ -15,7 +15,7 @@ from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.handed import Handed, handed_to, note_handed
 from cairn.rooms.client.leaves import LEAF_SLOTS, Print, print_of, shared_page
 from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.rendering import StateEvent, render_member, render_state, with_room_id
+from cairn.rooms.client.rendering import StateEvent, render_member, with_room_id
 from cairn.rooms.client.sight import Sight, look_into, visibility_at
 from cairn.rooms.client.trails import Trail
 from cairn.rooms.model import (
@@ -337,8 +337,8 @@ def _state(sight: Sight, state: PastState, wanted: EventFilter, senders: set[str
 def _wanted_state(
     sight: Sight, items: list[tuple[names.StateKey, int]], wanted: EventFilter
 ) -> Iterator[StateEvent]:
-    for (kind, _), number in items:
-        event = render_state(sight.room, kind, number)
-        if wanted.allows(kind, event.sender):
+    for key, number in items:
+        event = sight.render_state(key, number)
+        if wanted.allows(key[0], event.sender):
             yield event
         sight.room.shard.pause()

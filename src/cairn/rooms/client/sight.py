@@ -1,17 +1,31 @@
 """What one user may see of one room."""
 
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject
+from cairn.protocol.client_format import gist_json
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.protocol.identifiers import server_of
+from cairn.protocol.names import StateKey
 from cairn.protocol.visibility import user_may_see, visible
 from cairn.rooms.client.filters import EventFilter
+from cairn.rooms.client.gists import own_gists
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.own_events import transaction_id_of
-from cairn.rooms.client.rendering import annotate, has_url, render_entry
+from cairn.rooms.client.rendering import (
+    StateEvent,
+    has_url,
+    render_entry,
+    render_state,
+    with_replaced,
+)
 from cairn.rooms.client.standing import standing_of
 from cairn.rooms.client.sync_rules import is_wanted
+from cairn.rooms.hooks import Hook
 from cairn.rooms.model import Compacted, Entry, StateVersion, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
@@ -21,6 +35,9 @@ from cairn.rooms.write.redactions import has_effect
 
 FILLER = "org.matrix.dummy_event"
 """What servers send to merge a room's extremities."""
+
+annotate: "Hook[Callable[[Sight, Entry, JsonObject], None]]" = Hook()
+"""Adds to the `unsigned` of an event that a user reads from the past. Live events skip it."""
 
 
 def not_in_room() -> MatrixError:
@@ -114,8 +131,20 @@ class Sight:
         ):
             unsigned["transaction_id"] = transaction_id
         for observer in annotate.observers:
-            observer(self.room, entry, viewer.user_id, unsigned)
+            observer(self, entry, unsigned)
+        redaction = self.room.entry(entry.redacted_by) if entry.redacted_by else None
+        if redaction is not None and not self.sees(redaction):
+            unsigned["redacted_because"] = _unseen_redaction(self.room, entry)
+            entry = replace(entry, redacted_by=0)
         return render_entry(self.room, entry, unsigned, with_room_id=with_room_id)
+
+    def render_state(self, key: StateKey, number: int) -> StateEvent:
+        """An event as a part of some state, with no room ID."""
+        if key != (names.MEMBER, self.viewer.user_id):
+            return render_state(self.room, key[0], number)
+        # Their own past is never hidden. Clients learn from the invite that a chat is direct.
+        gist, replaced = own_gists(self.room, key[1], number)
+        return StateEvent(gist.event_id, gist.sender, with_replaced(gist_json(gist, key), replaced))
 
     def _at(self, state: PastState) -> tuple[str, str | None]:
         if state not in self._circumstances:
@@ -141,6 +170,20 @@ class Sight:
             and entry.event.state_key is not None
             and state.number(self.room, entry.event.key) == entry.number
         )
+
+
+def _unseen_redaction(room: Room, target: Entry) -> JsonObject:
+    """Clients need a whole event here to show one as redacted. This hides the real one."""
+    event_id = target.event.event_id
+    return {
+        "type": names.REDACTION,
+        "event_id": f"$redaction-{event_id[1:]}",
+        "room_id": room.room_id,
+        "sender": f"@History:{room.shard.server_name}",
+        "origin_server_ts": target.event.origin_server_ts,
+        "redacts": event_id,
+        "content": {"redacts": event_id},
+    }
 
 
 def look_into(shard: Shard, room_id: str, viewer: Viewer) -> tuple[Sight, PastState]:

@@ -18,7 +18,7 @@ from cairn.protocol.names import StateKey
 from cairn.rooms.client.cursors import cursor_from, position_from
 from cairn.rooms.client.listing import listed_events, listed_profiles
 from cairn.rooms.client.news import Viewer
-from cairn.rooms.client.rendering import raw_content, render_state, with_room_id
+from cairn.rooms.client.rendering import raw_content, with_room_id
 from cairn.rooms.client.sight import Sight, look_into, not_in_room
 from cairn.rooms.model import Checkpoint, Cursor, StateVersion
 from cairn.rooms.registry import require_room
@@ -92,6 +92,10 @@ def read_state(
     page.numbers.sort()
     if resume is None and len(page.numbers) <= PAGE_EVENTS:
         page.events = _render(room, selection, page.numbers)
+        own = state.number(room, key := (names.MEMBER, user_id))
+        if own in page.numbers[: len(page.events)] and not selection.as_profiles:
+            json = with_room_id(sight.render_state(key, own).json, room_id)
+            page.events[page.numbers.index(own)] = json
         del page.numbers[: len(page.events)]
     return page
 
@@ -114,7 +118,7 @@ def read_state_event(
     if not (number := state.number(room, key)):
         return None
     if whole:
-        return with_room_id(render_state(room, key[0], number).json, room_id)
+        return with_room_id(sight.render_state(key, number).json, room_id)
     return bytes(raw_content(room.events.event_of_type(key[0], number)))
 
 

@@ -17,7 +17,7 @@ from cairn.rooms.client.cursors import cursor_token
 from cairn.rooms.client.handed import Handed, note_handed, take_back
 from cairn.rooms.client.listing import listed_events
 from cairn.rooms.client.news import ANY, News, View
-from cairn.rooms.client.rendering import render_member, render_state
+from cairn.rooms.client.rendering import render_member
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.summary import SUMMARY_TYPES, heroes_for
 from cairn.rooms.client.sync_rules import (
@@ -267,10 +267,10 @@ class Stretch:
     def _add(self, key: StateKey, number: int) -> None:
         view = self._view
         if view.wants_key(*key) and view.state.allows_type(key[0]):
-            if key[0] == names.MEMBER and (view.state.lazy_load_members or key == self._own_key):
+            if key[0] == names.MEMBER and view.state.lazy_load_members and key != self._own_key:
                 event = render_member(self._room, key[1], number)
             else:
-                event = render_state(self._room, key[0], number)
+                event = self._sight.render_state(key, number)
             if view.state.allows(key[0], event.sender):
                 self._news.state.append(event.json)
 

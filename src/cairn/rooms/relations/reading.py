@@ -10,18 +10,17 @@ from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.cursors import cursor_from, cursor_token
+from cairn.rooms.client.gists import has_always_been_open
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.pages import MAX_PAGE_BYTES, Absent, find_visible
-from cairn.rooms.client.rendering import annotate
-from cairn.rooms.client.sight import Sight, look_into
-from cairn.rooms.model import END, START, Checkpoint, Cursor, Entry, Found
+from cairn.rooms.client.sight import Sight, annotate, look_into
+from cairn.rooms.model import END, START, Checkpoint, Compacted, Cursor, Entry, Found
 from cairn.rooms.relations import index
 from cairn.rooms.relations.index import ANNOTATION, REPLACE, THREAD, Bundle, children_of
 from cairn.rooms.room import Room
 
 RECURSION_DEPTH = 3
 MAX_DESCENDANTS = 20_000
-MAX_HIDDEN_REPLIES = 100
 
 
 class Query(msgspec.Struct, array_like=True):
@@ -115,17 +114,16 @@ def check_relation(room: Room, sender: str, type: str, content: JsonObject) -> N
 
 
 @annotate
-def _bundle(room: Room, entry: Entry, user_id: str, unsigned: JsonObject) -> None:
-    event = entry.event
+def _bundle(sight: Sight, entry: Entry, unsigned: JsonObject) -> None:
+    room, event = sight.room, entry.event
     if event.state_key is not None or (bundle := index.bundle_of(room, event.event_id)) is None:
         return
-    sight = Sight(room, Viewer(user_id))
     shown: JsonObject = {}
     edit = room.entry(bundle.edit) if bundle.edit and not entry.redacted_by else None
     if edit is not None and not edit.redacted_by and sight.sees(edit):
         shown["m.replace"] = msgspec.Raw(sight.render(edit))
-    if bundle.references:
-        shown["m.reference"] = {"chunk": [{"event_id": known} for known in bundle.references]}
+    if references := [each for each in bundle.references if _shows_reference(sight, each)]:
+        shown["m.reference"] = {"chunk": [{"event_id": each} for each in references]}
     # Only a root shows a thread, which also bounds the nesting of bundles.
     is_root = bundle.replies and index.relation_of(event) is None
     if is_root and (thread := _thread(sight, event.event_id, event.sender, bundle)):
@@ -143,7 +141,7 @@ def _show_root(sight: Sight, root_id: str, only_own: bool) -> bytes | LostRoot |
     if only_own and not _took_part(viewer.user_id, sender, bundle):
         return None
     if isinstance(root, Entry):
-        return sight.render(root)
+        return sight.render(root) if _latest_reply(sight, root_id) else None
     if (cut := root.checkpoint) and (thread := _thread(sight, root_id, sender, bundle)):
         return LostRoot(root_id, cut, msgspec.json.encode(thread))
     return None
@@ -154,7 +152,7 @@ def _thread(sight: Sight, root_id: str, sender: str | None, bundle: Bundle) -> J
         return None
     return {
         "latest_event": msgspec.Raw(sight.render(latest)),
-        "count": bundle.replies,
+        "count": max(bundle.replies - _hidden_replies(sight, root_id), 1),
         "current_user_participated": _took_part(sight.viewer.user_id, sender, bundle),
     }
 
@@ -172,12 +170,41 @@ def _children(
     return chain(listed, kept) if backwards else chain(kept, listed)
 
 
+def _shows_reference(sight: Sight, event_id: str) -> bool:
+    if _seen_from(sight) == START and not sight.viewer.ignored:
+        return True
+    if isinstance(found := find_visible(sight, event_id), Entry):
+        return found.event.sender not in sight.viewer.ignored
+    return isinstance(found, Compacted)
+
+
 def _latest_reply(sight: Sight, root_id: str) -> Entry | None:
-    replies = (n for _, n, child in children_of(sight.room, root_id) if child.rel_type == THREAD)
-    for _, number in zip(range(MAX_HIDDEN_REPLIES), replies, strict=False):
-        if (entry := sight.room.entry(number)) is not None and sight.sees(entry):
+    for _, number, child in children_of(sight.room, root_id):
+        is_wanted = child.rel_type == THREAD and child.sender not in sight.viewer.ignored
+        if is_wanted and (entry := sight.room.entry(number)) is not None and sight.sees(entry):
             return entry
+        sight.room.shard.pause()
     return None
+
+
+def _hidden_replies(sight: Sight, root_id: str) -> int:
+    """Those that the viewer ignores or may not see. Most readers have none to look for."""
+    room, ignored, seen_from, count = sight.room, sight.viewer.ignored, _seen_from(sight), 0
+    if ignored or seen_from != START:
+        for cursor, number, child in children_of(room, root_id, high=END if ignored else seen_from):
+            if child.rel_type == THREAD:
+                entry = room.entry(number) if cursor < seen_from else None
+                count += child.sender in ignored or (entry is not None and not sight.sees(entry))
+            room.shard.pause()
+    return count
+
+
+def _seen_from(sight: Sight) -> Cursor:
+    """The place from which the viewer may see everything."""
+    if not sight.is_joined:
+        return END
+    room = sight.room
+    return START if has_always_been_open(room) else room.cursor_at(sight.standing.position)
 
 
 def _took_part(user_id: str, root_sender: str | None, bundle: Bundle) -> bool:

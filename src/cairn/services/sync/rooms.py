@@ -9,11 +9,13 @@ import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec.json import encode
 from msgspec.structs import replace
 
 from cairn.accounts.memberships import PENDING, Membership
 from cairn.cluster.client import CALL_PATIENCE_S, Cluster
 from cairn.cluster.shard.eras import ANY_ERA
+from cairn.protocol.canonical import decode_json
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.catch_up import Answer, Question, Want, catch_up, count_unread
 from cairn.rooms.client.cursors import position_token
@@ -56,7 +58,9 @@ class Harvest:
     joined: list[Excerpt] = field(default_factory=list)
     left: list[News] = field(default_factory=list)
     outside: dict[str, Membership] = field(default_factory=dict)
-    """Invites, knocks, and departures from rooms that this server is not in."""
+    """Invites, knocks, and departures from rooms that this server is not in.
+
+    A room is in `left` too, if an invite or knock follows a departure that had not been sent."""
 
 
 @dataclass(slots=True)
@@ -88,6 +92,13 @@ async def ask_in_parts(cluster: Cluster, shard: int, question: Question) -> Answ
 
 def _gap(room_id: str, fetched: _Fetched) -> News:
     return News(room_id, is_limited=True, prev_batch=position_token(fetched.answer.position))
+
+
+def _event_of(held: Membership) -> bytes:
+    """One that no room holds. It ends the timeline of the departure before it, so that a client
+    is left with the right membership in whichever order it reads the two."""
+    known = {"event_id": held.event_id, "origin_server_ts": held.recorded_ms}
+    return encode(known | decode_json(held.shown)[-1])
 
 
 class RoomReader:
@@ -264,6 +275,10 @@ class RoomReader:
             self.unread |= fetched.answer.unread
             for news in fetched.answer.left:
                 self.unread.pop(news.room_id, None)
+                if (held := fetched.outside.get(news.room_id)) and not held.room_position:
+                    news.timeline = [*news.timeline, _event_of(held)]
+                    if held.membership not in PENDING:
+                        del fetched.outside[news.room_id]
             harvest.outside |= fetched.outside
             for tail in fetched.tails:
                 if tail.room_id in watcher.reader.tails:
@@ -396,9 +411,18 @@ class RoomReader:
                 want = Want(room_id, held.room_position, not is_joined, is_news, is_unsent, index)
                 want.needs_count = room_id in stirred and room_id not in self.unread
                 question.wants.append(want)
-            elif (is_news or is_unsent) and view is not QUIET:
+                continue
+            if is_news and not is_first:
+                # The row may have replaced a departure, with messages before it.
+                index = views.setdefault(view, len(views))
+                end = 0 if self._is_ignored(held) else held.room_position
+                question.wants.append(Want(room_id, end, True, True, is_unsent, index, False, True))
+            if (is_news or is_unsent) and view is not QUIET and not self._is_ignored(held):
                 fetched.outside[room_id] = held
         question.views = list(views)
+
+    def _is_ignored(self, held: Membership) -> bool:
+        return held.membership == "invite" and held.sender in self._watcher.reader.ignored
 
     def _shows_at_first(self, held: Membership) -> bool:
         if held.membership in ("join", *PENDING):

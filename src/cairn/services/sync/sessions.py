@@ -202,8 +202,7 @@ class _Session(Session):
         for news in harvest.left:
             reply.add_left(news)
         for room_id, held in harvest.outside.items():
-            if held.membership != "invite" or held.sender not in reader.ignored:
-                reply.add_outside(room_id, held)
+            reply.add_outside(room_id, held)
         token = self._rooms.token
         # After the rooms, so that a room key is never overtaken by the message that needs it.
         if harvest.joined and not self._hub.front.feeds.is_leased(reader.home):

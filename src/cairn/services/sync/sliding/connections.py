@@ -263,7 +263,7 @@ class _Connection(Session):
                 results.add_ephemeral(ephemeral, request.body.extensions, excerpt)
         for room_id, held in harvest.outside.items():
             if room_id in views:
-                told[room_id] = results.outside_fields(held)
+                told[room_id] = results.outside_fields(held, told.get(room_id))
                 if held.membership in PENDING:
                     new_rooms.append(room_id)
         rooms, direct = {}, self._account.labels.direct

@@ -52,7 +52,9 @@ def finished_room(fields: bytes, bumped_ms: int, unread: Unread | None, is_dm: b
     return Raw(b'{%b,"bump_stamp":%d%b,"is_dm":%b}' % (fields, bumped_ms, counts, flag))
 
 
-def outside_fields(held: Membership) -> bytes:
+def outside_fields(held: Membership, departure: bytes | None) -> bytes:
+    if departure:
+        return b'%b,"invite_state":%b' % (departure, held.shown)
     if held.membership in PENDING:
         return b'"initial":true,"invite_state":%b' % held.shown
     return b'"timeline":%b,"required_state":%b' % (held.shown, held.shown)
