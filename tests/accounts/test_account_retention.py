@@ -65,10 +65,24 @@ async def test_an_old_inbox_loses_its_oldest(local, monkeypatch):
     assert await local.on_shard(0, lambda shard: list(to_device.DELIVERED.under(shard))) == []
 
 
-async def test_one_device_too_many_signs_the_longest_unused_out(local):
-    for number in range(MAX_DEVICES):
+async def test_one_device_too_many_is_refused(local):
+    for number in range(MAX_DEVICES - 1):
         await local.call(sign_in, ADA, device(f"B{number}"), None)
-    assert (await local.call(list_devices, ADA)).keys() == {f"B{n}" for n in range(MAX_DEVICES)}
+    with pytest.raises(MatrixError, match="Sign some out"):
+        await local.call(sign_in, ADA, device("C"), None)
+    await local.call(sign_in, ADA, device("B0"), None)
+    names = {"A", *(f"B{number}" for number in range(MAX_DEVICES - 1))}
+    assert (await local.call(list_devices, ADA)).keys() == names
+
+
+async def test_one_key_backup_too_many_is_refused(local):
+    for _ in range(backups.MAX_VERSIONS):
+        await local.call(backups.create_backup, ADA, "a", b"{}")
+    with pytest.raises(MatrixError, match="the oldest is version 1"):
+        await local.call(backups.create_backup, ADA, "a", b"{}")
+    await local.call(backups.delete_backup, ADA, 2)
+    await local.call(backups.create_backup, ADA, "a", b"{}")
+    assert await local.call(backups.read_backup, ADA, 1)
 
 
 async def test_deactivation_leaves_nothing_private(local):
@@ -148,6 +162,9 @@ async def test_media_from_before_reservations_is_counted(local):
 
 
 async def test_a_user_s_filters_are_bounded_in_bytes(local):
-    ids = [await local.call(store_filter, ADA, bytes([n]) * 60_000) for n in range(20)]
-    kept = [each for each in ids if await local.call(read_filter, ADA, each)]
-    assert (len(kept), ids[-1] in kept) == (8, True)
+    filters = [b"%d" % n for n in range(150)] + [bytes([n]) * 60_000 for n in range(8)]
+    ids = [await local.call(store_filter, ADA, each) for each in filters]
+    with pytest.raises(MatrixError, match="at their limit"):
+        await local.call(store_filter, ADA, b"x" * 60_000)
+    assert await local.call(store_filter, ADA, filters[-1]) == ids[-1]
+    assert [await local.call(read_filter, ADA, each) for each in ids] == filters

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from cairn.accounts.purging import purge
-from cairn.accounts.quotas import Quota
+from cairn.accounts.quotas import Quota, limit_reached
 from cairn.accounts.users import refuse_if_deactivated
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import command, job, operation
@@ -43,7 +43,7 @@ class RoomKey(msgspec.Struct, array_like=True):
         return 2 * (len(self.room_id) + len(self.session_id)) + len(self.json) + ROW_OVERHEAD_BYTES
 
 
-BACKUPS = Records(108, "key backups", Backup, Retention(Keep.FLOOR, "A user's last 20 versions."))
+BACKUPS = Records(108, "key backups", Backup, Retention(Keep.FLOOR, "Until deleted, 20 a user."))
 ROOM_KEYS = Records(
     109, "backed-up keys", RoomKey, Retention(Keep.FLOOR, "Until deleted, up to 512 MiB a user.")
 )
@@ -56,9 +56,11 @@ LAST_VERSIONS = Records(111, "key backup numbers", int, Retention(Keep.FLOOR, "A
 @command
 def create_backup(shard: Shard, user_id: str, algorithm: str, auth_data: bytes) -> int:
     refuse_if_deactivated(shard, user_id)
-    held = _backups_of(shard, user_id)
-    if len(held) >= MAX_VERSIONS:
-        delete_backup(shard, user_id, held[0].version)
+    if len(held := _backups_of(shard, user_id)) >= MAX_VERSIONS:
+        raise limit_reached(
+            f"This account has {MAX_VERSIONS} key backups, which is the most. "
+            f"Delete one first: the oldest is version {held[0].version}"
+        )
     version = max(LAST_VERSIONS.get(shard, user_id) or 0, unused_from(shard)) + 1
     LAST_VERSIONS.put(shard, user_id, value=version)
     BACKUPS.put(shard, user_id, version, value=Backup(version, algorithm, auth_data))

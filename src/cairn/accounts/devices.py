@@ -12,6 +12,7 @@ from cairn.accounts.cross_signing import is_signing_key
 from cairn.accounts.device_keys import device_details, forget_device_keys
 from cairn.accounts.device_lists import device_changed
 from cairn.accounts.one_time_keys import forget_keys
+from cairn.accounts.quotas import limit_reached
 from cairn.accounts.sessions import (
     DEVICES,
     MAX_DEVICES,
@@ -58,6 +59,11 @@ def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | Non
             raise forbidden("That device ID is the name of a cross-signing key")
         devices = list_devices(shard, user_id)
         old = devices.get(new.device_id)
+        if old is None and len(devices) >= MAX_DEVICES:
+            raise limit_reached(
+                f"This account has {MAX_DEVICES} devices, which is the most. Sign some out from "
+                "one of them, sign in with the ID of one, or ask an admin to remove some"
+            )
         name = old.name if old else new.name
         device = Device(new.token_hash, name, now_ms(), new.address, new.renewal)
         DEVICES.put(shard, user_id, new.device_id, value=device)
@@ -68,8 +74,6 @@ def sign_in(shard: Shard, user_id: str, new: NewDevice, password_hash: str | Non
             device_changed(
                 shard, user_id, new.device_id, device_details(shard, user_id, new.device_id)
             )
-            if len(devices) >= MAX_DEVICES:
-                remove_devices(shard, user_id, [min(devices, key=lambda d: devices[d].seen_ms)])
 
 
 @command

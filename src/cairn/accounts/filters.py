@@ -2,21 +2,22 @@
 
 from hashlib import sha256
 
+from cairn.accounts.quotas import limit_reached
 from cairn.accounts.users import refuse_if_deactivated
-from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.runtime.clock import now_ms
 
-MAX_FILTERS, MAX_FILTER_BYTES = 100, 512 << 10
+MAX_FILTER_BYTES = 512 << 10
 """For each user. A real filter is a few hundred bytes."""
+ROW_BYTES = 128
 
 FILTERS = Records(
     104,
     "filters",
     tuple[int, bytes],
-    Retention(Keep.EXPIRES, f"A user's last {MAX_FILTERS}, up to 512 KiB.", (FLOOR,)),
+    Retention(Keep.FLOOR, "Up to 512 KiB a user."),
 )
 
 
@@ -25,16 +26,14 @@ def store_filter(shard: Shard, user_id: str, definition: bytes) -> str:
     refuse_if_deactivated(shard, user_id)
     # In decimal, because some clients take the ID for a number.
     filter_id = str(int.from_bytes(sha256(definition).digest()[:6]))
-    FILTERS.put(shard, user_id, filter_id, value=(now_ms(), definition))
-    stored = [
-        (stored_ms, parts_of(key, str)[0], len(each))
-        for key, (stored_ms, each) in FILTERS.under(shard, user_id)
-    ]
-    count, total = len(stored), sum(size for _, _, size in stored)
-    for _, oldest, size in sorted(stored):
-        if oldest != filter_id and (count > MAX_FILTERS or total > MAX_FILTER_BYTES):
-            FILTERS.delete(shard, user_id, oldest)
-            count, total = count - 1, total - size
+    if FILTERS.get(shard, user_id, filter_id) is None:
+        stored = [each for _, (_, each) in FILTERS.under(shard, user_id)]
+        if sum(ROW_BYTES + len(each) for each in (*stored, definition)) > MAX_FILTER_BYTES:
+            raise limit_reached(
+                f"This account's filters are at their limit of {MAX_FILTER_BYTES} bytes. "
+                "Use one that it has, or give the filter itself in each request"
+            )
+        FILTERS.put(shard, user_id, filter_id, value=(now_ms(), definition))
     return filter_id
 
 

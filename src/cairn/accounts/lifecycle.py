@@ -77,7 +77,7 @@ def deactivate(shard: Shard, user_id: str, erase: bool) -> None:
     add_errand(shard, Errand(LEAVE_ROOMS, user_id))
     unlist(shard, user_id)
     if erase:
-        PROFILES.put(shard, user_id, value=b"{}")
+        put_profile(shard, user_id, {})
     forget_signing_keys(shard, user_id)
     CLOSING.put(shard, user_id, value=True)
     remove_other_devices(shard, user_id, None)

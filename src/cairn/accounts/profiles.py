@@ -5,6 +5,7 @@ import unicodedata
 from collections.abc import Iterator
 
 from cairn.accounts.errands import SPREAD_PROFILE, Errand, add_errand
+from cairn.accounts.media.avatars import SURVEYS, show_avatar
 from cairn.accounts.users import is_deactivated, refuse_if_deactivated
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
@@ -55,6 +56,7 @@ def put_profile(shard: Shard, user_id: str, profile: JsonObject) -> None:
         raise MatrixError(400, "M_PROFILE_TOO_LARGE", message)
     unlist(shard, user_id)
     PROFILES.put(shard, user_id, value=encoded)
+    show_avatar(shard, user_id, profile.get("avatar_url"))
     if not is_deactivated(shard, user_id):
         for word in indexed_words(user_id, profile):
             WORDS.put(shard, word, user_id, value=True)
@@ -79,3 +81,14 @@ def users_with_word(shard: Shard, start_of_word: str) -> Iterator[str]:
 
 def indexed_words(user_id: str, profile: JsonObject) -> set[str]:
     return set(words_in(f"{localpart_of(user_id)} {profile.get('displayname', '')}")[:MAX_WORDS])
+
+
+def _survey_avatars(shard: Shard) -> None:
+    for key, _ in PROFILES.table.under(shard):
+        [user_id] = parts_of(key, str)
+        profile = decode_object(PROFILES.get(shard, user_id) or b"{}")
+        show_avatar(shard, user_id, profile.get("avatar_url"))
+        shard.pause()
+
+
+SURVEYS.append(_survey_avatars)

@@ -13,6 +13,11 @@ LEAST_LIMIT_BYTES = 1 << 20
 USED = Records(92, "quotas", int, Retention(Keep.FLOOR, "A few rows a user."))
 
 
+def limit_reached(message: str) -> MatrixError:
+    """For a count. Clients show a 403 from a sign-in as a wrong password, so this is none."""
+    return MatrixError(400, "M_UNKNOWN", message)
+
+
 @dataclass(frozen=True, slots=True)
 class Quota:
     name: str

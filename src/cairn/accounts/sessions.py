@@ -61,7 +61,7 @@ DEVICES = Records(
     91,
     "devices",
     Device,
-    Retention(Keep.FLOOR, f"Until logout. Past {MAX_DEVICES} a user, the longest unused goes."),
+    Retention(Keep.FLOOR, f"Until logout, up to {MAX_DEVICES} a user."),
 )
 
 

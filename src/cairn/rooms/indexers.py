@@ -6,6 +6,7 @@ To keep a table or a cache in step with rooms, write a function and add it here.
 
 from cairn.rooms.actions import listings
 from cairn.rooms.client import (
+    avatars,
     cards,
     companions,
     gists,
@@ -32,6 +33,7 @@ _indexers.state_changed.indexers[:0] = [
     cards.note_state,
     standing.track_local_members,
     companions.track_members,
+    avatars.track_avatars,
     receipts.apply_early_receipts,
     lapsing.revive,
     listings.doubt_listing,

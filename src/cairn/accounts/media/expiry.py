@@ -1,10 +1,8 @@
 """Deleting uploads: by age if `media.max_age` is set, or all of one user's."""
 
-import msgspec
-
+from cairn.accounts.media.avatars import await_marks, is_avatar
 from cairn.accounts.media.files import FILES, ORIGINAL, QUARANTINED, UPLOADS, remove_medium
 from cairn.accounts.media.settings import MediaSettings
-from cairn.accounts.profiles import read_profile
 from cairn.cluster.budget import classes
 from cairn.cluster.budget.reservations import deletes, holders
 from cairn.cluster.shard.ages import aged_ms
@@ -15,12 +13,12 @@ from cairn.cluster.shard.tables import parts_of
 
 @deletes(classes.UPLOADS)
 def delete_uploads(shard: Shard, user_id: str, before_ms: int) -> None:
-    """The user's avatar stays, and so does what is quarantined, which may be evidence."""
-    avatar = msgspec.json.decode(read_profile(shard, user_id) or b"{}").get("avatar_url")
+    """Avatars stay, and so does what is quarantined, which may be evidence."""
+    await_marks(shard)
     for key, _ in UPLOADS.under(shard, user_id):
         [medium] = parts_of(key, str)
         file = FILES.get(shard, medium, ORIGINAL)
-        is_spared = avatar == f"mxc://{medium}" or QUARANTINED.get(shard, medium)
+        is_spared = is_avatar(shard, medium) or QUARANTINED.get(shard, medium)
         if file and file.used_ms < before_ms and not is_spared:
             remove_medium(shard, medium)
         shard.pause()

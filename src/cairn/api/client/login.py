@@ -7,7 +7,7 @@ from cairn.api.client.auth import authenticate
 from cairn.api.client.interactive import PASSWORD, Credentials
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.errors import MatrixError
-from cairn.services.accounts.limits import LOGIN, LOOKUP, limit_rate
+from cairn.services.accounts.limits import LOGIN, LOOKUP, limit_everywhere, limit_rate
 from cairn.services.accounts.login import DeviceId, DeviceName, Login, log_in, refresh
 
 MAX_BODY_BYTES = 16 << 10
@@ -31,7 +31,7 @@ async def get_login(request: Request) -> Reply:
 @route("POST", "/_matrix/client/v3/login")
 async def post_login(request: Request) -> Reply:
     address = request.peer_address()
-    limit_rate(request.front, LOGIN, address)
+    await limit_everywhere(request.front, LOGIN, address)
     attempt = await request.json(Attempt, MAX_BODY_BYTES)
     if attempt.type != PASSWORD:
         raise MatrixError(400, "M_UNKNOWN", f"The only login type is {PASSWORD}")

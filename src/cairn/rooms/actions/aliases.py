@@ -6,13 +6,14 @@ from cairn.cluster.shard.operations import command, operation, postable
 from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.protocol import names
 from cairn.protocol.canonical import decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError, forbidden
-from cairn.rooms.actions.founding import CANONICAL_ALIAS
+from cairn.rooms.actions.founding import CANONICAL_ALIAS, Setting, apply_settings
 from cairn.rooms.actions.members import other_servers
 from cairn.rooms.actions.sending import room_of_member, set_state
 from cairn.rooms.actions.summaries import is_world_readable
-from cairn.rooms.registry import open_room
+from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
 
 
@@ -43,6 +44,7 @@ def swap_alias(shard: Shard, alias: str, expected_room: str | None, new: Alias |
     """Create, move or delete an alias, if it leads where the caller thinks it does."""
     old = ALIASES.get(shard, alias)
     if (old.room_id if old else None) != expected_room:
+        shard.await_effects()
         return False
     if old is not None:
         ALIASES.delete(shard, alias)
@@ -60,6 +62,39 @@ def list_alias(shard: Shard, room_id: str, alias: str, is_listed: bool) -> None:
         ALIASES_BY_ROOM.put(shard, room_id, alias, value=True)
     else:
         ALIASES_BY_ROOM.delete(shard, room_id, alias)
+
+
+def alias_taken(alias: str) -> MatrixError:
+    return MatrixError(400, "M_ROOM_IN_USE", f"The alias {alias} is taken")
+
+
+@command
+def furnish_room(
+    shard: Shard, room_id: str, creator: str, settings: list[Setting], alias: str | None
+) -> None:
+    """Give a new room its first state, unless a repeat of its creation has taken its alias."""
+    room = require_room(shard, room_id)
+    with room.writing():
+        if alias and _is_bare(room, creator) and not ALIASES_BY_ROOM.get(shard, room_id, alias):
+            raise alias_taken(alias)
+        apply_settings(shard, room_id, creator, settings)
+
+
+@operation
+def yield_alias(shard: Shard, room_id: str, creator: str, alias: str) -> bool:
+    """True if the room's creation by this user got no further than its alias. Now it never will."""
+    if (room := open_room(shard, room_id)) is None:
+        return False
+    with room.writing():
+        if is_bare := _is_bare(room, creator):
+            ALIASES_BY_ROOM.delete(shard, room_id, alias)
+        return is_bare
+
+
+def _is_bare(room: Room, creator: str) -> bool:
+    create = room.state_event(names.CREATE_KEY)
+    is_theirs = create is not None and create.sender == creator
+    return is_theirs and not room.state_number((names.MEMBER, creator))
 
 
 @operation

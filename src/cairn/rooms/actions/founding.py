@@ -10,13 +10,19 @@ from cairn.protocol import names
 from cairn.protocol.canonical import decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
+from cairn.protocol.identifiers import is_room_id
 from cairn.protocol.power import privileged_creators, with_integer_levels
 from cairn.protocol.versions import room_version
 from cairn.rooms.actions.sending import room_of_member, set_state
+from cairn.rooms.client.cards import ENCRYPTION_KEY
 from cairn.rooms.registry import create_room, open_room, require_room
+from cairn.rooms.room import Room
 
 TOMBSTONE = "m.room.tombstone"
 CANONICAL_ALIAS = "m.room.canonical_alias"
+MEGOLM = {"algorithm": "m.megolm.v1.aes-sha2"}
+SETTINGS_PER_STEP, STEP_BYTES = 50, 256 << 10
+"""So that a fault leaves a new room with all of its first state or none, unless that is huge."""
 BANS_PER_PAGE, PAGE_BYTES = 500, 1 << 20
 _INHERITED = (
     names.POWER_LEVELS,
@@ -47,6 +53,8 @@ class Legacy(Struct):
     creators: list[str]
     last_event_id: str
     settings: list[Setting]
+    replacement: str | None
+    """The room that its tombstone names."""
 
 
 @command
@@ -62,9 +70,13 @@ def found_room(shard: Shard, room_id: str, create: Event, version: str) -> bool:
 def apply_settings(shard: Shard, room_id: str, sender: str, settings: list[Setting]) -> None:
     room = require_room(shard, room_id)
     with room.writing():
+        count = size = 0
         for setting in settings:
             set_state(room, sender, setting.type, setting.state_key, decode_object(setting.content))
-            shard.pause()
+            count, size = count + 1, size + len(setting.content)
+            if count >= SETTINGS_PER_STEP or size >= STEP_BYTES:
+                count = size = 0
+                shard.pause()
 
 
 @operation
@@ -78,10 +90,11 @@ def legacy_of(shard: Shard, room_id: str, sender: str) -> Legacy:
             Setting(*key, encode_canonical(content))
             for type in _INHERITED
             for key, number in room.state_items(type=type)
-            if (content := room.event(number).content)
+            # A redaction empties the event, but the room stays encrypted.
+            if (content := room.event(number).content or (MEGOLM if key == ENCRYPTION_KEY else {}))
         ]
         creators = privileged_creators(create, room.version)
-        return Legacy(create, creators, room.extremities[0], settings)
+        return Legacy(create, creators, room.extremities[0], settings, _replacement_of(room))
 
 
 @operation
@@ -95,17 +108,23 @@ def bans_of(shard: Shard, room_id: str, after: str | None) -> list[Setting]:
 
 
 @command
-def retire_room(shard: Shard, room_id: str, sender: str, replacement: str) -> None:
-    """Point to the replacement, and as far as the sender may, stop further talk."""
+def retire_room(shard: Shard, room_id: str, sender: str, replacement: str) -> str:
+    """Point to the replacement, and as far as the sender may, stop further talk.
+
+    Gives the room that it then points to: of two upgrades at once, the first to get here stands.
+    """
     room = room_of_member(shard, room_id)
     with room.writing():
+        if (earlier := _replacement_of(room)) not in (None, replacement):
+            return str(earlier)
         notice = {"body": "This room has been replaced", "replacement_room": replacement}
         set_state(room, sender, TOMBSTONE, "", notice)
         levels = room.power_levels()
         floor = max(50, levels.needed("users_default") + 1)
         raised = {key: max(floor, levels.needed(key)) for key in ("events_default", "invite")}
         old = with_integer_levels(levels.event.content if levels.event else {})
-        changes = {names.POWER_LEVELS: old | raised}
+        # A room's first power levels would take its creator's power away.
+        changes = {names.POWER_LEVELS: old | raised} if levels.event else {}
         if room.state_number((CANONICAL_ALIAS, "")):
             changes = {CANONICAL_ALIAS: {}} | changes
         for type, content in changes.items():
@@ -113,3 +132,16 @@ def retire_room(shard: Shard, room_id: str, sender: str, replacement: str) -> No
                 set_state(room, sender, type, "", content)
             except MatrixError:
                 continue
+        return replacement
+
+
+@operation
+def creation_of(shard: Shard, room_id: str) -> Event | None:
+    room = open_room(shard, room_id)
+    return room.state_event(names.CREATE_KEY) if room else None
+
+
+def _replacement_of(room: Room) -> str | None:
+    tombstone = room.state_event((TOMBSTONE, ""))
+    named = tombstone.content.get("replacement_room") if tombstone else None
+    return named if is_room_id(named) else None

@@ -8,13 +8,14 @@ from cairn.accounts.profiles import MEMBER_FIELDS
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
-from cairn.protocol.canonical import JsonObject, decode_object
+from cairn.protocol.canonical import JsonObject, decode_object, is_same_json
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.actions import restricted
 from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.notices import refuse_if_unread_notice
 from cairn.rooms.actions.sending import room_of_member, set_state
+from cairn.rooms.client.gists import replaced_by
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 
@@ -74,10 +75,27 @@ def change_other_membership(
         refuse_if_blocked(shard, room_id)
     with room.writing():
         is_member = room.membership(sender) == "join"
-        if is_member and only_from and room.membership(target) not in only_from:
+        if (
+            is_member
+            and only_from
+            and room.membership(target) not in only_from
+            and not _repeats(room, sender, target, fields, only_from)
+        ):
             expected = "banned" if only_from == ["ban"] else "in the room"
             raise MatrixError(403, "M_FORBIDDEN", f"{target} is not {expected}")
         return set_state(room, sender, names.MEMBER, target, fields)
+
+
+def _repeats(
+    room: Room, sender: str, target: str, content: JsonObject, only_from: list[str]
+) -> bool:
+    """Whether the target's event is this very change. A kick and an unban look alike."""
+    number = room.state_number((names.MEMBER, target))
+    entry = room.events.entry(number) if number else None
+    if not entry or entry.event.sender != sender or not is_same_json(entry.event.content, content):
+        return False
+    replaced = replaced_by(room, entry)
+    return replaced is not None and decode_object(replaced.content).get("membership") in only_from
 
 
 @command

@@ -1,4 +1,8 @@
-"""Rate limits. Each front counts for itself, so that checking one costs no call."""
+"""Rate limits.
+
+Each front counts for itself, so that checking one costs no call. But those that slow down guessing
+are counted on the caller's shard, or they would grow with the number of fronts.
+"""
 
 import math
 from dataclasses import dataclass
@@ -6,6 +10,8 @@ from typing import ClassVar
 
 from cairn.cluster.front import Front
 from cairn.cluster.settings import Section
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
 from cairn.protocol.errors import retry_later
 from cairn.runtime.cache import Cache
 from cairn.runtime.clock import monotonic_s
@@ -39,11 +45,12 @@ UPLOAD = Rate(1, 50)
 KEY_CHANGE = Rate(1, 50)
 TO_DEVICE = Rate(20, 500)
 LOOKUP = Rate(10, 100)
+_SHARED = (LOGIN, WRONG_PASSWORD, REGISTER)
 
 
 class Limiter:
-    def __init__(self, front: Front) -> None:
-        self._is_on = front.settings.of(LimitSettings).rate
+    def __init__(self, owner: Front | Shard) -> None:
+        self._is_on = owner.settings.of(LimitSettings).rate
         self._rested_at: Cache[tuple[Rate, str], float] = Cache(
             CALLERS, lambda key, _: 130 + len(key[1])
         )
@@ -67,3 +74,24 @@ class Limiter:
 def limit_rate(front: Front, rate: Rate, caller: str) -> None:
     """Count one action by a user ID or an address, or raise `M_LIMIT_EXCEEDED`."""
     front.service(Limiter).spend(rate, caller)
+
+
+async def limit_everywhere(front: Front, rate: Rate, caller: str) -> None:
+    """Like `limit_rate`, with one count for all fronts."""
+    if front.settings.of(LimitSettings).rate:
+        await front.cluster.call(spend_shared, caller, _SHARED.index(rate))
+
+
+async def refund_everywhere(front: Front, rate: Rate, caller: str) -> None:
+    if front.settings.of(LimitSettings).rate:
+        await front.cluster.call(refund_shared, caller, _SHARED.index(rate))
+
+
+@operation
+def spend_shared(shard: Shard, caller: str, which: int) -> None:
+    shard.local(Limiter).spend(_SHARED[which], caller)
+
+
+@operation
+def refund_shared(shard: Shard, caller: str, which: int) -> None:
+    shard.local(Limiter).refund(_SHARED[which], caller)

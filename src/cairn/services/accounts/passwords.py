@@ -8,7 +8,7 @@ from argon2.exceptions import VerificationError
 from cairn.accounts.users import read_account
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError, invalid_param
-from cairn.services.accounts.limits import WRONG_PASSWORD, Limiter
+from cairn.services.accounts.limits import WRONG_PASSWORD, limit_everywhere, refund_everywhere
 from cairn.services.accounts.threads import Threads
 
 MAX_PASSWORD_LENGTH = 512
@@ -28,9 +28,8 @@ async def hash_password(password: str) -> str:
 
 async def check_password(front: Front, user_id: str, password: str) -> str | None:
     """The stored hash, if this is the user's password."""
-    limiter = front.service(Limiter)
     # Counted before the check, or guesses made at the same moment would all get through.
-    limiter.spend(WRONG_PASSWORD, user_id)
+    await limit_everywhere(front, WRONG_PASSWORD, user_id)
     account = await front.cluster.call(read_account, user_id)
     if account is None or not account.password_hash or len(password) > MAX_PASSWORD_LENGTH:
         return None
@@ -38,7 +37,7 @@ async def check_password(front: Front, user_id: str, password: str) -> str | Non
         await _THREADS.run(lambda: _HASHER.verify(account.password_hash, _normalised(password)))
     except VerificationError:
         return None
-    limiter.refund(WRONG_PASSWORD, user_id)
+    await refund_everywhere(front, WRONG_PASSWORD, user_id)
     return account.password_hash
 
 

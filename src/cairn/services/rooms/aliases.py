@@ -58,8 +58,7 @@ async def delete_alias(front: Front, requester: Requester, alias: str) -> None:
 
 async def check_canonical_aliases(front: Front, room_id: str, content: JsonObject) -> None:
     """Every alias that the room does not already advertise must lead to it."""
-    if not isinstance(content.get("alt_aliases") or [], list):
-        raise invalid_param("alt_aliases must be a list")
+    _check_shape(content)
     stored = await front.cluster.call(state_content, room_id, CANONICAL_ALIAS, "")
     known = _advertised(decode_object(stored)["content"]) if stored else []
     added = [alias for alias in _advertised(content) if alias not in known]
@@ -73,7 +72,24 @@ async def check_canonical_aliases(front: Front, room_id: str, content: JsonObjec
                 raise
             target = None
         if target != room_id:
-            raise MatrixError(400, "M_BAD_ALIAS", f"{alias} does not lead to this room")
+            raise _bad_alias(alias)
+
+
+def check_first_aliases(content: JsonObject, own: str | None) -> None:
+    """Only the alias that is made with a new room can lead to it."""
+    _check_shape(content)
+    for alias in map(checked_alias, _advertised(content)):
+        if alias != own:
+            raise _bad_alias(alias)
+
+
+def _check_shape(content: JsonObject) -> None:
+    if not isinstance(content.get("alt_aliases") or [], list):
+        raise invalid_param("alt_aliases must be a list")
+
+
+def _bad_alias(alias: str) -> MatrixError:
+    return MatrixError(400, "M_BAD_ALIAS", f"{alias} does not lead to this room")
 
 
 def checked_alias(alias: object) -> str:

@@ -17,18 +17,24 @@ from cairn.protocol.identifiers import is_user_id
 from cairn.protocol.local_checks import check_local_event
 from cairn.protocol.names import StateKey
 from cairn.protocol.versions import RoomVersion, room_version
-from cairn.rooms.actions.aliases import Alias, swap_alias
+from cairn.rooms.actions.aliases import (
+    Alias,
+    alias_taken,
+    furnish_room,
+    read_alias,
+    swap_alias,
+    yield_alias,
+)
 from cairn.rooms.actions.founding import (
     CANONICAL_ALIAS,
     TOMBSTONE,
     Setting,
-    apply_settings,
     found_room,
 )
 from cairn.rooms.actions.listings import set_published
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.profiles import member_profile
-from cairn.services.rooms.aliases import checked_alias
+from cairn.services.rooms.aliases import check_first_aliases, checked_alias
 from cairn.services.rooms.membership import change_membership, note_join
 from cairn.services.rooms.settings import RoomSettings
 
@@ -77,6 +83,7 @@ async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
         if isinstance(listed, list):
             content["additional_creators"] = listed + [p for p in peers if p not in listed]
     state = _initial_state(wish, version, [creator, *peers], alias)
+    check_first_aliases(state.get((CANONICAL_ALIAS, ""), {}), alias)
     room_id = await start_room(front, creator, version, content, state, alias)
     if wish.visibility == "public":
         await front.cluster.call(set_published, room_id, True)
@@ -103,12 +110,22 @@ async def start_room(
         later = create.origin_server_ts + 1
         create = _create_event(front, creator, version, create_content, later)
     await note_join(front, creator, create.room_id, {})
-    target = Alias(create.room_id, creator)
-    if alias is not None and not await front.cluster.call(swap_alias, alias, None, target):
-        raise MatrixError(400, "M_ROOM_IN_USE", f"The alias {alias} is taken")
+    if alias is not None:
+        await _take_alias(front, alias, Alias(create.room_id, creator))
     settings = [Setting(*key, encode_canonical(content)) for key, content in state.items()]
-    await front.cluster.call(apply_settings, create.room_id, creator, settings)
+    await front.cluster.call(furnish_room, create.room_id, creator, settings, alias)
     return create.room_id
+
+
+async def _take_alias(front: Front, alias: str, target: Alias) -> None:
+    """Also from a room that an earlier attempt left half made."""
+    call = front.cluster.call
+    if await call(swap_alias, alias, None, target):
+        return
+    held = await call(read_alias, alias)
+    is_free = held is None or await call(yield_alias, held.room_id, target.creator, alias)
+    if not (is_free and await call(swap_alias, alias, held.room_id if held else None, target)):
+        raise alias_taken(alias)
 
 
 def _check_limits(wish: NewRoom) -> None:

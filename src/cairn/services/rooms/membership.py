@@ -43,6 +43,8 @@ async def change_membership(
             await note_join(front, sender, room_id, content)
         content = await member_profile(front, target) | content
     if target == sender:
+        if "ban" in only_from:
+            raise forbidden("You cannot unban yourself")
         return await _change_own(front, sender, room_id, content, via)
     if membership == "invite" and not front.is_local(target):
         return await handshakes.invite_remote(front, sender, room_id, target, content)

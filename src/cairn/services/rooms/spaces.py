@@ -161,8 +161,12 @@ async def _describe(
 async def _user_may_see(front: Front, user_id: str | None, room: Summary) -> bool:
     if room.is_open():
         return True
-    rooms = [room.room_id, *room.allowed_room_ids[:MAX_ROOMS_WALKED]]
-    return bool(user_id and await front.cluster.call(is_in_any, user_id, rooms, ("join", "invite")))
+    if user_id is None:
+        return False
+    call, allowed = front.cluster.call, room.allowed_room_ids[:MAX_ROOMS_WALKED]
+    if await call(is_in_any, user_id, [room.room_id], ("join", "invite")):
+        return True
+    return bool(allowed) and await call(is_in_any, user_id, allowed, ("join",))
 
 
 async def _peer_may_see(front: Front, origin: str, room: Summary) -> bool:

@@ -3,6 +3,8 @@
 from cairn.cluster.front import Front
 from cairn.protocol import names
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject, decode_object, encode_canonical
+from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_user_id
 from cairn.protocol.power import with_integer_levels
 from cairn.protocol.versions import RoomVersion
@@ -11,6 +13,7 @@ from cairn.rooms.actions.aliases import Alias, aliases_of, read_alias, swap_alia
 from cairn.rooms.actions.founding import Legacy, Setting
 from cairn.rooms.actions.listings import is_published, set_published
 from cairn.services.rooms.creation import start_room
+from cairn.services.rooms.membership import change_membership
 
 _TABLES = ("events", "notifications", "users")
 _LEVELS = ("ban", "events_default", "invite", "kick", "redact", "state_default", "users_default")
@@ -19,8 +22,44 @@ _LEVELS = ("ban", "events_default", "invite", "kick", "redact", "state_default",
 async def upgrade_room(
     front: Front, user_id: str, old_id: str, version: RoomVersion, co_creators: list[str]
 ) -> str:
+    """A repeat finishes the first attempt, and gives the same room."""
     call = front.cluster.call
     legacy = await call(founding.legacy_of, old_id, user_id)
+    made = None
+    if (new_id := legacy.replacement) is None:
+        made = await _make_replacement(front, user_id, legacy, version, co_creators)
+        if (new_id := await call(founding.retire_room, old_id, user_id, made)) != made:
+            await change_membership(front, user_id, made, user_id, "leave", {})
+    if new_id != made:
+        create = await call(founding.creation_of, new_id)
+        if create is None or not _is_as_asked(create, user_id, legacy, version, co_creators):
+            message = (
+                f"This room has been replaced by {new_id}. Upgrade that one, "
+                "or first send an empty m.room.tombstone here"
+            )
+            raise MatrixError(400, "M_BAD_STATE", message)
+    await _move_listings(front, old_id, new_id)
+    return new_id
+
+
+def _is_as_asked(
+    create: Event, user_id: str, legacy: Legacy, version: RoomVersion, co_creators: list[str]
+) -> bool:
+    content, wanted = create.content, _create_content(legacy, version, co_creators)
+    predecessor = content.get("predecessor")
+    return (
+        create.sender == user_id
+        and content.get("room_version") == version.identifier
+        and content.get("additional_creators") == wanted.get("additional_creators")
+        and isinstance(predecessor, dict)
+        and predecessor.get("room_id") == legacy.create.room_id
+    )
+
+
+async def _make_replacement(
+    front: Front, user_id: str, legacy: Legacy, version: RoomVersion, co_creators: list[str]
+) -> str:
+    call, old_id = front.cluster.call, legacy.create.room_id
     state = {(s.type, s.state_key): decode_object(s.content) for s in legacy.settings}
     levels = _inherited_levels(state.pop(names.POWER_LEVELS_KEY, {}), legacy, version)
     working = levels
@@ -40,8 +79,6 @@ async def upgrade_room(
         await call(founding.apply_settings, new_id, user_id, bans)
     final = Setting(*names.POWER_LEVELS_KEY, encode_canonical(levels))
     await call(founding.apply_settings, new_id, user_id, [final])
-    await call(founding.retire_room, old_id, user_id, new_id)
-    await _move_listings(front, old_id, new_id)
     return new_id
 
 
