@@ -23,7 +23,7 @@ def test_restore_drops_state_under_lost_key(world):
     assert until(lambda: ada.sees(room, first), 20)
     old.must("backup", "--to", world.backups)
     if not CONTROL:
-        old.must("key", "rotate")["keys"][-1]
+        old.must("key", "rotate")
         time.sleep(2)
     ada.ok("POST", f"/rooms/{q(room)}/ban", {"user_id": eve.id})
     ada.ok("PUT", f"/rooms/{q(room)}/state/m.room.topic/", {"topic": "after"})
