@@ -168,6 +168,10 @@ async def test_a_room_ends_as_if_it_had_never_had_a_gap(tmp_path, version, peer)
     await run_seeds(tmp_path, version, range(12), peer == "lying")
 
 
+async def test_an_outlier_that_cited_a_misjudged_event_is_judged_again(tmp_path):
+    await run_seeds(tmp_path, "1", [150], lies=True)
+
+
 async def test_also_if_the_owner_dies_in_the_middle_of_closing_a_gap(tmp_path, monkeypatch):
     check_next, chance, pauses = closing.check_next, random.Random(1), []
 

@@ -172,8 +172,6 @@ def _check_afresh(room: StoredRoom, arrival: Arrival, kind: precedents.Kind | No
         reason = outcome
     if arrival.record is not None and arrival.record.flags & KEPT:
         reason = None  # This very event was allowed by them, before any was redacted.
-    elif arrival.record is not None and arrival.record.verdict is REJECTED:
-        reason = reason or "Its auth events do not allow it"
     elif event.type == CREATE and (room.head.create_id or event.state_key != ""):
         reason = "A room has only one create event"
     if reason is not None:
