@@ -11,6 +11,7 @@ import pytest
 
 from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.model import Missing, Verdict
+from cairn.rooms.repair import filled_gaps
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.write import closing, current, parking
 from cairn.rooms.write.local_events import choose_parents
@@ -170,6 +171,18 @@ async def test_a_room_ends_as_if_it_had_never_had_a_gap(tmp_path, version, peer)
 
 async def test_an_outlier_that_cited_a_misjudged_event_is_judged_again(tmp_path):
     await run_seeds(tmp_path, "1", [150], lies=True)
+
+
+@pytest.mark.parametrize("peer", ["honest", "lying"])
+async def test_also_while_the_upgrades_repair_is_running(tmp_path, monkeypatch, peer):
+    scroll_back = Story.scroll_back
+
+    def with_repair(story, shard):
+        scroll_back(story, shard)
+        filled_gaps.check_all(room_of(shard, story.graph))
+
+    monkeypatch.setattr(Story, "scroll_back", with_repair)
+    await run_seeds(tmp_path, "6", range(36, 48), peer == "lying")
 
 
 async def test_also_if_the_owner_dies_in_the_middle_of_closing_a_gap(tmp_path, monkeypatch):

@@ -20,9 +20,10 @@ def test_an_answer_that_lacks_our_leave_does_not_replace_our_state(on_shard, rul
         with room.writing():
             room.send(ADA, "m.room.join_rules", {"join_rule": rule}, "")
             resident = Branch(room)
-            resident.clock += 60_000
             topic = room.send(ADA, TOPIC, {"topic": "ours"}, "").event
-            room.send(ADA, MEMBER, {"membership": "leave"}, ADA)
+            # Resolution orders them by their dates, which must not tie.
+            room.send(ADA, MEMBER, {"membership": "leave"}, ADA, topic.origin_server_ts + 1)
+            resident.clock = topic.origin_server_ts + 1000
             answer, join = list(resident.state.values()), resident.member(ADA)
             room.begin_import(join.event_id)
             room.import_state(join.event_id, answer)

@@ -27,6 +27,7 @@ from cairn.federation.inbound.receiving import settle_unverified, unverified_eve
 from cairn.federation.inbound.rechecking import recheck
 from cairn.federation.inbound.removals import take_removal
 from cairn.federation.inbound.source import KEY_PATIENCE_S, Source
+from cairn.federation.inbound.true_copies import with_true_copies
 from cairn.federation.inbound.verifier import Verifier
 from cairn.net.rpc.connection import Connection, pack
 from cairn.protocol.errors import MatrixError
@@ -235,6 +236,7 @@ class _Run:
         events = [event for event in events if event.depth >= self._errand.survey.min_depth]
         step = Step(min(step.stride * 4, LONGEST_STRIDE), is_stock)
         if any(event.event_id in self._wanted for event in events):
+            events = await with_true_copies(self._front, source, self._errand.survey, events)
             await recover_targets(self._front, events)
             stashed = await self._call(stash, self._room_id, origin, events, [*self._wanted], step)
             if stashed is Stashed.TAKEN:
