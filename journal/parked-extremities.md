@@ -10,7 +10,7 @@ cost more than the last, each wrote the whole list, and every compacted answer c
 | Merge with a member's own join, sent again | Reasoned. It is always allowed, but is a state event that stays for ever. An outsider could grow the floor with it |
 | Forget extremities that share a state with another | Reasoned. The state is the same now, but not once the one that was kept is replaced |
 | Resolve any number of states incrementally | Reasoned. Each fork is held as its difference from the current state, so n forks take n² of memory |
-| **Park the oldest, and fold their states when there are too many** | Built |
+| **Park the oldest, and fold their states when there are too many** | Built. The fold [was a bug](bugs/folded-extremities-change-state.md), and has given way to the first option |
 
 A parked extremity is a row, and the head counts how many share each state. That is exact: twins that do and do not park agree after every
 event of the generated rooms (`tests/rooms/test_room_extremities.py`).
