@@ -160,6 +160,7 @@ class HostedCairn(Cairn):
             "tls.certificate": str(identity.certificate),
             "tls.key": str(identity.key),
             "federation.allow_networks": f"{NETWORK}.0/24",
+            "push.allow_networks": f"{NETWORK}.0/24",
         }
 
     def run(

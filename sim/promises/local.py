@@ -110,6 +110,7 @@ class _Stage:
             budget=str(NODE_BUDGET_BYTES * trial.nodes),
             settings={
                 **_WORKERS,
+                "push.allow_networks": "127.0.0.0/8",
                 "history.min_age": f"{trial.load.min_age_seconds}s",
                 **(expiry.SETTINGS if trial.expire else {}),
                 **trial.settings,

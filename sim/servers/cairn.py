@@ -37,6 +37,9 @@ class Node:
     directory: Path
 
 
+_OTHER_NETWORKS = ("push.allow_networks", "media.allow_networks")
+
+
 class Cairn(Homeserver):
     """A cluster of `nodes` nodes on this machine.
 
@@ -71,6 +74,8 @@ class Cairn(Homeserver):
             "tls.certificate": str(self.identity.certificate),
             "tls.key": str(self.identity.key),
             "up.restart_nodes": "false",
+            # Another program may be a release that lacks these settings.
+            **({} if program else dict.fromkeys(_OTHER_NETWORKS, "127.0.0.0/8")),
             **(settings or {}),
         }
         self._program = program or Path(sys.executable).parent / "cairn"

@@ -10,7 +10,7 @@ import socket
 from collections.abc import Sequence
 from typing import Any
 
-from cairn.federation.settings import Network
+from cairn.net.networks import Network
 
 Address = ipaddress.IPv4Address | ipaddress.IPv6Address
 
@@ -19,7 +19,10 @@ _PROTOCOL_ASSIGNMENTS = ipaddress.IPv4Network("192.0.0.0/24")
 
 
 class AddressGuard:
-    def __init__(self, allowed: Sequence[Network]) -> None:
+    def __init__(
+        self, allowed: Sequence[Network], setting: str = "federation.allow_networks"
+    ) -> None:
+        self._setting = setting
         self._allowed = allowed
 
     def permits(self, text: str) -> bool:
@@ -33,7 +36,7 @@ class AddressGuard:
         """A socket for one result of `getaddrinfo`, if its address is permitted."""
         family, kind, protocol, _, (host, *_) = address_info
         if not self.permits(host):
-            reason = "The address is private, and not in federation.allow_networks"
+            reason = f"The address is private, and not in {self._setting}"
             raise OSError(errno.EACCES, reason)
         return socket.socket(family, kind, protocol)
 

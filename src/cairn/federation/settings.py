@@ -1,6 +1,5 @@
 """The `[federation]` table of the settings file."""
 
-import ipaddress
 import re
 from typing import ClassVar
 
@@ -8,11 +7,10 @@ import msgspec
 from nacl.bindings import crypto_core_ed25519_is_valid_point
 
 from cairn.cluster.settings import Seconds, Section
+from cairn.net.networks import Network, parse_networks
 from cairn.protocol.canonical import MAX_INTEGER
 from cairn.protocol.identifiers import split_server_name
 from cairn.protocol.signing import decode_base64
-
-Network = ipaddress.IPv4Network | ipaddress.IPv6Network
 
 _MINUTE, _HOLD = Seconds(60), Seconds(1.5)
 _EARLIEST_MS = 10**11
@@ -41,7 +39,7 @@ class FederationSettings(Section, frozen=True):
     table: ClassVar[str] = "federation"
 
     allow_networks: list[str] | str = ""
-    """Private networks that may be dialled, as a list or separated by commas."""
+    """Private networks where other homeservers may be, as a list or separated by commas."""
     extra_ca: str = ""
     """A PEM file of authorities to trust beside the system's."""
     hosts: dict[str, str] = msgspec.field(default_factory=dict)
@@ -65,6 +63,4 @@ class FederationSettings(Section, frozen=True):
             raise ValueError('Each of old_keys is named by its key ID, such as "ed25519:a"')
 
     def allowed_networks(self) -> list[Network]:
-        given = self.allow_networks
-        texts = given.split(",") if isinstance(given, str) else given
-        return [ipaddress.ip_network(text.strip()) for text in texts if text.strip()]
+        return parse_networks(self.allow_networks)

@@ -46,9 +46,14 @@ class _Request(aiohttp.ClientRequest):
 class WebClient:
     """Any status is an answer. Anything else, a refused address too, raises `Unreachable`."""
 
-    def __init__(self, settings: FederationSettings, resolver: Resolver | None = None) -> None:
+    def __init__(
+        self,
+        settings: FederationSettings,
+        resolver: Resolver | None = None,
+        guard: AddressGuard | None = None,
+    ) -> None:
         self.resolver = resolver or Resolver()
-        self.guard = AddressGuard(settings.allowed_networks())
+        self.guard = guard or AddressGuard(settings.allowed_networks())
         self._extra_ca = settings.extra_ca
 
     @cached_property

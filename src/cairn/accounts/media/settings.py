@@ -3,6 +3,7 @@
 from typing import ClassVar
 
 from cairn.cluster.settings import Age, Section, Size
+from cairn.net.networks import parse_networks
 
 
 class MediaSettings(Section, frozen=True):
@@ -24,3 +25,9 @@ class MediaSettings(Section, frozen=True):
     """Also serve files to anyone, at the paths that clients used before Matrix 1.11."""
     previews: bool = False
     """Fetch the pages that members' clients ask to preview. Their hosts see this server ask."""
+    allow_networks: list[str] | str = ""
+    """Private networks that previews, and other servers' links to their files, may lead to.
+    Any member can then read the pages there."""
+
+    def __post_init__(self) -> None:
+        parse_networks(self.allow_networks)

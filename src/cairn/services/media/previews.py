@@ -9,7 +9,6 @@ from yarl import URL
 from cairn.accounts.media.files import ORIGINAL, File
 from cairn.cluster.front import Front
 from cairn.federation.errors import Unreachable
-from cairn.federation.outside import web
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, invalid_param, retry_later
 from cairn.runtime.cache import Cache, deep_size
@@ -18,6 +17,7 @@ from cairn.runtime.memory import MIB, MemoryClass
 from cairn.runtime.shared_work import SharedWork
 from cairn.services.accounts.limits import Rate, limit_rate
 from cairn.services.accounts.threads import Threads
+from cairn.services.media.links import web_for_links
 from cairn.services.media.names import new_medium
 from cairn.services.media.open_graph import properties_of
 from cairn.services.media.thumbnails import identify
@@ -76,7 +76,7 @@ class Previews:
 
     async def _fetch(self, url: URL) -> tuple[URL, str, bytes]:
         """Where it was found, its type, and as much of its start as could be used."""
-        async with web(self._front).stream("GET", url, follow_redirects=True) as response:
+        async with web_for_links(self._front).stream("GET", url, follow_redirects=True) as response:
             if response.status != 200:
                 raise Unreachable(url.host or "", f"It answered {response.status}")
             is_image = response.content_type.startswith("image/")

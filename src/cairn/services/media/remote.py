@@ -14,8 +14,9 @@ from cairn.accounts.media.files import ORIGINAL, File
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, Unreachable
-from cairn.federation.outside import remote, web
+from cairn.federation.outside import remote
 from cairn.protocol.errors import MatrixError, not_found
+from cairn.services.media.links import web_for_links
 from cairn.services.media.names import Medium
 from cairn.services.media.transfer import described, store
 
@@ -47,7 +48,7 @@ async def _fetch_signed(front: Front, medium: Medium, wait_ms: int) -> File:
         location = part.headers.get("Location")
         if location is None:
             return await store(front, medium, ORIGINAL, _described(part.headers), _pieces(part))
-    async with web(front).stream("GET", location, follow_redirects=True) as response:
+    async with web_for_links(front).stream("GET", location, follow_redirects=True) as response:
         if response.status != 200:
             raise Unreachable(medium.server, f"Its file's host answered {response.status}")
         return await _store_body(front, medium, response)

@@ -4,11 +4,15 @@ import logging
 from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from typing import ClassVar
 
 import msgspec
 
 from cairn.cluster.front import Front
-from cairn.federation.outside import web
+from cairn.cluster.settings import Section
+from cairn.federation.outside import web_within
+from cairn.federation.web import WebClient
+from cairn.net.networks import parse_networks
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.push_rules import Actions, tweaks_of
@@ -24,6 +28,24 @@ RETRIES, RETRY = 4, Backoff(1.0, 60.0, factor=4.0)
 MAX_REPLY_BYTES = 64 << 10
 _IDS = ("event_id", "room_id")
 _DETAILS = ("type", "sender", "content", "user_is_target", "sender_display_name", "room_name")
+
+
+class PushSettings(Section, frozen=True):
+    table: ClassVar[str] = "push"
+
+    allow_networks: list[str] | str = ""
+    """Private networks in which push gateways may be. Any member can have them sent a request."""
+
+    def __post_init__(self) -> None:
+        parse_networks(self.allow_networks)
+
+
+def web(front: Front) -> WebClient:
+    return front.service(_make_web)
+
+
+def _make_web(front: Front) -> WebClient:
+    return web_within(front, front.settings.of(PushSettings).allow_networks, "push.allow_networks")
 
 
 @dataclass(frozen=True, slots=True)
