@@ -44,6 +44,27 @@ def test_a_gap_that_was_filled_without_a_check(on_shard, monkeypatch, left):
     on_shard(check)
 
 
+def test_an_extremity_that_a_later_gap_leads_back_to(on_shard, monkeypatch):
+    """The parent went into the gap before a rejected event, and has an accepted child too."""
+
+    def check(shard):
+        room = peopled(shard)
+        branch, other = Branch(room), Branch(room)
+        parent = branch.say(EVE)
+        other.parents = [parent.event_id]
+        with monkeypatch.context() as format_4:
+            format_4.setattr(provisional, "save", lambda *_: None)
+            format_4.setattr(provisional, "list_behind", lambda *_: None)
+            across(room, other.say("@stranger:evil.test"), room.current)
+            across(room, branch.say(EVE), room.current)
+            fill(room, "scrollback", parent)
+        assert len(room.extremities) == 2
+        upgrade(shard)
+        assert room.extremities == branch.parents
+
+    on_shard(check)
+
+
 def test_a_fold(on_shard, monkeypatch):
     monkeypatch.setattr(upkeep, "MAX_SENDERS_TRIED", 0)
 

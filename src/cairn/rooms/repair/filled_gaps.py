@@ -7,13 +7,13 @@ It reaches as far back as the cut. Every step is harmless to repeat.
 from collections.abc import Iterator
 
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.model import ACCEPTED, Entry
+from cairn.rooms.model import ACCEPTED, END, Entry
 from cairn.rooms.room import Room
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import DISPLACED, PLACED
 from cairn.rooms.store.schema import NUMBER_BYTES, PREFIX_BYTES, TIMELINE
 from cairn.rooms.store.timeline import MAX_PAGE
-from cairn.rooms.write import provisional
+from cairn.rooms.write import extremities, provisional, restating
 from cairn.storage.engine import prefix_end
 
 
@@ -24,6 +24,43 @@ def check_all(room: Room) -> None:
                 if (entry := room.entry(number)) is not None and entry.cursor is not None:
                     _check(room, entry)
             room.shard.pause()
+    if stale := _stale_extremities(room):
+        with room.writing():
+            extremities.replace(room, stale, [], lambda: None)
+
+
+def _stale_extremities(room: Room) -> set[int]:
+    """Those from which another descends, by way of refused events or of other gaps."""
+    tips = {tip.event_id: tip.number for tip in room.head.tips}
+    if len(tips) < 2:
+        return set()
+    low, high = max(room.cut, min(map(room.order.cursor_of, tips.values()))), END
+    behind, stale = set[str](), set[int]()
+    while rows := room.order.rows(low, high, MAX_PAGE, backwards=True):
+        for entry in filter(None, (room.entry(number) for _, number in rows if number)):
+            room.shard.pause()
+            event_id = entry.event.event_id
+            if event_id in behind and event_id in tips:
+                stale.add(entry.number)
+            if (event_id in behind or event_id in tips) and _has_true_state(room, entry):
+                behind.update(entry.event.prev_events)
+            behind.discard(event_id)
+        high = rows[-1][0]
+    # What is left is older than the walk, so it is not its own descendant by a chosen ID.
+    return stale | {n for k, n in tips.items() if k in behind and room.order.cursor_of(n) < low}
+
+
+def _has_true_state(room: Room, entry: Entry) -> bool:
+    """Otherwise an extremity behind it may be all that keeps a ban."""
+    parents = entry.event.prev_events
+    if not any((each := room.events.find(p)) and each.flags & DISPLACED for p in parents):
+        return True
+    with room.writing():
+        record, given = room.events.record(entry.number), provisional.given_for(room, entry.number)
+        if record is None or (given and given.states):
+            return False
+        before = restating.state_from_parents(room, record, parents, given)
+        return not any(room.history.turnover(record.before, before))
 
 
 def _filled_slots(room: Room) -> Iterator[bytes]:
