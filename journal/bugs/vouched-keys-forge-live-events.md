@@ -19,7 +19,7 @@ answer was not weighed at all, and holding an event counted as backing every sig
 | A key is looked for only for events in the state at our join. It proves those, and scrollback from a gap that lies before that join in the timeline | `verifier.py`, `arrivals.precede_join` |
 | Pushed events, fetched parents and the state across a gap need the owner's key, from the owner or a notary | `receiver.py`, `source.py` |
 | An owner that is in the room decides: it must serve the event with that one signature. One that shows us nothing for 8 s says no, since the join's server can keep our join from it | `inquiry.py` |
-| Otherwise, during the join, backers must outnumber the room's other servers that lack the event. Afterwards only the highest-ranking server's word counts, because an attacker would choose the moment | `witnesses.py` |
+| Otherwise, during the join, backers must outnumber the room's other servers that lack the event. Afterwards the highest-ranking server must also be a backer, because an attacker would choose the moment | `witnesses.py` |
 | Precautions come only from the state at our join, and end if the supposed signer disowns the event. An upgrade lifts the others | `left_out.py`, `left_out_migration.py` |
 | A signature in our name is served only if it is ours. This is done when serving, so that it also covers what is stored already | `signer.py` |
 

@@ -91,6 +91,14 @@ async def test_such_a_key_proves_nothing_after_our_join(cairn, peers, new_user, 
     assert ("m.room.topic", "") not in await alice.state(old.room.id)
 
 
+class Counted(set):
+    times = 0
+
+    def __contains__(self, event_id):
+        self.times += (is_in := super().__contains__(event_id))
+        return is_in
+
+
 @pytest.mark.parametrize(
     "denier", ["the owner", "the owner, from which our join is kept", "another server"]
 )
@@ -111,6 +119,12 @@ async def test_a_joins_answer_cannot_plant_a_key(cairn, peers, new_user, denier)
     (await old.join(alice)).ok()
     expected = {key: event.id for key, event in old.room.state.items() if event is not forged}
     assert await alice.state(old.room.id) == expected
+    if denier == "another server":
+        # What was left out is tried again, and the host's word counts for no more then.
+        asked = honest.lacks = Counted(honest.lacks)
+        cairn.run("key", "retry", old.room.id)
+        await eventually(lambda: asked.times > 1, 60)
+        assert await alice.state(old.room.id) == expected
 
 
 async def test_a_founder_that_was_set_up_again_from_nothing_has_no_say(cairn, peers, new_user):

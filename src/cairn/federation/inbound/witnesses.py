@@ -150,9 +150,9 @@ class Witnesses:
                 verdict := owner in backers or await inquiry.backs(owner, event, owner)
             ) is not None:
                 return verdict
-            if not provenance.join_id:
-                # By now whoever offers a key can choose a moment at which the others are away.
-                return not backers.isdisjoint(standing.leaders)
+            # After the join, whoever offers a key can choose a moment at which others are away.
+            if not provenance.join_id and backers.isdisjoint(standing.leaders):
+                return False
             others = set(witnesses) - backers - {owner}
             if len(backers) > len(others):
                 return True
