@@ -59,9 +59,9 @@ instant that the held writes are, and builds its session from nothing.
 | Longest send / p99 to `/sync` | Three nodes to one, 600/s | One node to one on two cores, 100/s |
 |---|---|---|
 | All at once | 1.6 / 2.7 s | 1.9 / 3.4 s |
-| **Each `/sync` at a random time, 1 to 4 s later** | 1.2 / 3.8 s | 1.4 / 4.1 s |
+| Each `/sync` at a random time, 1 to 4 s later | 1.2 / 3.8 s | 1.4 / 4.1 s |
 
-The gain is modest, and in the first pair the calm p99 differed by as much. It was kept because both pairs agree. The next run
+The gain is modest, and in the first pair the calm p99 differed by as much. It was kept at first because both pairs agree, and [later removed](bugs/a-cutover-hid-messages-from-matrix-js-sdk.md). The next run
 on twelve nodes gave 3.6 s. That one also had 48 cores for the new cluster in place of 40, and a calm p99 of 119 ms in place of 193, so the
 change cannot be credited with all of it. Copying sessions across was only reasoned about: they are a front's memory, and the fronts differ.
 

@@ -15,6 +15,6 @@ the load, and a temporary 35 ms sleep before each commit. One run each. Clients'
 | Through the room shard's outbox (reasoned) | | The next transaction's keys could overtake these |
 | **Both at once, with the events set aside until the keys are in** | 177 | One more row and call for such a transaction |
 
-**Choice.** The last (`rooms/remote/escorts.py`). The reply waits for both commits, which run side by side. The row holds a copy
+**Choice.** The last (`rooms/remote/escorts.py`). The reply waits for both commits, which run side by side, and [now](bugs/an-acknowledged-event-could-not-be-read.md) for the one that lets the events through. The row holds a copy
 of the EDUs, so that any front can store them again, harmlessly, and then let the events through. Events that are set aside
 are not fetched as missing parents, which would be a way round. EDUs past 32 KiB, and events that will get an error, take the two commits.

@@ -167,3 +167,26 @@ async def test_keys_reach_a_device_in_order_and_ahead_of_their_events(cairn, pee
             assert set(said) <= set(keys)
     await speaking
     assert keys == list(range(60))
+
+
+async def test_events_set_aside_are_in_their_room_before_they_are_acknowledged(scene, monkeypatch):
+    (event,) = await scene.set(1)
+
+    async def store(front, origin, contents):
+        pass
+
+    async def verify(pdus, delivery):
+        return pdus
+
+    async def deliver(origin, pdus, receipts, ahead):
+        await receiver._store(0, _Share(pdus, {}), _Delivery(origin, None, {}, ahead))
+
+    def call(operation, *args):
+        return scene.run(lambda shard: operation(shard, *args))
+
+    monkeypatch.setitem(EDU_HANDLERS, "t", EduHandler(store, is_durable=True))
+    never = SimpleNamespace(spawn=lambda work: work.close())
+    receiver = Receiver(SimpleNamespace(cluster=SimpleNamespace(call=call), tasks=never))
+    receiver._verify, receiver._deliver = verify, deliver
+    await receiver.receive("a.test", {"pdus": [event], "edus": [{"edu_type": "t", "content": {}}]})
+    assert event.event_id in await tips(scene)

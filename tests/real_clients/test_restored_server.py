@@ -51,6 +51,9 @@ async def test_synapse_and_a_real_client_go_on(start_cairn, start_synapse, sign_
         said += [await say(bob, hall, "back"), await say(di, hall, "welcome")]
         for member in (bob, di):
             await eventually(lambda member=member: has_all(member))
+        # The SDK hides what precedes its own message in a limited timeline, so Ada syncs first.
+        await cy.drop_room_key(secret_room)
+        await talk.check(ada, {await cy.say(secret_room, "are you back?"): "are you back?"}, {})
         await talk.go_round("after the restore")
         for texts, _ in rounds:
             for device in devices:

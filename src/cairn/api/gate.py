@@ -28,14 +28,10 @@ from cairn.net.http.responses import Answer
 from cairn.protocol.errors import MatrixError, retry_later, too_large
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
-from cairn.runtime.randomness import chance
 
 RETRY_S = 0.1
 SIGNING_GRACE_S = 10.0
 """After a handover. A write that needs the key later is asked again of the new cluster."""
-SYNCS_RESUME_S = (1.0, 4.0)
-"""When, after a handover, each `/sync` is sent on. Every device must build its session again, and
-all at once they would keep the writes that the seal held waiting for seconds more."""
 MAX_FORWARDED_BYTES = 16 << 20
 """For a body that is not an upload. Uploads are streamed."""
 _READS = ("GET", "HEAD")
@@ -145,9 +141,6 @@ class Gate:
     async def _forward(self, request: Request) -> Answer | None:
         """None if it is safe to try again."""
         usher, is_sent = self._usher, False
-        if request.path.endswith("/sync"):
-            resume_at = self._retired_at + chance.uniform(*SYNCS_RESUME_S)
-            await asyncio.sleep(max(0.0, resume_at - monotonic_s()))
         try:
             body = await _body_of(request)
             await usher.announce()

@@ -43,14 +43,20 @@ _indexers.state_changed.indexers[:0] = [
 _indexers.event_added.indexers[:0] = [
     cards.note_event,
     relations.add_relation,
+    relations.adopt_early_edits,
     spans.note_event,
     live.publish_event,
+    live.publish_late_redaction,
     publishing.publish_own_event,
 ]
 _indexers.gap_filled.indexers[:0] = [
     relations.add_relation,
     relations.adopt_edits,
     spans.forget_span,
+    live.publish_late_redaction,
+]
+_indexers.moved.indexers[:0] = [
+    relations.follow_move,
 ]
 _indexers.redacted.indexers[:0] = [
     relations.remove_relation,

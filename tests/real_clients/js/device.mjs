@@ -55,8 +55,6 @@ await serve({
       lazyLoadMembers: true,
       initialSyncLimit: 5,
       slidingSync: sliding,
-      // Otherwise the SDK drops what precedes its own message in a limited timeline.
-      pendingEventOrdering: "detached",
     });
     await until(() => client.isInitialSyncComplete());
     return [login.user_id, login.device_id];

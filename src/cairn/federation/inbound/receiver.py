@@ -273,7 +273,7 @@ class Receiver:
             is_aside = await self._cluster.call(set_aside, index, escort, events, receipts)
             await ahead.stored
             if is_aside:
-                self._front.tasks.spawn(self._let_through(index, escort))
+                await self._cluster.call(let_through, index, escort.name)
                 return
         errors = await self._cluster.call(receive_events, index, origin, events, receipts, assumed)
         for event in events if errors else ():

@@ -30,6 +30,7 @@ def send_message(
     transaction = transactions.fingerprint(room_id, sender, device_id, endpoint, txn_id)
     with room.writing():
         if (event_id := transactions.event_made_by(shard, transaction)) is not None:
+            shard.await_effects()
             return event_id
         fields = decode_object(content)
         check_relation(room, sender, type, fields)

@@ -30,7 +30,7 @@ from cairn.rooms.relations.index import on_bundle_change
 from cairn.rooms.room import Room
 from cairn.rooms.store.ground import Ground
 from cairn.rooms.store.indexing import PASSING_FAULTS
-from cairn.rooms.store.record import DISPLACED, PLACED, VERDICT
+from cairn.rooms.store.record import DISPLACED, KEPT, PLACED, VERDICT
 from cairn.rooms.store.schema import GAPS
 from cairn.runtime.clock import now_ms
 
@@ -62,8 +62,19 @@ def publish_start(room: Room) -> None:
 
 def publish_redaction(room: Room, target: Entry, redaction: Entry) -> None:
     """It is urgent, since fronts serve pages with no call to the shard."""
-    if target.event.state_key is None:
-        ROOM.add(room.shard, room.room_id, Stale(target.position, is_redacted=True), urgent=True)
+    _withdraw(room, target.position, is_state=target.event.state_key is not None)
+
+
+def publish_late_redaction(room: Room, entry: Entry) -> None:
+    """A cut has taken the target's body, so nothing was redacted. Fronts may still have it."""
+    record = room.events.find(entry.event.redacts) if entry.event.redacts else None
+    if record is not None and room.entry(record.number) is None:
+        _withdraw(room, record.position, is_state=bool(record.flags & KEPT))
+
+
+def _withdraw(room: Room, position: int, *, is_state: bool) -> None:
+    if not is_state:
+        ROOM.add(room.shard, room.room_id, Stale(position, is_redacted=True), urgent=True)
     else:
         # Its content may be in any line, as a sender's member event or as what was replaced.
         publish_start(room)
@@ -132,6 +143,8 @@ def _publish_event(room: Room, entry: Entry) -> None:
             return
         if (winner := room.history.newest(event.key).number) != entry.number:
             _correct(room, event.key, winner)
+    elif event.state_key is not None:
+        _correct(room, event.key, room.state_number(event.key))
 
 
 def _is_plain(room: Room, entry: Entry) -> bool:

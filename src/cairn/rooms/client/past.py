@@ -113,7 +113,7 @@ def _event(
     if event.state_key is not None:
         changes[event.key] = room.state_number(event.key, new)
     updates: list[Update] = []
-    if not is_withheld(room, entry):
+    if is_shown := not is_withheld(room, entry):
         json = render_for_members(room, entry, replaced_by(room, entry))
         alert, transaction = alert_of(room, entry), transaction_of(room, entry)
         line = line_of(room, entry, json, transaction, alert, may_write=False)
@@ -122,7 +122,7 @@ def _event(
     updates += [
         correction_of(room, position, key, number)
         for key, number in changes.items()
-        if number != entry.number
+        if number != entry.number or not is_shown
     ]
     return updates
 

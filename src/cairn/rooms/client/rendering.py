@@ -1,7 +1,5 @@
 """Turning a room's events into the JSON that clients get."""
 
-from collections.abc import Callable
-
 import msgspec
 
 from cairn.cluster.shard.shard import Shard
@@ -10,7 +8,6 @@ from cairn.protocol.client_format import Gist, client_json, gist_json
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER
 from cairn.rooms.client.gists import member_gists, replaced_by, replaced_gist
-from cairn.rooms.hooks import Hook
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
 from cairn.runtime.cache import Cache
@@ -20,9 +17,6 @@ RENDERED_STATE = MemoryClass("rendered state", 24 * MIB)
 _STATE_EVENT_BYTES = 400
 _OPENING = b'{"unsigned":{'
 _JOINED = _OPENING + b'"membership":"join"},'
-
-annotate: Hook[Callable[[Room, Entry, str, JsonObject], None]] = Hook()
-"""Adds to the `unsigned` of an event that a user reads from the past. Live events skip it."""
 
 _encode = msgspec.json.Encoder().encode
 

@@ -50,8 +50,11 @@ def visibility_at(room: Room, state: StateVersion | None = None) -> str:
 
 
 def is_withheld(room: Room, entry: Entry) -> bool:
-    """True of filler, and of a redaction with no right to its target: clients would obey it."""
+    """True of filler, of the aliases that old rooms let any outsider set, and of a redaction with
+    no right to its target: clients would obey it."""
     event = entry.event
+    if event.type == names.ALIASES and room.version.special_aliases and entry.state_before:
+        return room.membership(event.sender, entry.state_before) != "join"
     if event.type == FILLER and event.state_key is None:
         return True
     if not event.redacts:

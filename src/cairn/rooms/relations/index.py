@@ -145,28 +145,43 @@ def add_relation(room: Room, entry: Entry) -> None:
 
 
 def adopt_edits(room: Room, entry: Entry) -> None:
-    """Backfill brings edits before their originals, when they cannot yet be judged."""
+    """Across a gap, edits come before their originals, when they cannot yet be judged."""
     if (bundle := bundle_of(room, entry.event.event_id)) is not None:
         _choose_edit(room, bundle, entry.event.event_id)
         _store(room, entry.event.event_id, bundle, bundle.last_reply)
+
+
+def adopt_early_edits(room: Room, entry: Entry) -> None:
+    """An event that joins the end may belong in a gap, and be moved there later."""
+    if room.head.gaps:
+        adopt_edits(room, entry)
+
+
+def follow_move(room: Room, entry: Entry) -> None:
+    """Places behind the cut are not distinct, so a row stays put if its event goes there."""
+    relation, cursor = relation_of(entry.event), entry.cursor
+    if relation is None or cursor is None or room.order.is_behind_cut(cursor):
+        return
+    if (row := _take_child(room, entry, relation)) is not None:
+        CHILDREN.put(room.shard, _subject(room, relation.event_id) + cursor, row)
+        if relation.rel_type == THREAD and (bundle := bundle_of(room, relation.event_id)):
+            old, bundle.last_reply = bundle.last_reply, _last_reply(room, relation.event_id)
+            _store(room, relation.event_id, bundle, old)
 
 
 def remove_relation(room: Room, target: Entry, redaction: Entry) -> None:
     event = target.event
     if target.cursor is None or (relation := relation_of(event)) is None:
         return
-    key = _subject(room, relation.event_id) + target.cursor
-    if CHILDREN.get(room.shard, key) is None:
+    if _take_child(room, target, relation) is None:
         return
-    CHILDREN.delete(room.shard, key)
     if relation.rel_type == ANNOTATION:
         REACTIONS.delete(room.shard, _reaction_key(room, event.sender, event.type, relation))
     elif (bundle := bundle_of(room, relation.event_id)) is not None:
         last_reply = bundle.last_reply
         if relation.rel_type == THREAD:
-            left = children_of(room, relation.event_id)
             bundle.replies -= 1
-            bundle.last_reply = next((at for at, _, c in left if c.rel_type == THREAD), START)
+            bundle.last_reply = _last_reply(room, relation.event_id)
         elif bundle.edit == target.number:
             _choose_edit(room, bundle, relation.event_id)
         elif event.event_id in bundle.references:
@@ -176,6 +191,21 @@ def remove_relation(room: Room, target: Entry, redaction: Entry) -> None:
 
 def note_cut(room: Room, checkpoint: Checkpoint) -> None:
     CUTS.put(room.shard, room.prefix, checkpoint.cut.to_bytes(_NUMBER_BYTES))
+
+
+def _take_child(room: Room, entry: Entry, relation: Relation) -> bytes | None:
+    """Delete and return an event's row, which may be under a place that it has left."""
+    left = [cursor for _, cursor in room.order.moves_of(entry.number)] if room.head.moves else []
+    for cursor in [entry.cursor or START, *left]:
+        key = _subject(room, relation.event_id) + cursor
+        if (row := CHILDREN.get(room.shard, key)) is not None:
+            CHILDREN.delete(room.shard, key)
+            return row
+    return None
+
+
+def _last_reply(room: Room, root_id: str) -> Cursor:
+    return next((at for at, _, c in children_of(room, root_id) if c.rel_type == THREAD), START)
 
 
 def _add(room: Room, bundle: Bundle, relation: Relation, entry: Entry) -> None:

@@ -15,7 +15,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.events import Event, redact_event
 from cairn.protocol.identifiers import server_of
-from cairn.protocol.names import AUTH_TYPES, HISTORY_VISIBILITY, MEMBER
+from cairn.protocol.names import AUTH_TYPES, HISTORY_VISIBILITY, MEMBER, SERVER_ACL
 from cairn.protocol.visibility import server_may_see
 from cairn.rooms.answers import compacted_answer
 from cairn.rooms.client.dates import nearest_event
@@ -27,6 +27,7 @@ from cairn.rooms.room import Room
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.write.past_states import PastState
 from cairn.rooms.write.precautions import visibility_in
+from cairn.rooms.write.redactions import is_plain_member_event
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
@@ -53,6 +54,8 @@ class Reading(msgspec.Struct):
     notice: JsonObject | None = None
     state: WholeState | None = None
     numbers: list[int] | None = None
+    is_hidden: bool = False
+    """The server may not see the room as it was in `state`."""
 
 
 class Viewer:
@@ -66,6 +69,14 @@ class Viewer:
     def show(self, entry: Entry) -> Event:
         is_seen = self._sees_outlier(entry) if entry.state_before is None else self.may_see(entry)
         return entry.event if is_seen else redact_event(entry.event, self._room.version)
+
+    def show_state(self, entry: Entry) -> Event:
+        """A server keeps the copy that it gets, so what it will need or judge by stays whole."""
+        event = entry.event
+        is_plain = event.type == MEMBER and is_plain_member_event(event)
+        is_needed = event.type in (*AUTH_TYPES, HISTORY_VISIBILITY, SERVER_ACL) and not is_plain
+        is_current = self._room.state_number(event.key) == entry.number
+        return event if is_needed or is_current else self.show(entry)
 
     def notice(self, event_id: str, lookup: Lookup) -> JsonObject | None:
         """The compacted answer. It names the event only to a server that could have seen it."""
@@ -236,9 +247,12 @@ def read_state_version(shard: Shard, room_id: str, origin: str, event_id: str) -
     """The exact state before an event, which outlives the event's body."""
     room = shared_room(shard, room_id, origin, [event_id])
     found = room.lookup(event_id)
-    reading = Reading(room.version.identifier, notice=Viewer(room, origin).notice(event_id, found))
+    viewer = Viewer(room, origin)
+    reading = Reading(room.version.identifier, notice=viewer.notice(event_id, found))
     if (record := room.events.find(event_id)) is not None and record.flags & PLACED:
         with shard.in_background():
+            event = found.entry if isinstance(found, Found) else found
+            reading.is_hidden = isinstance(event, Unknown) or not viewer.may_see(event)
             reading.state = whole_state_before(room, record)
     is_expired = reading.state is None and reading.notice is None and room.head.horizon
     if is_expired and (checkpoint := room.checkpoint):
@@ -271,13 +285,19 @@ def read_date(shard: Shard, room_id: str, origin: str, ts: int, backwards: bool)
 
 
 @operation
-def read_bodies(shard: Shard, room_id: str, numbers: list[int]) -> list[Body]:
-    """As many of these state events as fit in one answer, and at least one. Numbers must rise."""
-    bodies, size = [], 0
+def read_bodies(
+    shard: Shard, room_id: str, numbers: list[int], hidden_from: str | None = None
+) -> list[Body]:
+    """As many of these state events as fit in one answer, and at least one. Numbers must rise.
+
+    `hidden_from` is the server that asks, if they are of a state that it may not see.
+    """
+    room, bodies, size = require_room(shard, room_id), [], 0
+    viewer = Viewer(room, hidden_from) if hidden_from else None
     with shard.in_background():
-        batches = require_room(shard, room_id).events.read_many(numbers)
-        for _, event_id, json in chain.from_iterable(batches):
-            bodies.append((event_id, json))
+        for number, event_id, json in chain.from_iterable(room.events.read_many(numbers)):
+            entry = room.entry(number) if viewer else None
+            bodies.append((event_id, viewer.show_state(entry).json if viewer and entry else json))
             if (size := size + len(json)) > MAX_LIST_BYTES:
                 break
     return bodies

@@ -81,6 +81,8 @@ class Indexers(Generic[R]):
         """An accepted event joined the end of the timeline. `entry.position` is new."""
         self.gap_filled: Change[R, [Entry]] = Change()
         """An accepted event went into a gap, or before the oldest event we had."""
+        self.moved: Change[R, [Entry]] = Change()
+        """An event proved to be an ancestor of an earlier one, and has a new cursor."""
         self.gap_hidden: Change[R, []] = Change()
         """Syncs must be `limited` though the end has no new event: a refused one opened a gap, or
         one was sent to us for a gap. `room.position` is new."""

@@ -5,7 +5,7 @@ later goes into the slot of its earliest child, ahead of that child, under a lon
 """
 
 from bisect import bisect_left, insort
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from math import inf
 from typing import Protocol
 
@@ -287,7 +287,7 @@ class GapFiller:
         records = filter(None, map(self._events.find, event_ids))
         return max((self._events.cursor(record) or START for record in records), default=START)
 
-    def pull_ancestors(self, event: Event, cursor: Cursor) -> None:
+    def pull_ancestors(self, event: Event, cursor: Cursor, on_move: Callable[[int], None]) -> None:
         """Move ahead of `cursor` any ancestors that looked unrelated until this event came.
 
         They move oldest first, so the order is causal at every pause. If the event goes behind the
@@ -319,6 +319,7 @@ class GapFiller:
                 pending += ancestor.prev_events
         for number in sorted(late, key=late.__getitem__):
             self._timeline.move(number, self._before(cursor) if cursor == floor else cursor)
+            on_move(number)
             self._shard.pause()
 
     def _before(self, high: Cursor) -> Cursor:

@@ -2,10 +2,12 @@
 
 import heapq
 from collections.abc import Container, Mapping, Sequence
+from functools import partial
 
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.building import MAX_PREV_EVENTS, TOO_MANY_PARENTS
 from cairn.protocol.events import Event
+from cairn.protocol.names import ALIASES
 from cairn.rooms.model import (
     ACCEPTED,
     REJECTED,
@@ -18,6 +20,7 @@ from cairn.rooms.model import (
     StateVersion,
 )
 from cairn.rooms.resolution.lag import Lag
+from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
@@ -37,6 +40,7 @@ from cairn.rooms.write.restored import PASSED_OVER, reconsider
 from cairn.rooms.write.settling import settle
 
 _FOREIGN = "The event belongs to another room, or its ID to another event"
+_OUTSIDER = "The sender is not in the room, and its server has had its share of space"
 
 States = Mapping[str, StateVersion]
 
@@ -74,6 +78,8 @@ def receive(
         if is_own or (delivery and not delivery.keeps_refused(is_void)):
             after = arrival.before if is_void else None
             return Received(arrival.verdict, 0, arrival.reason, state_after=after)
+    elif delivery and _is_outsiders(room, event) and not delivery.keeps_refused(False):
+        return Received(SOFT_FAILED, 0, _OUTSIDER)
     if delivery and delivery.hidden_parents:
         # They would leave a gap, and a reader's backfill would then show what had been refused.
         arrival.absent_parents = _without(arrival.absent_parents, delivery.hidden_parents)
@@ -85,6 +91,11 @@ def receive(
     if arrival.children:
         note_passed_over(room, record, arrival.children)
     return Received(arrival.verdict, record.number, arrival.reason)
+
+
+def _is_outsiders(room: StoredRoom, event: Event) -> bool:
+    """Before version 6 anyone may set aliases. It is accepted, but within an outsider's quota."""
+    return event.type == ALIASES and room.membership(event.sender) != "join"
 
 
 def backfill(
@@ -266,7 +277,12 @@ def _take_place(
         planned = filler.reserve(filler.latest_of(arrival.event.prev_events), child)
     arrival.cursor = planned
     if planned is not None:
-        filler.pull_ancestors(arrival.event, planned)
+        filler.pull_ancestors(arrival.event, planned, partial(_index_move, room))
+
+
+def _index_move(room: StoredRoom, number: int) -> None:
+    if (entry := room.entry(number)) is not None:
+        INDEXERS.moved.run(room, entry)
 
 
 def _plan_places(room: StoredRoom, ordered: list[Event], filler: GapFiller) -> dict[str, Cursor]:

@@ -7,7 +7,7 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden
 from cairn.protocol.events import Event
 from cairn.protocol.local_checks import check_local_event
-from cairn.protocol.names import CREATE_KEY, SERVER_ACL_KEY
+from cairn.protocol.names import ALIASES, CREATE_KEY, SERVER_ACL_KEY
 from cairn.rooms.store.record import KEPT
 from cairn.rooms.stored_room import StoredRoom
 
@@ -15,6 +15,8 @@ from cairn.rooms.stored_room import StoredRoom
 def check(room: StoredRoom, event: Event, content: JsonObject) -> None:
     """Raises a 400 or a 403."""
     check_local_event(event, room.version, room.ground[CREATE_KEY].event, content)
+    if event.type == ALIASES and room.membership(event.sender) != "join":
+        raise forbidden("You are not in this room")
     if event.redacts is not None:
         _check_redaction(room, event.sender, event.redacts)
 

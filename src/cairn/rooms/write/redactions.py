@@ -88,13 +88,13 @@ def redact(room: StoredRoom, record: Record, event: Event, by: int) -> None:
     room.ground.forget()
     record.flags |= REDACTED
     REDACTED_BY.put(room.shard, room.events.key(record.number), by.to_bytes(NUMBER_BYTES))
-    if record.flags & KIND == AUTH and not _is_plain_member_event(event):
+    if record.flags & KIND == AUTH and not is_plain_member_event(event):
         # As in Synapse. Otherwise resolution would depend on when the redaction arrived.
         ORIGINALS.put(room.shard, room.events.key(record.number), now_ms().to_bytes(8) + event.json)
         room.head.originals += 1
 
 
-def _is_plain_member_event(event: Event) -> bool:
+def is_plain_member_event(event: Event) -> bool:
     """Whether redacting it leaves everything that authorisation reads."""
     fields = (b"third_party_invite", b"join_authorised_via_users_server")
     return event.membership is not None and not any(field in event.json for field in fields)

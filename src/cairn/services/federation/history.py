@@ -141,12 +141,17 @@ class History:
             raise self._absent(found)
         version = None if ids_only else ROOM_VERSIONS[found.version]
         names = ("pdu_ids", "auth_chain_ids") if ids_only else ("pdus", "auth_chain")
-        parts = self.state_and_chain(origin, room_id, version, found.state)
+        parts = self.state_and_chain(origin, room_id, version, found.state, found.is_hidden)
         lists = {name: [part] for name, part in zip(names, parts, strict=True)}
         return stream_object(self._notice(found), lists)
 
     def state_and_chain(
-        self, origin: str, room_id: str, version: RoomVersion | None, state: WholeState
+        self,
+        origin: str,
+        room_id: str,
+        version: RoomVersion | None,
+        state: WholeState,
+        is_hidden: bool = False,
     ) -> tuple[Runs, Runs]:
         """Events, or with no `version` their IDs."""
 
@@ -156,23 +161,30 @@ class History:
                     yield run
                 return
             async for numbers in self._states.numbers(origin, room_id, state, flag):
-                async for run in self.events(origin, room_id, version, numbers):
+                async for run in self.events(origin, room_id, version, numbers, is_hidden):
                     yield run
 
         return runs(IN_STATE), runs(IN_CHAIN)
 
     async def events(
-        self, origin: str, room_id: str, version: RoomVersion, numbers: list[int]
+        self,
+        origin: str,
+        room_id: str,
+        version: RoomVersion,
+        numbers: list[int],
+        is_hidden: bool = False,
     ) -> Runs:
         """State events by rising number. No page is kept, as a redaction can change a body."""
+        hidden_from = origin if is_hidden else None
 
         async def read(part: list[int]) -> tuple[bytes, int]:
-            bodies = await self._call(reading.read_bodies, room_id, part)
+            bodies = await self._call(reading.read_bodies, room_id, part, hidden_from)
             return await self._join_bodies(bodies, version), len(bodies)
 
         done = 0
         while part := numbers[done : done + PAGE_EVENTS]:
-            run, count = await self._reads.shared(origin, room_id, tuple(part), partial(read, part))
+            name = (hidden_from, *part)
+            run, count = await self._reads.shared(origin, room_id, name, partial(read, part))
             done += count
             yield run
 

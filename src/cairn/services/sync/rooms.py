@@ -75,6 +75,8 @@ class _Fetched:
     """The answer has only unread counts."""
     gaps: list[str] = field(default_factory=list)
     """Joined rooms that have just become unreadable."""
+    redactions: int = 0
+    """The tails' count of them when the question was put."""
 
 
 async def ask_in_parts(cluster: Cluster, shard: int, question: Question) -> Answer | None:
@@ -92,6 +94,10 @@ async def ask_in_parts(cluster: Cluster, shard: int, question: Question) -> Answ
 
 def _gap(room_id: str, fetched: _Fetched) -> News:
     return News(room_id, is_limited=True, prev_batch=position_token(fetched.answer.position))
+
+
+def _redactions(tails: list[Tail]) -> int:
+    return sum(tail.redactions for tail in tails)
 
 
 def _event_of(held: Membership) -> bytes:
@@ -113,6 +119,8 @@ class RoomReader:
         self._scope = scope
         self.viewer = Viewer(watcher.reader.user_id, watcher.device_id)
         self._asking: dict[int, asyncio.Task[_Fetched]] = {}
+        self._late: set[int] = set()
+        """Shards that were asked for an earlier harvest, and so perhaps an earlier request."""
         self._patient_until = 0.0
         self._is_strict = False
 
@@ -151,18 +159,43 @@ class RoomReader:
         if viewer.ignored is not reader.ignored or viewer.rules is not reader.rules:
             if (viewer.ignored, viewer.rules) != (reader.ignored, reader.rules):
                 self.unread.clear()
+                self._watcher.moved.update(self._asking)
+                self.stop()
             self.viewer = Viewer(viewer.user_id, viewer.device_id, reader.ignored, reader.rules)
         if is_strict:
             self._doubt_unleased()
-        self._is_strict = is_strict
+        self._is_strict, self._late = is_strict, set(self._asking)
+        self._drop_outdated()
         plan = self._plan()
         while self._asking:
             await self._wait_for_shards(is_strict)
+            asks_again = self._drop_outdated()
             plan = self._plan()
             # A tail may have been lost meanwhile, with news that a strict sync must show.
-            if not is_strict or all(task.done() for task in self._asking.values()):
+            if not (is_strict or asks_again) or all(t.done() for t in self._asking.values()):
                 break
         return self._take(plan)
+
+    def _drop_outdated(self) -> bool:
+        """Late answers that may have the text of an event which has been redacted since.
+
+        The new ones get longer, or a slow shard's rooms could be put off for ever.
+        """
+        done = [shard for shard in self._late if self._asking[shard].done()]
+        self._late.difference_update(done)
+        outdated = [shard for shard in done if self._is_outdated(shard)]
+        for shard in outdated:
+            del self._asking[shard]
+            self._watcher.moved.add(shard)
+            self._patient_until = monotonic_s() + RESUMING_GRACE_S
+        return bool(outdated)
+
+    def _is_outdated(self, shard: int) -> bool:
+        fetched, hub = self._asking[shard].result(), self._watcher.hub
+        if not fetched.answer.joined or fetched.answer.left:
+            return bool(fetched.answer.left)  # No tail follows a room that was left.
+        is_heard = hub.front.feeds.is_leased(shard) and shard not in hub.tails.mending
+        return not is_heard or fetched.redactions != _redactions(fetched.tails)
 
     def _can_use(self, tail: Tail | None) -> bool:
         """A token from an era that the tail does not know must first be judged by the shard."""
@@ -333,6 +366,7 @@ class RoomReader:
                 return fetched
             try:
                 fetched.tails = await hub.follow_rooms(reader, joined)
+                fetched.redactions = _redactions(fetched.tails)
                 if await self._is_in_tails(shard, question, fetched):
                     return fetched
                 if answer := await ask_in_parts(hub.front.cluster, shard, question):

@@ -68,6 +68,7 @@ class Tail:
         "movers",
         "position",
         "readers",
+        "redactions",
         "room_id",
         "shard",
         "waiting",
@@ -94,6 +95,8 @@ class Tail:
         """Replaced, never changed, so that a list can tell whether it is up to date."""
         self.changes: list[Changes] = []
         """Kept up for those who hold pages that they read from the shard."""
+        self.redactions = 0
+        """Rises whenever an event has, or may have, been redacted."""
         self.readers = 0
         self.waiting: set[Watcher] = set()
         """Those who have read everything. Each is told once, however much then happens."""
@@ -296,10 +299,12 @@ class Tail:
             self.archive.stale.add(stale.position)
             self._note_change(stale.position)
             if stale.is_redacted:
+                self.redactions += 1
                 self._redacted = max(self._redacted, stale.position)
         self.covers_from = max(self.held_from, self._redacted)
 
     def _note_change(self, position: int) -> None:
+        self.redactions += position == ANYWHERE
         for changes in self.changes:
             changes.add(position)
 
