@@ -48,3 +48,6 @@ states that a peer gives for that scrollback. Without a notary, a dead server's 
 
 `tests/federation/test_keys_from_the_room.py`, `test_unverified_events.py` and `test_old_precautions.py`. The tests that expected a room's key or an unverified
 restriction to act on live events asserted this bug. They now assert the opposite, and those of precautions run on a join's answer.
+
+**The promise checker changed with it** (`sim/promises/dead_servers.py`). It required a ban after the join, signed with a key that only the host knew, to take effect. It now requires that it does not.
+Its re-keyed server refused all history and yet offered joins to the room, as no real server does. It now refuses both, as one that was set up again from nothing.

@@ -23,7 +23,8 @@ class DeadServers:
         self._world = world
         self._host = host
         self._dead = dead
-        rekeyed.refused = set(HISTORY_ENDPOINTS)
+        # It was set up again from nothing, so it does not say that it is in these rooms either.
+        rekeyed.refused = {*HISTORY_ENDPOINTS, "make_join"}
         # Three, two and five, so that every combination comes round.
         self._roles = itertools.cycle((_MODERATOR, _FOUNDER, _UNVOUCHED))
         self._gone = itertools.cycle((dead, rekeyed.name))
@@ -50,7 +51,7 @@ class DeadServers:
             host.known_keys.append(gone)
         answer = await world.ask(outcast, "POST", join, {}, allowed=(200, 403))
         world.note("banned_joined", **about, status=answer.status)
-        await self._look(who, room, said, about)
+        await self._look(who, room, said, about, {})
 
         late, moderator = Signer(gone.server_name, next(self._seeds)), f"@mod:{gone.server_name}"
         if role == _FOUNDER:
@@ -58,12 +59,15 @@ class DeadServers:
             is_dead = gone.server_name == self._dead
             late, moderator = (gone, moderator) if is_dead else (host.signer, host.user("elder"))
         host.known_keys.append(late)
-        room.add(late, moderator, MEMBER, {"membership": "ban"}, host.user("troll"))
+        troll = MEMBER, host.user("troll")
+        # The host could have made up a ban that comes after the join, so its key proves nothing.
+        unchanged = {} if late is host.signer else {troll: room.state[troll]}
+        room.add(late, moderator, MEMBER, {"membership": "ban"}, troll[1])
         said.append(self._say(room))
         if errors := await world.federation.link(host).send(said[-1:]):
             raise RuntimeError(f"the host's event was refused: {errors}")
-        await self._look(who, room, said, about)
-        world.last_looks.append(lambda: self._look(who, room, said, about, may_wait=False))
+        await self._look(who, room, said, about, unchanged)
+        world.last_looks.append(lambda: self._look(who, room, said, about, unchanged, False))
 
     def _found(self, gone: Signer, role: str, outcast: Member) -> tuple[Room, list[Event]]:
         host, moderator = self._host, f"@mod:{gone.server_name}"
@@ -95,10 +99,17 @@ class DeadServers:
         return {readers.state_name(e): e["event_id"] for e in shown if e["state_key"] != who.id}
 
     async def _look(
-        self, who: Member, room: Room, said: list[Event], about: Json, may_wait: bool = True
+        self,
+        who: Member,
+        room: Room,
+        said: list[Event],
+        about: Json,
+        unchanged: dict[tuple[str, str], Event],
+        may_wait: bool = True,
     ) -> None:
         """Keys and history are fetched in the background, so the right answer may take a while."""
-        hosts = {"|".join(key): event.id for key, event in room.state.items() if key[1] != who.id}
+        proven = {**room.state, **unchanged}
+        hosts = {"|".join(key): event.id for key, event in proven.items() if key[1] != who.id}
         found: Json = {"hosts_state": hosts, "said": [event.id for event in said]}
 
         async def agrees() -> bool:
