@@ -181,6 +181,8 @@ class Reader:
     def _apply(self, room: str, events: Iterable[Json]) -> dict[str, str]:
         told = {state_name(event): event["event_id"] for event in events if "state_key" in event}
         self.state[room].update(told)
+        for name in [name for name, event_id in told.items() if event_id.startswith("$removed-")]:
+            del self.state[room][name]
         return told
 
     def _note(

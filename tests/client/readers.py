@@ -100,4 +100,5 @@ class Mirror:
                 for event in changes
                 if "state_key" in event
             }
+            self.state = {k: v for k, v in self.state.items() if not v.startswith("$removed-")}
         return room

@@ -1,19 +1,13 @@
 """Once a redaction is acknowledged, nothing that a front has kept gives the text."""
 
-import asyncio
 import json
-from types import SimpleNamespace
 
 import pytest
 
 from cairn.rooms.actions import sending
-from cairn.rooms.client.catch_up import Answer
-from cairn.rooms.client.news import News, View
-from cairn.rooms.client.updates import Stale, merge
-from cairn.services.sync import rooms
-from cairn.services.sync.tail import Tail
-from cairn.services.sync.tokens import Token
-from cairn.services.sync.watcher import Watcher
+from cairn.rooms.client.news import News
+from cairn.rooms.client.updates import Stale
+from tests.client.slow_shard import SlowShard
 from tests.client.test_sync import shared_room
 from tests.client.test_what_members_keep import compact, redact
 from tests.rigs.local import LocalCluster
@@ -31,50 +25,14 @@ async def test_a_message_that_was_compacted_first(cairn, ada, bob):
 
 @pytest.mark.parametrize("since_then", ["nothing", "a redaction", "a lapsed lease"])
 async def test_an_answer_that_came_too_late_for_its_sync(monkeypatch, since_then):
-    tail, is_paused, text = Tail("!a", 0), asyncio.Event(), b"SECRET"
-    tail.restart(5)
-    held = SimpleNamespace(membership="join", position=0, room_position=1, shown=b"")
-    reader = SimpleNamespace(
-        user_id="@b:here",
-        memberships={0: {"!a": held}},
-        tails={"!a": tail},
-        position=0,
-        ignored=frozenset(),
-        rules=b"",
-    )
-
-    async def follow_rooms(reader, room_ids):
-        return [tail]
-
-    async def ask(cluster, shard, question):
-        answer = Answer(5, [News("!a", [text])])
-        await is_paused.wait()
-        return answer
-
-    feeds = SimpleNamespace(is_leased=lambda _: True)
-    front = SimpleNamespace(
-        tasks=SimpleNamespace(spawn=asyncio.create_task), feeds=feeds, cluster=None
-    )
-    hub = SimpleNamespace(
-        front=front,
-        attach=lambda *_: reader,
-        follow_rooms=follow_rooms,
-        tails=SimpleNamespace(mending=set()),
-    )
-    monkeypatch.setattr(rooms, "ask_in_parts", ask)
-    monkeypatch.setattr(rooms, "RESUMING_GRACE_S", 0.0)
-    sync = rooms.RoomReader(Watcher(hub, "@b:here", ""), rooms.Scope(lambda _: View(10)))
-    sync.resume(Token(shards={0: 2}), full_state=False)
-    assert not (await sync.harvest(is_strict=False)).joined
-
-    is_paused.set()
-    text = b"asked again"
+    kept, fresh = [News("!a", [b"SECRET"])], [News("!a", [b"redacted"])]
+    shard = SlowShard(monkeypatch, kept)
+    assert not (await shard.harvest()).joined
+    shard.news, shard.is_leased = fresh, since_then != "a lapsed lease"
     if since_then == "a redaction":
-        tail.append(merge(SimpleNamespace(server_name="here"), [Stale(3, is_redacted=True)]))
-    feeds.is_leased = lambda _: since_then != "a lapsed lease"
-    while not (joined := (await sync.harvest(is_strict=False)).joined):
-        await asyncio.sleep(0)
-    assert joined[0].news.timeline == [b"SECRET" if since_then == "nothing" else text]
+        shard.push(Stale(3, is_redacted=True))
+    news = [excerpt.news for excerpt in (await shard.answered()).joined]
+    assert news == (kept if since_then == "nothing" else fresh)
 
 
 async def test_a_repeated_request_waits_for_the_fronts_like_the_first(tmp_path, monkeypatch):

@@ -237,6 +237,7 @@ def test_a_long_gap_gives_each_change_once(on_shard, wanted, limit):
 @pytest.mark.parametrize("most", [200, 100], ids=["counted", "known from the distance"])
 def test_too_many_changes_of_members_still_bring_the_new_count(on_shard, monkeypatch, most):
     monkeypatch.setattr(stretch, "MAX_LAZY_MEMBER_CHANGES", most)
+    monkeypatch.setattr(stretch, "MAX_FOLLOWED_CHANGES", 2 * most)
 
     def work(shard):
         room = new_room(shard)

@@ -1,6 +1,6 @@
 """What a reader may be left with when resolution removes a state key.
 
-A sync's `state` and `timeline` are lists of events, so neither can report a removal. The reader
+A sync reports a removal with a stand-in, but not when it sends the room whole. The reader then
 keeps what it was last told, and which value that is depends on when it synced.
 """
 

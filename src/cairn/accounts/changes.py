@@ -10,6 +10,8 @@ from cairn.cluster.shard.eras import era_of
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 
+PAGE_MESSAGES = 100
+
 
 class Changes(msgspec.Struct, array_like=True):
     position: int
@@ -30,17 +32,18 @@ def account_changes(
     user_id: str,
     device_id: str,
     since: int,
-    message_limit: int = 100,
+    message_limit: int | None = PAGE_MESSAGES,
     messages_since: int | None = None,
 ) -> Changes:
     """What changed after `since`, which is 0 for everything.
 
     To-device messages up to `messages_since`, by default `since`, are acknowledged and deleted.
-    A `message_limit` of 0 leaves them alone.
+    A `message_limit` of 0 leaves them alone. None is for a reply with room events, which must
+    not overtake any of them.
     """
     events: list[bytes] = []
     stopped_at = None
-    if message_limit:
+    if message_limit != 0:
         after = since if messages_since is None else messages_since
         events, stopped_at = read_messages(shard, user_id, device_id, after, message_limit)
     stock = stock_of(shard, user_id, device_id)

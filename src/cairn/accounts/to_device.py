@@ -9,7 +9,6 @@ their own messages: those that have waited a day, or are for a device that hoard
 from collections import Counter
 from functools import partial
 from heapq import nlargest
-from itertools import islice
 
 import msgspec
 
@@ -28,6 +27,7 @@ from cairn.protocol.identifiers import is_user_id
 ALL_DEVICES = "*"
 MAX_STEP_BYTES = 2 << 20
 MAX_PAGE_BYTES = 1 << 20
+MAX_DRAINED_BYTES = 8 << 20
 MESSAGE_LIFETIME_MS = 90 * DAY_MS
 TRANSACTION_LIFETIME_MS = DAY_MS
 PROTECTED_MS = DAY_MS
@@ -94,17 +94,21 @@ def remember(shard: Shard, transaction: bytes, payer: Payer) -> None:
 
 
 def read_messages(
-    shard: Shard, user_id: str, device_id: str, since: int, limit: int
+    shard: Shard, user_id: str, device_id: str, since: int, limit: int | None
 ) -> tuple[list[bytes], int | None]:
-    """Forget messages up to `since` and return the next, with a position if more follow it."""
+    """Forget messages up to `since` and return the next, with a position if more follow it.
+
+    With no limit, as many as one call can carry.
+    """
     if INBOX_SIZES.get(shard, user_id, device_id) is None:
         return [], None
     _drop_oldest(shard, user_id, device_id, through=since)
-    rows = islice(MESSAGES.under(shard, user_id, device_id, start=(since + 1,)), limit + 1)
+    rows = MESSAGES.under(shard, user_id, device_id, start=(since + 1,))
+    most_bytes = MAX_PAGE_BYTES if limit else MAX_DRAINED_BYTES
     events: list[bytes] = []
     size = position = 0
     for key, message in rows:
-        if len(events) == limit or size > MAX_PAGE_BYTES:
+        if len(events) == limit or size > most_bytes:
             return events, position
         events.append(message.event)
         size, position = size + len(message.event), int.from_bytes(key)

@@ -35,8 +35,8 @@ async def sync(request: Request) -> Reply:
 async def key_changes(request: Request) -> Reply:
     who = await authenticate(request)
     since = parse_token(request.required("from"), request.front.cluster.shard_count)
-    parse_token(request.required("to"), request.front.cluster.shard_count)
-    return await changes_between(request.front, who.user_id, who.device_id, since)
+    until = parse_token(request.required("to"), request.front.cluster.shard_count)
+    return await changes_between(request.front, who.user_id, who.device_id, since, until)
 
 
 def _state_name(request: Request) -> str:

@@ -164,11 +164,12 @@ def _joined(
         if stretch.add_state(full=question.full_state or want.is_new):
             news.summary = summary_of(room)
             stretch.add_heroes(news.summary)
-    if (typing := typists.since(room.room_id, since)) is not None:
+    known_to = None if question.since is None else since or 0
+    # One who gets the room whole may have had it before, and been told of typists.
+    if (typing := typists.since(room.room_id, known_to)) is not None:
         news.typing = [user_id for user_id in typing if user_id not in viewer.ignored]
     news.receipts = receipts_for(room, viewer, since)
     news.devices = _devices(sight, question, want, through)
-    known_to = None if question.since is None else since or 0
     news.presence = presence_in(room.shard, room.room_id, known_to)
     has_news = news.prev_batch or news.receipts or news.devices or news.presence
     return news if has_news or news.typing is not None else None

@@ -15,13 +15,13 @@ from cairn.rooms.client.cards import card_of
 from cairn.rooms.client.gists import OPEN_HISTORY, note_arrival
 from cairn.rooms.client.own_events import Transaction, claim_transaction
 from cairn.rooms.client.rendering import (
-    StateEvent,
     has_url,
     render_for_members,
     render_member,
     render_state,
 )
 from cairn.rooms.client.sight import is_withheld, visibility_at
+from cairn.rooms.client.stand_ins import stand_in
 from cairn.rooms.client.summary import SUMMARY_TYPES, summary_of
 from cairn.rooms.client.unread import remember_mentions
 from cairn.rooms.client.updates import ANYWHERE, ROOM, Alert, Correction, Line, Stale, Start
@@ -105,7 +105,7 @@ def _correct(room: Room, key: StateKey, number: int) -> None:
 
 
 def correction_of(room: Room, position: int, key: StateKey, number: int) -> Correction:
-    event = render_state(room, key[0], number) if number else StateEvent("", "", b"")
+    event = render_state(room, key[0], number) if number else stand_in(room, key)
     summary = summary_of(room) if key[0] in SUMMARY_TYPES else None
     return Correction(position, *key, event.sender, event.event_id, event.json, summary)
 

@@ -13,12 +13,14 @@ from msgspec.structs import replace
 from cairn.protocol import names
 from cairn.protocol.client_format import state_fields
 from cairn.protocol.names import StateKey
+from cairn.rooms.client.companions import PRESENT
 from cairn.rooms.client.cursors import cursor_token
 from cairn.rooms.client.handed import Handed, note_handed, take_back
 from cairn.rooms.client.listing import listed_events
 from cairn.rooms.client.news import ANY, News, View
 from cairn.rooms.client.rendering import render_member
 from cairn.rooms.client.sight import Sight
+from cairn.rooms.client.stand_ins import stand_in
 from cairn.rooms.client.summary import SUMMARY_TYPES, heroes_for
 from cairn.rooms.client.sync_rules import (
     MAX_TIMELINE_BYTES,
@@ -34,6 +36,9 @@ from cairn.rooms.write.past_states import PastState
 
 MAX_SCANNED = 5000
 MAX_LAZY_MEMBER_CHANGES = 5000
+"""Past this, a lazy reader is told only of the members who have gone."""
+MAX_FOLLOWED_CHANGES = 250_000
+"""Past this, not even of those: the changes are listed in memory."""
 MOST_PASSED_OVER = 4
 MAX_EAGER_MEMBERS = 50_000
 """A larger room's members are loaded lazily for everyone, since a reply is built in memory."""
@@ -172,7 +177,7 @@ class Stretch:
     def _changes(
         self, old: StateVersion | None, in_timeline: dict[StateKey, Entry]
     ) -> dict[StateKey, int]:
-        """What the reader lacks of the state at the end, apart from the crowd."""
+        """What the reader lacks of the state at the end, apart from the crowd. 0 is a removal."""
         if old == self._state:
             return {}
         needed = {self._own_key, *in_timeline}
@@ -186,17 +191,29 @@ class Stretch:
     def _difference(self, old: StateVersion, needed: set[StateKey]) -> dict[StateKey, int]:
         room, new = self._room, self._state
         is_lazy, distance = self._view.state.lazy_load_members, room.history.distance(old, new)
-        if is_lazy and self._news.is_limited and distance > 2 * MAX_LAZY_MEMBER_CHANGES:
+        if is_lazy and self._news.is_limited and distance > MAX_FOLLOWED_CHANGES:
             return self._difference_of_few(old, needed)
-        entered = room.history.turnover(old, new)[1]
+        gone, entered = room.history.turnover(old, new)
+        changes = self._departures(gone)
         if is_lazy and len(entered) > MAX_LAZY_MEMBER_CHANGES:
-            return self._difference_of_few(old, needed)
+            return changes | self._difference_of_few(old, needed)
         if len(entered) > FEW_EVENTS and self._wants_all_members():
             self._crowd.update(entered)
-            return {}
-        changes = {}
+            return {key: number for key, number in changes.items() if not number}
         for number in sorted(entered):
             changes[room.graph.node(number).key] = number
+            room.shard.pause()
+        return changes
+
+    def _departures(self, gone: list[int]) -> dict[StateKey, int]:
+        """Keys that were removed, and members who are out. Clients must not encrypt for those."""
+        room, changes = self._room, {}
+        for old in sorted(gone):
+            node = room.graph.node(old)
+            number = room.state_number(node.key, self._state)
+            was_in = node.membership in PRESENT
+            if not number or (was_in and room.history.membership(node.key, number) not in PRESENT):
+                changes[node.key] = number
             room.shard.pause()
         return changes
 
@@ -267,7 +284,9 @@ class Stretch:
     def _add(self, key: StateKey, number: int) -> None:
         view = self._view
         if view.wants_key(*key) and view.state.allows_type(key[0]):
-            if key[0] == names.MEMBER and view.state.lazy_load_members and key != self._own_key:
+            if not number:
+                event = stand_in(self._room, key)
+            elif key[0] == names.MEMBER and view.state.lazy_load_members and key != self._own_key:
                 event = render_member(self._room, key[1], number)
             else:
                 event = self._sight.render_state(key, number)

@@ -28,8 +28,7 @@ class Typists:
         self._rooms: dict[str, _Room] = {}
         self._active: set[str] = set()
         self._changed: dict[str, _Room] = {}
-        self._opened_at = shard.next_position()
-        """Whoever has not read this far may have been told of typists by an earlier owner."""
+        self._opened_at = shard.local(TypingNow).opened_at
 
     def since(self, room_id: str, position: int | None) -> list[str] | None:
         """Who is typing, or None if that is no news. With no position, the reader knows nothing."""

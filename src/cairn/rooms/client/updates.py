@@ -116,7 +116,7 @@ class Correction(_Update, tag=6):
     sender: str
     event_id: str
     json: bytes
-    """Empty if the key has no value any more."""
+    """A stand-in if the key has no value any more."""
     summary: Summary | None
 
 
@@ -195,6 +195,10 @@ class TypingNow:
 
     def __init__(self, shard: Shard) -> None:
         self.rooms: dict[str, list[str]] = {}
+        self.opened_at = shard.next_position()
+        """Whoever has not read this far may have been told of typists by an earlier owner.
+
+        It is taken before any follower starts, or that would never be told."""
 
 
 def _start(shard: Shard, room_id: str) -> Chunk:

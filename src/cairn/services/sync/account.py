@@ -3,7 +3,7 @@
 import msgspec
 
 from cairn.accounts.account_data import GLOBAL, Entry, room_account_data
-from cairn.accounts.changes import Changes, account_changes
+from cairn.accounts.changes import PAGE_MESSAGES, Changes, account_changes
 from cairn.accounts.stream import EVERY_DEVICE
 from cairn.protocol.canonical import JsonObject
 from cairn.rooms.client.default_rules import PUSH_RULES
@@ -51,7 +51,8 @@ class AccountStream:
     async def read(self, token: Token, reply: Reply) -> None:
         watcher, since = self._watcher, token.streams.get(ACCOUNT_STREAM, 0)
         call, user_id = watcher.hub.front.cluster.call, watcher.reader.user_id
-        changes = await call(account_changes, user_id, watcher.device_id, since)
+        limit = None if reply.joined or reply.left else PAGE_MESSAGES
+        changes = await call(account_changes, user_id, watcher.device_id, since, limit)
         entries = changes.account_data if since else with_defaults(user_id, changes.account_data)
         if since and reply.new_rooms:
             entries = await call(room_account_data, user_id, reply.new_rooms) + entries

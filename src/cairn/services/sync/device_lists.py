@@ -43,9 +43,9 @@ class DeviceLists:
 
 
 async def changes_between(
-    front: Front, user_id: str, device_id: str, since: Token
+    front: Front, user_id: str, device_id: str, since: Token, until: Token
 ) -> dict[str, list[str]]:
-    """For `/keys/changes`. It reports everything up to now, which holds all that was asked for."""
+    """For `/keys/changes`. `changed` may also have users whose change came after `until`."""
     call = front.cluster.call
     if not await _is_in_history(front, user_id, since):
         since = Token()
@@ -59,7 +59,10 @@ async def changes_between(
     }
     lists = DeviceLists(set(own.devices_changed))
     for found in await asyncio.gather(
-        *[call(tracked_changes, s, user_id, r, since.shards.get(s, 0)) for s, r in shards.items()]
+        *[
+            call(tracked_changes, s, user_id, r, since.shards.get(s, 0), until.shards.get(s, 0))
+            for s, r in shards.items()
+        ]
     ):
         for news in found:
             lists.add(news)

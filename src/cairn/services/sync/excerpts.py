@@ -187,9 +187,7 @@ def _add_state(
             latest[line.type, line.state_key] = line
     state = state_beside(view, final, dict(reversed(keyed)), lambda _, at: replaced.get(id(at)))
     excerpt.news.state = [
-        line.json
-        for key, line in state.items()
-        if line.json and view.wants_state(*key, line.sender)
+        line.json for key, line in state.items() if view.wants_state(*key, line.sender)
     ]
     excerpt.memory_bytes += sum(map(len, excerpt.news.state))
     return shown

@@ -61,6 +61,8 @@ class Harvest:
     """Invites, knocks, and departures from rooms that this server is not in.
 
     A room is in `left` too, if an invite or knock follows a departure that had not been sent."""
+    asked: list[str] = field(default_factory=list)
+    """Joined rooms whose shard has answered. One that is out of view has news only in its tail."""
 
 
 @dataclass(slots=True)
@@ -315,6 +317,7 @@ class RoomReader:
             harvest.outside |= fetched.outside
             for tail in fetched.tails:
                 if tail.room_id in watcher.reader.tails:
+                    harvest.asked.append(tail.room_id)
                     watcher.watch(tail, fetched.answer.position)
         token.memberships = max(token.memberships, watcher.reader.position)
         token.behind = {shard: at for shard, at in known.items() if at < token.memberships}

@@ -18,6 +18,8 @@ MAX_TOKEN_CHARS = 32 << 10
 ACCOUNT_STREAM = "a"
 WINDOW_STREAM = "w"
 """In sliding sync's `pos`: the number of the connection's stored window."""
+BEGINNING = "b"
+"""In sliding sync's `pos`: how far the user's memberships had come when the connection began."""
 ISSUER = "f"
 """Kept among the streams, though it names the front that gave the token out."""
 

@@ -47,13 +47,19 @@ class AccountExtensions:
         return bool(changes.account_data)
 
     async def read(
-        self, wanted: Extensions, token: Token, new_rooms: list[str], lists: DeviceLists
+        self,
+        wanted: Extensions,
+        token: Token,
+        new_rooms: list[str],
+        lists: DeviceLists,
+        *,
+        has_rooms: bool,
     ) -> tuple[JsonObject, bool]:
         """The extensions, and whether they hold news."""
         if not (wanted.to_device.enabled or wanted.e2ee.enabled or wanted.account_data.enabled):
             return {}, False
         previous, is_first = self._last, ACCOUNT_STREAM not in token.streams
-        changes = await self._changes(wanted, token)
+        changes = await self._changes(wanted, token, has_rooms)
         extensions: JsonObject = {}
         has_news = bool(changes.to_device)
         if wanted.to_device.enabled:
@@ -80,7 +86,7 @@ class AccountExtensions:
         token = Token(int(position), eras={reader.home: int(era or 0)})
         return token.memberships if await self._watcher.hub.survives(reader, token) else 0
 
-    async def _changes(self, wanted: Extensions, token: Token) -> Changes:
+    async def _changes(self, wanted: Extensions, token: Token, has_rooms: bool) -> Changes:
         watcher, to_device = self._watcher, wanted.to_device
         since = token.streams.get(ACCOUNT_STREAM, 0)
         acknowledged = await self._acknowledged(to_device.since or "0")
@@ -94,7 +100,8 @@ class AccountExtensions:
             )
             if has_all:
                 return replace(last, account_data=[], to_device=[], devices_changed=[])
-        limit = min(max(to_device.limit, 1), MAX_TO_DEVICE) if is_enabled else 0
+        page = None if has_rooms else min(max(to_device.limit, 1), MAX_TO_DEVICE)
+        limit = page if is_enabled else 0
         changes = self._last = await self._call(
             account_changes, watcher.reader.user_id, watcher.device_id, since, limit, acknowledged
         )

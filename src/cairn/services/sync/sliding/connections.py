@@ -28,7 +28,7 @@ from cairn.services.sync.sliding import results
 from cairn.services.sync.sliding.account import AccountExtensions
 from cairn.services.sync.sliding.lists import Selection, reorder, select
 from cairn.services.sync.sliding.request import Body, covers
-from cairn.services.sync.tokens import WINDOW_STREAM, Token, parse_token
+from cairn.services.sync.tokens import BEGINNING, WINDOW_STREAM, Token, parse_token
 from cairn.services.sync.watcher import Watcher
 
 
@@ -146,6 +146,8 @@ class _Connection(Session):
         self._stored = {room_id: window.views[index] for room_id, index in window.rooms.items()}
         self._selection, self._shape = Selection(views=dict(self._stored)), None
         self._rooms.resume(token, full_state=False)
+        known = self._reader.position if token is None else token.memberships
+        self._rooms.token.streams.setdefault(BEGINNING, known)
 
     async def _load(self, token: Token) -> Window:
         if not (number := token.streams.get(WINDOW_STREAM)):
@@ -187,7 +189,7 @@ class _Connection(Session):
         ephemeral: JsonObject = {}
         rooms, new_rooms = self._room_results(request, harvest, lists, ephemeral)
         extensions, has_news = await self._account.read(
-            body.extensions, self._rooms.token, new_rooms, lists
+            body.extensions, self._rooms.token, new_rooms, lists, has_rooms=bool(rooms)
         )
         if body.extensions.e2ee.enabled and (lists.changed or lists.parted):
             joined = self._reader.joined_rooms()
@@ -216,8 +218,8 @@ class _Connection(Session):
         if body.lists:
             await self._read_cards(is_strict)
             await self._read_spaces(body)
-        old = self._selection.views
-        self._selection = select(self._reader, body, self._account.labels, old)
+        old, began_at = self._selection.views, self._rooms.token.streams[BEGINNING]
+        self._selection = select(self._reader, body, self._account.labels, old, began_at)
         self._send_newcomers(old)
         self._shape = (body.lists, body.room_subscriptions)
 
@@ -281,7 +283,7 @@ class _Connection(Session):
     def _has_slid_meanwhile(self, harvest: Harvest) -> bool:
         """News that came while shards were being asked has not been seen by the lists."""
         cards, tails = self._selection.cards, self._reader.tails
+        passed = [*harvest.asked, *(excerpt.news.room_id for excerpt in harvest.joined)]
         return self._selection.memberships != self._reader.position or any(
-            room_id in tails and cards.get(room_id) is not tails[room_id].card
-            for room_id in (excerpt.news.room_id for excerpt in harvest.joined)
+            room_id in tails and cards.get(room_id) is not tails[room_id].card for room_id in passed
         )

@@ -43,13 +43,17 @@ class Selection:
     """The reader's position when it was made."""
 
 
-def select(reader: Reader, body: Body, labels: Labels, known: Container[str]) -> Selection:
-    """A room that the user left stays in the lists only for a connection that has been sent it."""
+def select(
+    reader: Reader, body: Body, labels: Labels, known: Container[str], began_at: int
+) -> Selection:
+    """A room that the user left stays in the lists of a connection that may have been sent it."""
     held = {
         room_id: membership
         for rooms in reader.memberships.values()
         for room_id, membership in rooms.items()
-        if membership.membership == "join" or room_id in known or _is_listed(reader, membership)
+        if membership.membership == "join"
+        or room_id in known
+        or _is_listed(reader, membership, began_at)
     }
     tails = reader.tails
     cards = {r: tails[r].card if r in tails else _card_outside(m) for r, m in held.items()}
@@ -121,10 +125,11 @@ def _views(user_id: str, body: Body, selection: Selection) -> dict[str, View]:
     return {room_id: views[tuple(each)] for room_id, each in configs.items()}
 
 
-def _is_listed(reader: Reader, held: Membership) -> bool:
+def _is_listed(reader: Reader, held: Membership, began_at: int) -> bool:
     if held.membership == "invite":
         return held.sender not in reader.ignored
-    return held.membership == "knock" or (held.sender != reader.user_id and not held.is_forgotten)
+    was_removed = held.sender != reader.user_id and not held.is_forgotten
+    return held.membership == "knock" or was_removed or held.position > began_at
 
 
 def _card_outside(held: Membership) -> Card:
