@@ -6,6 +6,6 @@
 
 **Cause.** Every star is a search of every type, and only the patterns were counted.
 
-**Fix.** A list of types may have 200 wildcards. A stored filter is checked as it is read, so one that has more gets the same clear error.
+**Fix.** A list of types may have 400 wildcards. A stored filter is checked as it is read, so one that has more gets the same clear error.
 
 **Test.** `test_a_filter_with_too_many_wildcards_is_refused` in `tests/protocol/test_bounded_patterns.py`.

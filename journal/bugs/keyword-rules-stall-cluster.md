@@ -6,7 +6,7 @@
 
 **Cause.** Each search cost the pattern's length times the text's, for up to 200 events with no pause.
 
-**Fix.** `protocol/globs.py` moves all places of a match at once, as the bits of an integer. An account's searching patterns may have 4,000 characters in all. The room's owner pauses between events,
+**Fix.** `protocol/globs.py` moves all places of a match at once, as the bits of an integer. An account's searching patterns may have 8,000 characters in all. The room's owner pauses between events,
 and a front leaves over 64 KiB of such counting to the owner.
 
 **Cost.** A rule past the total is refused. Of a set that was stored earlier, the rules past it stay stored and match nothing.

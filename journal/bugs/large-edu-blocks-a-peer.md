@@ -6,7 +6,7 @@
 
 **Cause.** A part over 1 MiB refused the whole request, as its canonical form is built before the sender is known.
 
-**Fix.** Such a part is taken to be canonical as it came, for the signature, and is then left out. If it is about a user's devices, that user is still marked as changed.
+**Fix.** Such a part is taken to be canonical as it came, for the signature, and is then left out, unless it is [to-device messages](large-to-device-edu-lost.md). If it is about a user's devices, that user is still marked as changed.
 
 **What remains.** A whole transaction of over 12.5 MiB is still refused, as is a large part that was not sent in canonical form. Reasoned, not run.
 

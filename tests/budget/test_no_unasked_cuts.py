@@ -35,8 +35,9 @@ async def test_raising_the_budget_sets_nothing_aside_that_does_not_fit(start_cai
     await chatter(*await member_of(server, 2), 20 * MB, size=40_000)
     access, undivide = Access(Home(server.data)), (DIVIDED_KEY, DIVIDED_KEY + b"\0")
     await access.log.commit([Change(put=[(BUDGET_KEY, b"%d" % (80 * MB))], delete=[undivide])])
-    server.run("budget", "set", "81MB")
-    assert await read_key(access.log, DIVIDED_KEY) is None
+    for _ in range(2):
+        server.run("budget", "set", "81MB")
+        assert await read_key(access.log, DIVIDED_KEY) is None
     await access.close()
 
 

@@ -2,11 +2,15 @@
 
 import asyncio
 import socket
+from types import SimpleNamespace
 
 import pytest
 
+from cairn.cluster.abandonment import abandoned_if, is_abandoned
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.federation.client import FederationClient
+from cairn.protocol.signing import SigningKey
 from cairn.runtime.errors import Unavailable
 from tests.cluster import ledger
 from tests.rigs.http import bare_server
@@ -133,3 +137,16 @@ async def test_a_write_whose_client_hung_up_is_given_up_unless_it_has_begun(tmp_
         await ended.wait()
         await server.drain(1)
         assert await local.call(ledger.get_note, "a") == (b"late" if has_begun else None)
+
+
+async def test_nor_is_one_given_up_that_has_changed_another_server():
+    async def connect(server, attempt):
+        return b"{}"
+
+    key = SigningKey.generate("a.test")
+    client = FederationClient(lambda: key, None, SimpleNamespace(connect=connect))
+    with abandoned_if(lambda: True):
+        await client.call("b.test", "GET", "/profile", dict)
+        assert is_abandoned()
+        await client.call("b.test", "PUT", "/invite", dict, {})
+        assert not is_abandoned()

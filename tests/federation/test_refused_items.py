@@ -1,43 +1,95 @@
 """One item never blocks a server, and is not dropped."""
 
 import asyncio
+from types import SimpleNamespace
 
 import orjson
 import pytest
 
+from cairn.accounts.cross_signing import SIGNING_KEYS
 from cairn.cluster.budget.classes import OUTBOUND
 from cairn.cluster.budget.reservations import held
 from cairn.federation.inbound.large_transactions import canonical_in_pieces, parsed_in_parts, split
 from cairn.federation.outbound import absences, refusals
 from cairn.federation.outbound.absences import write_off
+from cairn.federation.outbound.catch_up import set_aside_rows
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.remote.outbound_rows import DurableEdu
+from cairn.rooms.remote.debts import DEBTS
+from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
 from cairn.services.accounts.to_device import queue_messages
-from tests.federation.test_own_outages import is_absent, log, rig  # noqa: F401
+from tests.federation.test_own_outages import log, more_attempts, rig, skip  # noqa: F401
 from tests.rigs.time_passing import pass_time
 from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import ADA
 
 ROWS = [b"%d" % number for number in range(150)]
+
+
+async def start_until_refused(rig):  # noqa: F811
+    rig.start()
+    await more_attempts(rig, ["b.test"])
+    await more_attempts(rig, ["b.test"])
+
+
+async def test_a_passing_500_changes_no_order(rig):  # noqa: F811
+    rig.poison = {ROWS[0]}
+    await log(rig, ROWS[:3])
+    await start_until_refused(rig)
+    rig.poison = set()
+    await eventually(lambda: len(rig.taken["b.test"]) >= 2)
+    assert rig.taken["b.test"] == ROWS[:3]
+
+
+async def test_a_refused_event_stays_a_debt_until_it_is_given_up(rig, monkeypatch):  # noqa: F811
+    def debt():
+        return rig.local.on_shard(0, lambda shard: DEBTS.get(shard, "!room", "b.test"))
+
+    ban = Pdu(SimpleNamespace(room_id="!room"), "12", "b.test", number=7)
+    await set_aside_rows(SimpleNamespace(cluster=rig.local.cluster), "b.test", [ban])
+    assert await debt() == 7
+    pass_time(monkeypatch, 31 * 86_400)
+    await rig.local.on_shard(0, refusals.try_again)
+    assert await debt() is None
+
+
+async def test_an_update_of_keys_that_have_since_changed_is_not_sent_again(rig, monkeypatch):  # noqa: F811
+    def update(key):
+        edu = orjson.dumps({"content": {"master_key": key}})
+        return DurableEdu([], edu, f"m.signing_key_update {ADA}", ADA)
+
+    await rig.local.on_shard(
+        0, lambda shard: SIGNING_KEYS.put(shard, ADA, "master", value=b'{"n":2}')
+    )
+    await rig.local.call(refusals.set_aside, "b.test", [], [update({"n": 1}), update({"n": 2})])
+    pass_time(monkeypatch, 60)
+    await rig.local.on_shard(0, refusals.try_again)
+    rig.start()
+    await eventually(lambda: rig.taken["b.test"])
+    assert rig.taken["b.test"] == [update({"n": 2}).json]
 
 
 @pytest.mark.parametrize("is_written_off", [False, True])
 async def test_an_edu_that_gets_a_500_steps_aside_and_arrives_later(
     rig,  # noqa: F811
     monkeypatch,
+    skip,  # noqa: F811
     is_written_off,
 ):
+    monkeypatch.setattr(absences, "FIRST_REST_MS", 100)
     rig.poison = {ROWS[0], ROWS[7]}
     if is_written_off:
         await rig.local.call(write_off, "b.test", {}, [DurableEdu([], row, "") for row in ROWS])
+        rig.start()
     else:
         await log(rig, ROWS)
-    rig.start()
+        await start_until_refused(rig)
+        skip(61, is_running=True)
     await eventually(lambda: rig.taken["b.test"] == ROWS[1:7] + ROWS[8:])
     await eventually(
         lambda: rig.local.on_shard(0, lambda s: len(list(refusals.REFUSED.under(s))) == 2)
     )
     rig.poison = set()
-    pass_time(monkeypatch, absences.FIRST_REST_MS / 1000)
+    pass_time(monkeypatch, refusals.FIRST_REST_MS / 1000)
     await eventually(lambda: rig.taken["b.test"][148:] == [ROWS[0], ROWS[7]])
     pass_time(monkeypatch, 600)
     await eventually(lambda: rig.local.on_shard(0, lambda shard: held(shard, OUTBOUND) == 0))
@@ -66,3 +118,13 @@ def test_a_part_that_is_too_large_costs_the_transaction_nothing_else():
         for name, items in split(body).items()
     }
     assert found == {"edus": [update, {"n": 1}], "pdus": [{"n": 2}]}
+
+
+def test_a_large_to_device_edu_is_taken_a_device_at_a_time():
+    messages = {"@ada:a.test": {f"D{number}": {"key": "x" * 880} for number in range(1300)}}
+    content = {"sender": "@bob:b.test", "type": "t", "message_id": "1", "messages": messages}
+    body = orjson.dumps({"edus": [{"edu_type": "m.direct_to_device", "content": content}]})
+    pieces = [edu["content"] for part in parsed_in_parts(split(body)["edus"]) for edu in part]
+    found = dict(each for piece in pieces for each in piece["messages"]["@ada:a.test"].items())
+    assert found == messages["@ada:a.test"]
+    assert len({piece["message_id"] for piece in pieces}) == 1300

@@ -56,6 +56,16 @@ def test_stored_keywords_cost_little_on_the_longest_message(pattern):
     assert has_keyword(rules, "A plain word")
 
 
+def test_keywords_of_all_different_characters_cost_little():
+    words = ["".join(map(chr, range(0x4E00 + n, 0x4E00 + n + 500))) for n in range(0, 4000, 500)]
+    rules, body = with_keywords(*words), "x".join(["", *words * 5, ""])
+    assert processor_s(lambda: has_keyword(rules, body)) < 0.3
+
+
+def test_a_dotted_capital_is_one_letter():
+    assert all(has_keyword(with_keywords(each), "\u0130zmir") for each in ("izmir", "?zmir"))
+
+
 async def test_patterns_past_the_total_are_refused(tmp_path):
     async with LocalCluster(tmp_path, shards=1) as local:
 
@@ -63,10 +73,10 @@ async def test_patterns_past_the_total_are_refused(tmp_path):
             rule = encode_rule("content", str(number), NewRule(["notify"], pattern="a?" * 900))
             await local.call(put_rule, ADA, "content", rule, None, None)
 
-        await put(1)
-        await put(2)
-        with pytest.raises(MatrixError, match="4000 characters"):
-            await put(3)
+        for number in range(4):
+            await put(number)
+        with pytest.raises(MatrixError, match="8000 characters"):
+            await put(4)
 
 
 def test_a_filter_with_too_many_wildcards_is_refused():
@@ -75,7 +85,7 @@ def test_a_filter_with_too_many_wildcards_is_refused():
 
     assert types(*(f"org.example.{n}.*" for n in range(200))).allows_type("org.example.7.a")
     with pytest.raises(MatrixError, match="wildcards"):
-        types("*a" * 110, "*b" * 110)
+        types(*["*a" * 110] * 4)
 
 
 def test_acls_full_of_wildcards_cost_little():

@@ -12,6 +12,7 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from cairn.cluster.abandonment import see_through
 from cairn.federation.discovery import Discovery, Route
 from cairn.federation.errors import Refused, Unreachable
 from cairn.federation.request_signing import authorisation
@@ -97,6 +98,9 @@ class FederationClient:
         """
         content = _canonical(body)
         request = server, method, uri, content, limit
+
+        if method == "PUT":  # It changes the other server, so our own part must follow.
+            see_through()
 
         async def attempt(route: Route) -> bytes:
             self._unsent.close(request)

@@ -7,6 +7,7 @@ pattern moves them all at once.
 
 import re
 import string
+from collections import defaultdict
 
 _WORD_BYTES = f"{string.ascii_letters}{string.digits}_".encode()
 _NOT_IN_WORDS = bytes(b"10"[byte in _WORD_BYTES] for byte in range(256))
@@ -16,16 +17,22 @@ _WILDCARDS = re.compile(r"[*?]+")
 class Text:
     """Keeps what one pattern finds out about it for the next."""
 
-    __slots__ = ("_places", "folded")
+    __slots__ = ("_indexes", "_places", "folded")
 
     def __init__(self, text: str) -> None:
         self.folded = _fold(text)
+        self._indexes: defaultdict[str, list[int]] = defaultdict(list)
         self._places: dict[str, int] = {}
 
     def places_of(self, character: str) -> int:
         if (places := self._places.get(character)) is None:
-            digits = "1".join(["0" * len(part) for part in self.folded.split(character)])
-            places = self._places[character] = int("0" + digits[::-1], 2)
+            if not self._indexes:  # One pass serves every character.
+                for index, each in enumerate(self.folded):
+                    self._indexes[each].append(index)
+            bits = bytearray(len(self.folded) // 8 + 1)
+            for index in self._indexes[character]:
+                bits[index >> 3] |= 1 << (index & 7)
+            places = self._places[character] = int.from_bytes(bits, "little")
         return places
 
     def places_outside_words(self) -> int:
@@ -67,7 +74,6 @@ class Glob:
 
 
 def _fold(text: str) -> str:
-    """Unlike `casefold` this keeps "ß" one character, for `?`."""
-    return text.lower().replace(
-        "\N{GREEK SMALL LETTER FINAL SIGMA}", "\N{GREEK SMALL LETTER SIGMA}"
-    )
+    """Unlike `casefold` this keeps each character one character, for `?`."""
+    lower = text.replace("\N{LATIN CAPITAL LETTER I WITH DOT ABOVE}", "i").lower()
+    return lower.replace("\N{GREEK SMALL LETTER FINAL SIGMA}", "\N{GREEK SMALL LETTER SIGMA}")

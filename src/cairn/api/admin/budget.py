@@ -27,8 +27,9 @@ MAX_OWNERS = 1000
 Count = Annotated[int, Meta(ge=0, le=2**62)]
 
 
-class _Budget(Struct):
+class _Budget(Struct, omit_defaults=True):
     budget_bytes: Count
+    set_aside: bool = False
 
 
 class _Freeing(Struct, forbid_unknown_fields=True):
@@ -55,7 +56,7 @@ async def put_budget(request: Request) -> Reply:
     await require_admin(request)
     wish = await request.json(_Budget)
     try:
-        await set_budget(request.front.service(Site).access, wish.budget_bytes)
+        await set_budget(request.front.service(Site).access, wish.budget_bytes, wish.set_aside)
     except SetupError as error:
         raise invalid_param(str(error)) from None
     return wish

@@ -14,7 +14,7 @@ from cairn.cli.batches import ADMIN, room_path
 from cairn.cli.confirming import confirm_loss, yes_option
 from cairn.cli.connect import AdminClient, with_access
 from cairn.cli.quantities import duration_ms, format_time
-from cairn.cluster.budget.total import is_raise, set_budget
+from cairn.cluster.budget.total import present_budget, set_budget
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.reports import gather_reports
 from cairn.cluster.quantities import parse_size
@@ -50,7 +50,7 @@ def set_size(size: int, directory: Path, yes: bool) -> None:
     # A standby passes HTTP requests on to the cluster that is moving into it.
     if not (client.charter.is_standby and with_access(directory, partial(_set_on_standby, size))):
         confirm_loss(yes, lambda: with_access(directory, partial(_loss_at, size)))
-        client.call("PUT", f"{ADMIN}/budget", {"budget_bytes": size})
+        client.call("PUT", f"{ADMIN}/budget", {"budget_bytes": size, "set_aside": yes})
     click.echo(f"The budget is {format_size(size)}.")
     for warning in disk_room_warnings(client.charter, with_access(directory, gather_reports), size):
         click.echo(warning, err=True)
@@ -133,7 +133,7 @@ async def _set_on_standby(size: int, access: Access) -> bool:
 
 
 async def _loss_at(size: int, access: Access) -> str | None:
-    return None if await is_raise(access, size) else await loss_at(access, budget_bytes=size)
+    return await loss_at(access, budget_bytes=size) if size < await present_budget(access) else None
 
 
 def _describe(rule: dict[str, Any]) -> str:

@@ -6,14 +6,16 @@ from cairn.cluster.ownership.directory import BUDGET_KEY, DIVIDED_KEY
 from cairn.storage.log import Change, read_key
 
 
-async def is_raise(access: Access, budget_bytes: int) -> bool:
-    return budget_bytes > int(await read_key(access.log, BUDGET_KEY) or access.charter.budget_bytes)
+async def present_budget(access: Access) -> int:
+    return int(await read_key(access.log, BUDGET_KEY) or access.charter.budget_bytes)
 
 
-async def set_budget(access: Access, budget_bytes: int) -> None:
-    """A raise never costs history, so it leaves the governor to set the shares aside."""
+async def set_budget(access: Access, budget_bytes: int, set_aside: bool = False) -> None:
+    """A raise never costs history, so it leaves the governor to set the shares aside. So does the
+    same size, which may be a repeat of that raise, unless `set_aside`."""
     check_budget(budget_bytes, len(access.charter.roster.storage()), access.charter.has_etcd)
     rows = [(BUDGET_KEY, b"%d" % budget_bytes)]
-    if not await is_raise(access, budget_bytes):
+    present = await present_budget(access)
+    if budget_bytes < present or (set_aside and budget_bytes == present):
         rows.append((DIVIDED_KEY, b"1"))
     await access.log.commit([Change(put=rows)])

@@ -2,13 +2,14 @@
 
 Parsed JSON can take 25 times the memory of its text. The signature covers the canonical form, so
 a sender can make us build that before we know who it is. A part that is too large is taken to be
-canonical already, and is left out: its sender would repeat a refused transaction for ever.
+canonical already, and is split or left out: its sender would repeat a refused transaction for ever.
 """
 
 import asyncio
 import logging
 from collections.abc import Iterator
-from typing import Any
+from itertools import chain
+from typing import Annotated, Any, Generic, TypeVar
 
 import msgspec
 from msgspec import Raw
@@ -20,6 +21,8 @@ from cairn.protocol.errors import bad_json, too_large
 logger = logging.getLogger(__name__)
 
 MAX_PIECE_BYTES = 1 << 20
+MAX_TO_DEVICE_BYTES = 4 << 20
+"""Its list of devices is parsed whole."""
 PART_BYTES = 256 << 10
 _LISTS = ("pdus", "edus")
 
@@ -33,13 +36,26 @@ _Items = msgspec.defstruct(
 _Lists = msgspec.defstruct("Lists", [(name, _Items | None, None) for name in _LISTS])
 
 
-class _About(msgspec.Struct):
-    user_id: str
+_Name = Annotated[str, msgspec.Meta(max_length=255)]
 
 
-class _Outline(msgspec.Struct):
-    edu_type: str
-    content: _About
+class _Content(msgspec.Struct, omit_defaults=True):
+    user_id: _Name = ""
+
+
+class _ToDevice(_Content):
+    sender: _Name = ""
+    type: _Name = ""
+    message_id: _Name = ""
+    messages: dict[_Name, dict[str, Raw]] = {}
+
+
+C = TypeVar("C", bound=_Content)
+
+
+class _Edu(msgspec.Struct, Generic[C]):
+    edu_type: _Name
+    content: C
 
 
 async def canonical_in_pieces(body: bytes) -> bytes:
@@ -55,15 +71,12 @@ def parsed_in_parts(items: list[Raw]) -> Iterator[list[Any]]:
     """Each list is emptied when the next is asked for."""
     part: list[Any] = []
     size = 0
-    for item in items:
+    for item in chain.from_iterable(map(_in_pieces, items)):
         if part and size + len(item) > PART_BYTES:
             yield part
             part.clear()
             size = 0
-        if len(item) <= MAX_PIECE_BYTES:
-            part.append(decode_json(item))
-        elif outline := _outline(item):
-            part.append(outline)
+        part.append(decode_json(item))
         size += len(item)
     if part:
         yield part
@@ -87,13 +100,30 @@ def split(body: bytes) -> dict[str, list[Raw]]:
     return lists
 
 
-def _outline(item: Raw) -> Any:
-    """Enough of an EDU to note that its user's devices have changed."""
-    logger.warning("A part of a transaction is left out, as it has %d bytes", len(item))
+def _in_pieces(item: Raw) -> Iterator[Raw | bytes]:
+    """Of an EDU that is too large: each device's message, or enough to note a change of devices."""
+    if len(item) <= MAX_PIECE_BYTES:
+        yield item
+        return
+    kind: type[_Edu[Any]] = _Edu[_ToDevice] if len(item) <= MAX_TO_DEVICE_BYTES else _Edu[_Content]
     try:
-        return msgspec.to_builtins(msgspec.json.decode(item, type=_Outline))
+        edu = msgspec.json.decode(item, type=kind)
     except (msgspec.DecodeError, RecursionError):
-        return None
+        edu = _Edu("", _Content())
+    content = edu.content
+    if not (isinstance(content, _ToDevice) and content.messages):
+        logger.warning("A part of a transaction is left out, as it has %d bytes", len(item))
+        if content.user_id:
+            yield msgspec.json.encode(_Edu(edu.edu_type, _Content(content.user_id)))
+        return
+    for user_id, messages in content.messages.items():
+        for device_id, message in messages.items():
+            name, one = f"{content.message_id} {device_id}", {user_id: {device_id: message}}
+            piece = msgspec.structs.replace(content, message_id=name, messages=one)
+            if len(text := msgspec.json.encode(_Edu(edu.edu_type, piece))) <= MAX_PIECE_BYTES:
+                yield text
+            else:
+                logger.warning("A to-device message of %d bytes is left out", len(text))
 
 
 async def _canonical_list(items: list[Raw]) -> bytes:

@@ -57,6 +57,19 @@ def missed_events(shard: Shard, room_id: str, server: str, after: int) -> Missed
 async def write_off_rows(
     front: Front, server: str, pdus: list[Pdu], edus: list[DurableEdu]
 ) -> None:
+    rooms: dict[str, Pdu | None] = dict.fromkeys(await _note_debts(front, server, pdus))
+    rooms |= {pdu.event.room_id: pdu for pdu in pdus if pdu.also == server and not pdu.number}
+    await front.cluster.call(write_off, server, rooms, edus)
+
+
+async def set_aside_rows(front: Front, server: str, rows: list[SentRow]) -> None:
+    rooms = await _note_debts(front, server, [row for row in rows if isinstance(row, Pdu)])
+    edus = [row for row in rows if isinstance(row, DurableEdu)]
+    await front.cluster.call(set_aside, server, rooms, edus)
+
+
+async def _note_debts(front: Front, server: str, pdus: list[Pdu]) -> list[str]:
+    """Gives their rooms."""
     cluster = front.cluster
     first_missed = {pdu.event.room_id: pdu.number for pdu in reversed(pdus)}
     await asyncio.gather(
@@ -65,15 +78,7 @@ async def write_off_rows(
             for index, room_ids in cluster.by_shard(first_missed).items()
         ]
     )
-    rooms: dict[str, Pdu | None] = dict.fromkeys(first_missed)
-    rooms |= {pdu.event.room_id: pdu for pdu in pdus if pdu.also == server and not pdu.number}
-    await cluster.call(write_off, server, rooms, edus)
-
-
-async def set_aside_rows(front: Front, server: str, rows: list[SentRow]) -> None:
-    rooms = [row.event.room_id for row in rows if isinstance(row, Pdu)]
-    edus = [row for row in rows if isinstance(row, DurableEdu)]
-    await front.cluster.call(set_aside, server, rooms, edus)
+    return list(first_missed)
 
 
 async def catch_up(front: Front, transmitter: Transmitter) -> bool:
@@ -84,23 +89,29 @@ async def catch_up(front: Front, transmitter: Transmitter) -> bool:
         return True
     edus = [edu for _, edu in owed.edus]
     pdus = [removal for removal in owed.rooms.values() if removal]
-    unread = dict.fromkeys(owed.rooms, 0)
+    unread, unsettled = dict.fromkeys(owed.rooms, 0), set[str]()
     while unread or edus:
         calls = [cluster.call(missed_events, room, server, after) for room, after in unread.items()]
         pages = dict(zip(unread, await asyncio.gather(*calls), strict=True))
         pdus += [pdu for page in pages.values() for pdu in page.pdus]
-        if not await _send(front, transmitter, edus, pdus):
+        if not await _send(front, transmitter, edus, pdus, unsettled):
             return False
         unread = {room_id: page.more_after for room_id, page in pages.items() if page.more_after}
         edus, pdus = [], []
-    await asyncio.gather(*[cluster.call(settle, room_id, server) for room_id in owed.rooms])
+    settled = owed.rooms.keys() - unsettled
+    await asyncio.gather(*[cluster.call(settle, room_id, server) for room_id in settled])
     await cluster.call(caught_up, server, list(owed.rooms), [number for number, _ in owed.edus])
     return True
 
 
 async def _send(
-    front: Front, transmitter: Transmitter, edus: list[DurableEdu], events: list[Pdu]
+    front: Front,
+    transmitter: Transmitter,
+    edus: list[DurableEdu],
+    events: list[Pdu],
+    unsettled: set[str],
 ) -> bool:
+    """Adds to `unsettled` the rooms of events that are refused, whose debts must stay."""
     signer = front.service(Signer)
     while edus or events:
         texts = [edu.json for edu in edus]
@@ -112,8 +123,10 @@ async def _send(
         if not await transmitter.deliver(texts[:edu_count], pdus, patience_s=0):
             return False
         if refused := transmitter.refused:
-            rows: list[SentRow] = [edu for edu in edus[:edu_count] if edu.json in refused]
-            rows += [row for row, text in zip(events, pdus, strict=False) if text in refused]
-            await set_aside_rows(front, transmitter.server, rows)
+            sent = zip(events, pdus, strict=False)
+            rooms = [row.event.room_id for row, text in sent if text in refused]
+            unsettled.update(rooms)
+            left = [edu for edu in edus[:edu_count] if edu.json in refused]
+            await front.cluster.call(set_aside, transmitter.server, rooms, left)
         edus, events = edus[edu_count:], events[pdu_count:]
     return True

@@ -88,7 +88,7 @@ class Destination:
 
     def add_signal(self, parcel: Parcel, subject: tuple[str, ...]) -> None:
         signals = self._signals
-        if self._retry_at:
+        if self._retry_at and self._retry_at > monotonic_s():
             return
         if not signals:
             self._signals_since = parcel.arrived_at

@@ -9,15 +9,25 @@ from hashlib import blake2b
 
 from msgspec import Struct
 
+from cairn.accounts.cross_signing import MASTER, SELF_SIGNING, signing_keys_of
+from cairn.accounts.device_lists import SIGNING_UPDATE
 from cairn.cluster.budget.classes import OUTBOUND
 from cairn.cluster.budget.reservations import deletes
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
-from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.operations import job, operation, postable
+from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.federation.outbound import absences
-from cairn.federation.outbound.absences import ABSENCES, FIRST_REST_MS, LONGEST_REST_MS
-from cairn.rooms.remote.debts import OWED_FOR_MS
+from cairn.federation.outbound.absences import (
+    ABSENCES,
+    FIRST_REST_MS,
+    LONGEST_REST_MS,
+    OWED_ROOMS,
+    PARKED_SUBJECTS,
+)
+from cairn.protocol.canonical import decode_object
+from cairn.rooms.remote.debts import OWED_FOR_MS, settle
 from cairn.rooms.remote.outbound_rows import DurableEdu
 
 logger = logging.getLogger(__name__)
@@ -43,9 +53,8 @@ REFUSED = Records(
 def set_aside(shard: Shard, server: str, rooms: list[str], edus: list[DurableEdu]) -> None:
     items: dict[str, DurableEdu | None] = dict.fromkeys(rooms)
     for edu in edus:
-        # With no subject, as it must not take the place of a newer one when it is parked.
         name = blake2b(edu.json, digest_size=16).hexdigest()
-        items[name] = DurableEdu([server], edu.json, "", edu.sender)
+        items[name] = DurableEdu([server], edu.json, edu.subject, edu.sender)
     for name, item in items.items():
         if (row := REFUSED.get(shard, server, name)) is None:
             row = Refused(stamp_ms(shard), shard.next_position(), item)
@@ -77,13 +86,32 @@ def _follow_up(shard: Shard, server: str, name: str, row: Refused) -> None:
             return
     elif row.since_ms < aged_ms(shard) - OWED_FOR_MS:
         logger.warning("%s has refused an item for 30 days, so it is dropped", server)
-        _forget(shard, server, name, row)
+        _give_up(shard, server, name, row)
         return
+    elif row.edu is None:
+        absences.write_off(shard, server, {name: None}, [])
+    elif row.edu.subject.startswith(SIGNING_UPDATE):
+        post(shard, hand_back_if_current, row.edu.sender, row.edu)
     else:
-        rooms, edus = ([], [row.edu]) if row.edu else ([name], [])
-        absences.write_off(shard, server, dict.fromkeys(rooms), edus)
+        hand_back(shard, server, row.edu)
     row.due_ms, row.is_handed_back = aged_ms(shard) + 4 * FIRST_REST_MS, True
     REFUSED.put(shard, server, name, value=row)
+
+
+@postable("federation.refusals.hand_back")
+@operation
+def hand_back(shard: Shard, server: str, edu: DurableEdu) -> None:
+    if PARKED_SUBJECTS.get(shard, server, edu.subject) is None:  # Or a newer one is waiting.
+        absences.write_off(shard, server, {}, [edu])
+
+
+@postable("federation.refusals.hand_back_if_current")
+@operation
+def hand_back_if_current(shard: Shard, user_id: str, edu: DurableEdu) -> None:
+    """Nothing in an update of cross-signing keys would show its receiver that it is stale."""
+    told, held = decode_object(edu.json)["content"], signing_keys_of(shard, user_id)
+    if all(told.get(f"{usage}_key") == held.get(usage) for usage in (MASTER, SELF_SIGNING)):
+        post(shard, hand_back, edu.servers[0], edu)
 
 
 @deletes(OUTBOUND)
@@ -91,8 +119,14 @@ def _free(shard: Shard, server: str, before_ms: int) -> None:
     for key, _ in REFUSED.under(shard, server):
         [name] = parts_of(key, str)
         if (row := REFUSED.get(shard, server, name)) and row.since_ms < before_ms:
-            _forget(shard, server, name, row)
+            _give_up(shard, server, name, row)
         shard.pause()
+
+
+def _give_up(shard: Shard, server: str, name: str, row: Refused) -> None:
+    if row.edu is None and OWED_ROOMS.get(shard, server, name) is None:
+        post(shard, settle, name, server)
+    _forget(shard, server, name, row)
 
 
 def _forget(shard: Shard, server: str, name: str, row: Refused) -> None:

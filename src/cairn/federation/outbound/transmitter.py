@@ -25,6 +25,9 @@ logger = logging.getLogger(__name__)
 RETRY = Backoff(0.25, 5.0, jitter=0.3)
 PASSING = (0, 408, 429, 502, 503, 504)
 """No answer, and those that say that the server is busy or away, whatever it was sent."""
+MALFORMED = (400, 413)
+"""Any other status may be a passing fault, so it is blamed on the content only in a catch-up,
+when the server has had all of our patience."""
 REFUSALS_TO_BLAME = 2
 PROBE_BYTES = 4096
 """A server that refuses a transaction of this size takes no ordinary event, so it is at fault."""
@@ -95,10 +98,8 @@ class Transmitter:
                 self.conduct.note_answer()
             if status == 200:
                 return True
-            if (
-                status not in PASSING
-                and await self._attempt(self._make((), (), PROBE_BYTES)) == 200
-            ):
+            is_suspect = status in MALFORMED or not (patience_s or status in PASSING)
+            if is_suspect and await self._attempt(self._make((), (), PROBE_BYTES)) == 200:
                 if (refusals := refusals + 1) >= REFUSALS_TO_BLAME:
                     if len(edus) + len(pdus) > 1:
                         return await self._deliver_halves(edus, pdus, patience_s)

@@ -16,7 +16,7 @@ T = TypeVar("T")
 
 MAX_FILTER_BYTES = 64 << 10
 MAX_LIMIT = 1000
-MAX_WILDCARDS = 200
+MAX_WILDCARDS = 400
 FILTERS = MemoryClass("parsed filters", 8 * MIB)
 
 Patterns = Annotated[tuple[Annotated[str, Meta(max_length=255)], ...], Meta(max_length=200)]

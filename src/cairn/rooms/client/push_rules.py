@@ -15,7 +15,7 @@ from cairn.runtime.memory import MIB, MemoryClass
 SILENT, NOTIFY, HIGHLIGHT = 0, 1, 2
 Actions = list[str | JsonObject]
 
-MAX_SEARCH_CHARACTERS = 4000
+MAX_SEARCH_CHARACTERS = 8000
 """In all of an account's patterns that search a text, which bounds the work for one event."""
 LIST_SEARCH_CHARACTERS = 100
 """What looking through a list counts as."""

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from cairn.cluster.budget.classes import DAY_MS, WORKING
 from cairn.cluster.shard.ages import aged_ms
-from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.operations import operation, postable
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 
@@ -45,6 +45,7 @@ def owe(shard: Shard, index: int, server: str, first_missed: dict[str, int]) -> 
             DEBTS.put(shard, room_id, server, value=number)
 
 
+@postable("rooms.debts.settle")
 @operation
 def settle(shard: Shard, room_id: str, server: str) -> None:
     DEBTS.delete(shard, room_id, server)

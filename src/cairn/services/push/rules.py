@@ -87,7 +87,7 @@ def put_rule(
 ) -> None:
     """A new rule goes first among the user's own of its kind. A changed one keeps its place."""
     rules, rule = _load(shard, user_id), decode_object(encoded)
-    listed = rules[kind]
+    listed, searched_before = rules[kind], _searched(rules)
     own = {other["rule_id"]: index for index, other in enumerate(listed) if not other["default"]}
     place = int(bool(listed) and listed[0]["rule_id"] == MASTER)
     if (neighbour := before or after) is not None:
@@ -100,8 +100,7 @@ def put_rule(
     listed.insert(place, rule)
     if sum(map(len, rules.values())) > MAX_RULES or len(rules["content"]) > MAX_KEYWORDS:
         raise too_large(f"An account may have {MAX_RULES} rules, {MAX_KEYWORDS} for content")
-    searched = sum(search_characters(k, each) for k in KINDS for each in rules[k])
-    if search_characters(kind, rule) and searched > MAX_SEARCH_CHARACTERS:
+    if _searched(rules) > max(MAX_SEARCH_CHARACTERS, searched_before):
         raise too_large(
             f"An account's keywords and patterns with wildcards may have {MAX_SEARCH_CHARACTERS} "
             "characters in all. Delete or shorten some"
@@ -123,6 +122,10 @@ def delete_rule(shard: Shard, user_id: str, kind: str, rule_id: str) -> None:
         raise invalid_param("A predefined rule can be disabled but not deleted")
     rules[kind].remove(rule)
     _save(shard, user_id, rules)
+
+
+def _searched(rules: RuleSet) -> int:
+    return sum(search_characters(kind, rule) for kind in KINDS for rule in rules[kind])
 
 
 def _load(shard: Shard, user_id: str) -> RuleSet:
