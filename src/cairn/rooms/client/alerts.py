@@ -3,6 +3,7 @@
 from cairn.protocol import names
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.client_format import client_event
+from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_event_id
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.push_rules import (
@@ -28,6 +29,7 @@ def alert_of(room: Room, entry: Entry, rendered: bytes = b"") -> Alert:
     """The client form, if it is at hand, is a third as much to search."""
     event = entry.event
     alert = Alert(entry.position, entry.number, event.sender, SILENT, room.member_count("join"))
+    alert.is_speech = is_speech(event)
     json, level = rendered or event.json, _PLAIN_LEVELS.get(event.type)
     # Most events need no parsing: canonical JSON can spell these names in only one way.
     if level is not None and (
@@ -47,6 +49,11 @@ def alert_of(room: Room, entry: Entry, rendered: bytes = b"") -> Alert:
     alert.level = level_of(rules_of(_NOBODY, b"").actions(occasion_of(alert, form)))
     alert.thread = _thread_of(room, form["content"])
     return alert
+
+
+def is_speech(event: Event) -> bool:
+    """State and redactions are often sent with the room unopened, as for a new display name."""
+    return event.state_key is None and event.type != names.REDACTION
 
 
 def occasion_of(alert: Alert, event: JsonObject) -> Occasion:

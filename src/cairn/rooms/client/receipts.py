@@ -13,10 +13,11 @@ from cairn.protocol.identifiers import server_of
 from cairn.rooms.client import early_receipts
 from cairn.rooms.client.latest import Latest
 from cairn.rooms.client.news import Viewer
+from cairn.rooms.client.notices import NOTICE_PREFIX, cut_notice_id
 from cairn.rooms.client.speakers import require_speaker, speakers_among
 from cairn.rooms.client.updates import ROOM, Receipt
 from cairn.rooms.hooks import Hook
-from cairn.rooms.model import Found, StateChange
+from cairn.rooms.model import Compacted, Found, StateChange
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.remote.intents import join_under_way
 from cairn.rooms.remote.outbound import broadcast_edu
@@ -133,12 +134,9 @@ def add_receipt(
     """For a local user. One that would move backwards is ignored."""
     room = require_speaker(shard, room_id, user_id)
     receipt = Receipt(0, user_id, kind, thread_id, event_id, now_ms())
-    found = room.lookup(event_id)
+    position = _position_of(room, event_id)
     old = RECEIPTS.get(room, _subject(receipt))
-    # An event that is not held here says nothing of how far the user has read.
-    receipt.read_position = old.read_position if old else 0
-    if isinstance(found, Found) and found.entry.cursor is not None:
-        receipt.read_position = found.entry.position
+    receipt.read_position = (old.read_position if old else 0) if position is None else position
     if old and (old.event_id == event_id or receipt.read_position < old.read_position):
         return
     _store(room, receipt)
@@ -151,6 +149,21 @@ def add_receipt(
     if kind == PUBLIC_RECEIPT:
         read = {user_id: {"event_ids": [event_id], "data": _data(receipt)}}
         broadcast_edu(shard, room_id, "m.receipt", {room_id: {kind: read}})
+
+
+def _position_of(room: Room, event_id: str) -> int | None:
+    """How far its reader has read. None if the event says nothing of that, and 0 if it is old."""
+    found = room.lookup(event_id)
+    if isinstance(found, Found):
+        return None if found.entry.cursor is None else found.entry.position
+    if isinstance(found, Compacted):
+        # One that was fetched late has a number past the cut.
+        number = min(found.number, room.head.cut)
+    elif (cut := room.checkpoint) and event_id == cut_notice_id(room.room_id, cut.number):
+        number = room.head.cut
+    else:
+        return 0 if found.may_have_expired or event_id.startswith(NOTICE_PREFIX) else None
+    return record.position if (record := room.events.record(number)) else 0
 
 
 def receive_receipts(shard: Shard, by_room: ByRoom) -> None:

@@ -14,14 +14,19 @@ def alerts_after(room: Room, position: int, limit: int) -> list[Alert]:
     """Of the timeline's last `limit` places as they are now, oldest first."""
     end = room.end
     # Finding a position far back in a long room would read a block for each doubling.
-    far = room.events.record(room.last_number - limit) if room.last_number > limit else None
-    stop = START if far and far.position > position else room.cursor_at(position)
+    stop = START if has_more_after(room, position, limit) else room.cursor_at(position)
     rows = room.order.rows(max(stop, room.cut), end, limit, backwards=True)
     alerts = (_alert_at(room, cursor, number) for cursor, number in reversed(rows) if number)
     return [alert for alert in alerts if alert and alert.position > position]
 
 
+def has_more_after(room: Room, position: int, count: int) -> bool:
+    far = room.events.record(room.last_number - count) if room.last_number > count else None
+    return far is not None and far.position > position
+
+
 def _alert_at(room: Room, cursor: Cursor, number: int) -> Alert | None:
+    room.shard.pause()
     record = room.events.record(number)
     if record is None or record.verdict is not Verdict.ACCEPTED:
         return None
@@ -29,7 +34,8 @@ def _alert_at(room: Room, cursor: Cursor, number: int) -> Alert | None:
         # Most of a huge room is people coming and going, which needs no pack to be opened.
         node = room.graph.node(number)
         if node.key[0] == names.MEMBER and node.membership != "invite" and not node.is_power:
-            return Alert(record.position, number, node.key[1], SILENT, room.member_count("join"))
+            members = room.member_count("join")
+            return Alert(record.position, number, node.key[1], SILENT, members, is_speech=False)
     entry = room.entry(number)
     if entry is None or entry.cursor != cursor or entry.redacted_by or is_withheld(room, entry):
         return None

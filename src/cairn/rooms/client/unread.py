@@ -20,8 +20,8 @@ from cairn.protocol.client_format import client_event
 from cairn.rooms.client.alerts import has_stock_rules, occasion_of
 from cairn.rooms.client.news import MAX_UNREAD, Unread, Viewer
 from cairn.rooms.client.push_rules import HIGHLIGHT, SILENT, Actions, level_of, rules_of
-from cairn.rooms.client.receipts import own_receipts
-from cairn.rooms.client.recent import alerts_after
+from cairn.rooms.client.read_marks import ALL_THREADS, read_marks
+from cairn.rooms.client.recent import alerts_after, has_more_after
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.summary import NAME, setting
 from cairn.rooms.client.updates import Alert
@@ -32,10 +32,12 @@ from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
 MAX_SCANNED = 2 * MAX_UNREAD
+MAX_SEARCHED = 10 * MAX_SCANNED
+"""How far back to look for events that notify, if few of the newest do."""
 RECENT = MemoryClass("recent alerts", 64 * MIB)
 MAX_MENTIONS_KEPT = 20
 EVERYONE = ""
-"""Stands for all members among mentions, and for all threads among receipts."""
+"""Stands for all members among mentions."""
 
 MENTIONS = Records(
     79,
@@ -97,8 +99,8 @@ def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
 
 def unread_in(sight: Sight, through: int) -> Unread:
     unread = Unread(through)
-    marks = _read_marks(sight)
-    for alert, level, is_read in _notifying(sight, marks, marks[EVERYONE], through):
+    marks = read_marks(sight)
+    for alert, level, is_read in _notifying(sight, marks, marks[ALL_THREADS], through):
         if not is_read:
             unread.add(alert, level)
     return unread
@@ -147,7 +149,7 @@ def _shown(
 ) -> Iterator[tuple[Sight, Entry, Alert, int, bool]]:
     if (room := open_room(shard, room_id)) and (sight := Sight(room, viewer)).is_joined:
         after = max(since, sight.standing.position)
-        notifying = list(_notifying(sight, _read_marks(sight), after, room.position))
+        notifying = list(_notifying(sight, read_marks(sight), after, room.position))
         for alert, level, is_read in notifying[-limit:]:
             if (entry := room.entry(alert.number)) and sight.sees(entry):
                 yield sight, entry, alert, level, is_read
@@ -163,14 +165,6 @@ def _end_of(second: int) -> int:
     return second * 1000 + 999
 
 
-def _read_marks(sight: Sight) -> dict[str, int]:
-    """How far the viewer has read in each thread, and under `EVERYONE` in all of them."""
-    marks = {EVERYONE: sight.standing.position}
-    for receipt in own_receipts(sight.room, sight.viewer.user_id):
-        marks[receipt.thread_id] = max(marks.get(receipt.thread_id, 0), receipt.read_position)
-    return marks
-
-
 def _notifying(
     sight: Sight, marks: dict[str, int], after: int, through: int
 ) -> Iterator[tuple[Alert, int, bool]]:
@@ -178,12 +172,16 @@ def _notifying(
     room, viewer = sight.room, sight.viewer
     if room.position <= after:
         return
-    recent = [alert for alert in _recent(room, after) if after < alert.position <= through]
-    # To speak in a thread is to have read it.
+    recent = [
+        alert
+        for alert in _recent(room, after)
+        if after < alert.position <= through and alert.number > room.head.cut
+    ]
+    # What was said before format 5 has left no mark.
     for alert in recent:
-        if alert.sender == viewer.user_id:
+        if alert.sender == viewer.user_id and alert.is_speech:
             marks[alert.thread] = max(marks.get(alert.thread, 0), alert.position)
-    older = _older_mentions(sight, after, recent[0].position) if recent else []
+    older = _older_mentions(sight, after, recent[0].position if recent else through + 1)
     is_stock = has_stock_rules(viewer, room.room_id)
     for index, alert in enumerate(older + recent):
         if alert.sender == viewer.user_id or alert.sender in viewer.ignored:
@@ -195,7 +193,11 @@ def _notifying(
             entry = room.entry(alert.number)
             level = level_of(_actions(viewer, entry, alert)) if entry else SILENT
         if level != SILENT:
-            yield alert, level, alert.position <= max(marks[EVERYONE], marks.get(alert.thread, 0))
+            yield (
+                alert,
+                level,
+                alert.position <= max(marks[ALL_THREADS], marks.get(alert.thread, 0)),
+            )
 
 
 def _older_mentions(sight: Sight, after: int, before: int) -> list[Alert]:
@@ -208,15 +210,24 @@ def _older_mentions(sight: Sight, after: int, before: int) -> list[Alert]:
 def _recent(room: Room, after: int) -> list[Alert]:
     cache = room.shard.local(_Cache)
     known = cache.rooms.get(room.room_id)
-    if known is None or (after < known.after and len(known.alerts) < MAX_SCANNED):
+    if known is None or (after < known.after and len(_loud(known.alerts)) < MAX_UNREAD):
         known = _Recent(after, after, [])
     if known.through < room.position:
         through, redactions = room.position, cache.redactions
         fresh = alerts_after(room, known.through, MAX_SCANNED)
-        known = _Recent(known.after, through, (known.alerts + fresh)[-MAX_SCANNED:])
+        if len(_loud(fresh)) < MAX_UNREAD and has_more_after(room, known.through, MAX_SCANNED):
+            fresh = alerts_after(room, known.through, MAX_SEARCHED)
+        alerts = known.alerts + [alert for alert in fresh if alert.position <= through]
+        alerts = _loud(alerts[:-MAX_SCANNED])[-MAX_UNREAD:] + alerts[-MAX_SCANNED:]
+        is_as_far_as_any = has_more_after(room, known.after, MAX_SEARCHED)
+        known = _Recent(0 if is_as_far_as_any else known.after, through, alerts)
         if redactions == cache.redactions:
             cache.rooms[room.room_id] = known
     return known.alerts
+
+
+def _loud(alerts: list[Alert]) -> list[Alert]:
+    return [alert for alert in alerts if alert.level != SILENT or alert.mentions]
 
 
 def _actions(viewer: Viewer, entry: Entry, alert: Alert) -> Actions:

@@ -44,6 +44,8 @@ class Alert(msgspec.Struct, array_like=True, gc=False):
     mentions: tuple[str, ...] = ()
     """Local users only."""
     may_call_room: bool = False
+    is_speech: bool = True
+    """Its sender has then read its thread."""
 
 
 class _Update(msgspec.Struct, array_like=True, gc=False, tag_field="tag"):

@@ -1,7 +1,5 @@
 """Saying that history is missing: signed for programs, and as a notice for people."""
 
-from hashlib import sha256
-
 import msgspec
 
 from cairn.cluster.front import Front
@@ -11,6 +9,7 @@ from cairn.protocol.errors import MatrixError, not_found
 from cairn.rooms.answers import compacted_answer
 from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import News
+from cairn.rooms.client.notices import cut_notice_id, gap_notice_id
 from cairn.rooms.model import Checkpoint, Compacted, Gap, Unknown
 
 GAPS_KEY = "coop.kettleworth.gaps"
@@ -49,7 +48,8 @@ def notice_sender(front: Front) -> str:
 def cut_notice(front: Front, room_id: str, cut: Checkpoint, ts: int) -> JsonObject:
     body = f"Earlier messages were removed to save space (checkpoint {cut.number})."
     marker = {"reason": "compacted", "checkpoint": cut.number}
-    return _notice(front, room_id, b"cut %d" % cut.number, body, marker, ts or cut.created_ts)
+    event_id = cut_notice_id(room_id, cut.number)
+    return _notice(front, room_id, event_id, body, marker, ts or cut.created_ts)
 
 
 def cut_notice_for(front: Front, news: News, wanted: EventFilter) -> bytes:
@@ -69,17 +69,18 @@ def gap_reason(gap: Gap) -> str:
 
 def gap_notice(front: Front, room_id: str, gap: Gap, ts: int) -> JsonObject:
     reason = gap_reason(gap)
-    return _notice(front, room_id, b"gap " + gap.cursor, _GAP_TEXTS[reason], {"reason": reason}, ts)
+    event_id = gap_notice_id(room_id, gap.cursor)
+    return _notice(front, room_id, event_id, _GAP_TEXTS[reason], {"reason": reason}, ts)
 
 
 def _notice(
-    front: Front, room_id: str, place: bytes, body: str, marker: JsonObject, ts: int
+    front: Front, room_id: str, event_id: str, body: str, marker: JsonObject, ts: int
 ) -> JsonObject:
     """It is in no room's graph. Its ID is the same every time, so a client shows it once."""
     return {
         "type": NOTICE_TYPE,
         "room_id": room_id,
-        "event_id": "$notice-" + sha256(room_id.encode() + place).hexdigest()[:32],
+        "event_id": event_id,
         "sender": notice_sender(front),
         "origin_server_ts": ts,
         "content": {"msgtype": "m.notice", "body": body, NOTICE_KEY: marker},

@@ -28,6 +28,7 @@ from cairn.services.push.pushers import (
     read_pusher,
     save_progress,
 )
+from cairn.services.sync.counting import count_rooms
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.rooms import Harvest, RoomReader, Scope
 from cairn.services.sync.tokens import Token, parse_token
@@ -147,14 +148,25 @@ class _Sender:
         for excerpt in harvest.joined:
             messages += await self._from_room(excerpt.news.room_id, before)
         due = [message for message in messages if message is not None]
-        tails = self._watcher.reader.tails
-        badge = sum(u.totals()[0] for room, u in self._rooms.unread.items() if room in tails)
+        if due or self._unread() < self._badge:
+            await self._count_quiet_rooms()
+        badge = self._unread()
         if badge < self._badge and not due:
             due.append(gateway.Message({}, []))
         self._badge = badge
         if due and (pusher := await self._call(read_pusher, self._user_id, self._pusher_id)):
             await gateway.deliver(self._hub.front, self._user_id, pusher, due, badge)
         return bool(due)
+
+    def _unread(self) -> int:
+        hub, reader, counts = self._hub, self._watcher.reader, self._rooms.unread
+        return sum(count.totals()[0] for room, count in counts.items() if hub.is_in(reader, room))
+
+    async def _count_quiet_rooms(self) -> None:
+        """A sync counts only the rooms that have had news since it began, or its rules changed."""
+        rooms = self._rooms
+        uncounted = list(self._watcher.reader.joined_rooms() - rooms.unread.keys())
+        rooms.unread |= await count_rooms(self._hub.front.cluster, rooms.viewer, uncounted)
 
     async def _from_room(self, room_id: str, before: dict[int, int]) -> list[gateway.Message]:
         shard, unread = self._hub.front.cluster.shard_of(room_id), self._rooms.unread.get(room_id)

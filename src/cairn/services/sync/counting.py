@@ -1,14 +1,54 @@
 """Keeping a device's unread counts up to date from tails, once a shard has given it a start."""
 
+import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 
+from cairn.cluster.client import Cluster
+from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.alerts import has_stock_rules, level_in_line
-from cairn.rooms.client.news import MAX_UNREAD, Unread, View, Viewer
+from cairn.rooms.client.catch_up import count_unread
+from cairn.rooms.client.news import MAX_UNREAD, News, Unread, View, Viewer
 from cairn.rooms.client.updates import MAIN_THREAD, Line, Receipt
+from cairn.runtime.errors import Unavailable
 from cairn.services.sync.excerpts import Excerpt, position_of
 from cairn.services.sync.tail import Tail
 
 MOST_SEARCHED_BYTES = 64 << 10
+PATIENCE_S = 1.0
+
+
+class Told:
+    """The counts that a device was last given, to notice one that falls with no other news."""
+
+    def __init__(self, user_id: str) -> None:
+        self._user_id = user_id
+        self._totals: dict[str, tuple[int, int]] = {}
+
+    def may_have_fallen(self, news: News, unread: Unread | None) -> bool:
+        """The device may have had its counts from another front, so its own receipt is enough."""
+        if unread is None:
+            return False
+        was = self._totals.get(news.room_id, (0, 0))
+        now = self._totals[news.room_id] = unread.totals()
+        has_read = any(receipt.user_id == self._user_id for receipt in news.receipts)
+        return has_read or now[0] < was[0] or now[1] < was[1]
+
+
+async def count_rooms(cluster: Cluster, viewer: Viewer, room_ids: list[str]) -> dict[str, Unread]:
+    """Without the rooms of a shard that does not answer soon."""
+    counts: dict[str, Unread] = {}
+    by_shard: dict[int, list[str]] = {}
+    for room_id in room_ids:
+        by_shard.setdefault(cluster.shard_of(room_id), []).append(room_id)
+
+    async def ask(shard: int) -> None:
+        with suppress(TimeoutError, Unavailable, MatrixError):
+            async with asyncio.timeout(PATIENCE_S):
+                counts.update(await cluster.call(count_unread, shard, viewer, by_shard[shard]))
+
+    await asyncio.gather(*map(ask, by_shard))
+    return counts
 
 
 def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer, known: Excerpt) -> bool:
@@ -62,7 +102,8 @@ def _is_long_work(lines: Sequence[object], tail: Tail, viewer: Viewer) -> bool:
 
 def _count(unread: Unread, tail: Tail, viewer: Viewer, line: Line) -> None:
     if line.sender == viewer.user_id:
-        unread.counts.pop(line.alert.thread, None)
+        if line.alert.is_speech:
+            unread.counts.pop(line.alert.thread, None)
     elif line.sender not in viewer.ignored:
         unread.add(line.alert, level_in_line(viewer, tail.room_id, line))
 

@@ -12,6 +12,7 @@ from cairn.rooms.client.receipts import receipt_content
 from cairn.rooms.client.summary import heroes_for
 from cairn.rooms.client.updates import MAIN_THREAD, Presence, Summary
 from cairn.services.history.markers import compacted_key, cut_notice_for
+from cairn.services.sync.counting import Told
 from cairn.services.sync.device_lists import DeviceLists
 from cairn.services.sync.excerpts import Excerpt
 
@@ -30,7 +31,7 @@ _OUTSIDE = {
 class Style:
     """How one device's rooms are written out, and which members it has been sent."""
 
-    __slots__ = ("filter", "front", "sent_members", "state_opening", "user_id")
+    __slots__ = ("counts", "filter", "front", "sent_members", "state_opening", "user_id")
 
     def __init__(self, front: Front, user_id: str, wanted: Filter, state_name: str) -> None:
         self.front = front
@@ -38,6 +39,7 @@ class Style:
         self.filter = wanted
         self.state_opening = b',"%b":{"events":[' % state_name.encode()
         self.sent_members: set[str] = set()
+        self.counts = Told(user_id)
 
 
 class Reply:
@@ -101,9 +103,10 @@ class Reply:
             # Readers share an excerpt only if their views are equal, and so are these filters.
             if excerpt.rendered is None:
                 excerpt.rendered = self._shared_fields(news)
-            if excerpt.rendered:
-                counts = _counts(unread.get(news.room_id), wanted.timeline)
-                self.joined[news.room_id] = excerpt.rendered + self._own_fields(news) + counts
+            count = unread.get(news.room_id)
+            if self._style.counts.may_have_fallen(news, count) or excerpt.rendered:
+                fields = (excerpt.rendered or self._timeline(news)) + self._own_fields(news)
+                self.joined[news.room_id] = fields + _counts(count, wanted.timeline)
 
     def add_left(self, news: News) -> None:
         self.device_lists.add(news)

@@ -18,6 +18,7 @@ from cairn.rooms.client.state_pages import space_children
 from cairn.rooms.client.windows import Window, load_window, store_window
 from cairn.runtime.cache import deep_size
 from cairn.runtime.clock import monotonic_s
+from cairn.services.sync.counting import Told
 from cairn.services.sync.device_lists import DeviceLists
 from cairn.services.sync.excerpts import Excerpt
 from cairn.services.sync.hub import Hub
@@ -79,6 +80,7 @@ class _Connection(Session):
         self._reader = self._watcher.reader
         self._rooms = RoomReader(self._watcher, Scope(self._view_of))
         self._account = AccountExtensions(self._watcher)
+        self._counts = Told(user_id)
         self._selection = Selection()
         self._stored: dict[str, View] = {}
         self._shape: object = None
@@ -258,8 +260,12 @@ class _Connection(Session):
         for excerpt in [*harvest.joined, *map(Excerpt, harvest.left)]:
             lists.add(news := excerpt.news)
             if (view := views.get(news.room_id)) and news.room_id not in unsent:
-                if fields := results.room_fields(front, excerpt, view, request.user_id, is_live):
-                    told[news.room_id] = fields
+                fields = results.room_fields(front, excerpt, view, request.user_id, is_live)
+                if (
+                    self._counts.may_have_fallen(news, self._rooms.unread.get(news.room_id))
+                    or fields
+                ):
+                    told[news.room_id] = fields or results.NO_EVENTS
                 if news.is_snapshot:
                     new_rooms.append(news.room_id)
                 results.add_ephemeral(ephemeral, request.body.extensions, excerpt)

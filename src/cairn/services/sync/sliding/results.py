@@ -14,6 +14,8 @@ from cairn.services.history.markers import compacted_key, cut_notice_for
 from cairn.services.sync.excerpts import Excerpt
 from cairn.services.sync.sliding.request import Extensions
 
+NO_EVENTS = b'"timeline":[],"required_state":[]'
+
 _encode = msgspec.json.Encoder().encode
 
 

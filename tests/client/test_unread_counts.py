@@ -1,0 +1,102 @@
+"""What marks a room as read, and that every device and gateway is told the same count."""
+
+import asyncio
+
+import pytest
+
+from tests.client.readers import ephemeral, room_filter, section, timeline
+from tests.client.test_push import add_pusher, counts, gateway, mention, room
+from tests.client.test_sliding_sync import Connection, window
+from tests.client.test_what_members_keep import compact, redact
+
+__all__ = ["gateway", "room"]
+
+
+async def chatter(member, room):
+    """More events than are counted one by one, none of which notifies."""
+
+    async def some():
+        for _ in range(21):
+            await member.send(room, {"msgtype": "m.notice", "body": "quiet"})
+
+    await asyncio.gather(*[some() for _ in range(10)])
+
+
+async def test_an_answered_mention_stays_read(ada, bob, room):
+    await ada.send(room, mention(bob))
+    (answer,) = await bob.say(room, "seen")
+    (await redact(ada, room, answer)).ok()
+    assert await counts(bob, room) == (0, 0)
+    await chatter(ada, room)
+    assert await counts(bob, room) == (0, 0)
+
+
+async def test_a_message_stays_unread_behind_silent_events(ada, bob, room):
+    await ada.say(room, "who is coming?")
+    await chatter(ada, room)
+    assert await counts(bob, room) == (1, 0)
+
+
+async def test_neither_a_new_name_nor_a_redaction_reads_anything(ada, bob, room):
+    (own,) = await bob.say(room, "mine")
+    await ada.send(room, mention(bob))
+    assert await counts(bob, room) == (1, 1)
+    content = {"membership": "join", "displayname": "Robert"}
+    await bob.call("PUT", "rooms", room, "state", "m.room.member", bob.user_id, body=content)
+    assert await counts(bob, room) == (1, 1)
+    (await redact(bob, room, own)).ok()
+    assert await counts(bob, room) == (1, 1)
+
+
+@pytest.mark.parametrize("cleared_by", ["a receipt", "a reaction"])
+async def test_a_count_that_falls_is_sent_with_no_other_news(ada, bob, room, cleared_by):
+    (last,) = await ada.say(room, "hello")
+    wanted = room_filter(timeline={"types": ["m.room.message"]}, ephemeral={"types": []})
+    connection = Connection(bob, lists=window(1))
+    assert (await connection.next())["rooms"][room]["notification_count"] == 1
+    assert section(await bob.now(wanted), room)["unread_notifications"]["notification_count"] == 1
+    if cleared_by == "a receipt":
+        await bob.act(room, "receipt", "m.read", last)
+    else:
+        relation = {"m.relates_to": {"rel_type": "m.annotation", "event_id": last, "key": "x"}}
+        await bob.call("PUT", "rooms", room, "send", "m.reaction", "r", body=relation)
+    assert (await connection.next())["rooms"][room]["notification_count"] == 0
+    assert section(await bob.now(wanted), room)["unread_notifications"]["notification_count"] == 0
+
+
+async def test_the_badge_counts_quiet_rooms_after_a_change_of_rules(ada, bob, room, gateway):
+    url, received = gateway
+    other = await bob.join(await ada.create_room())
+    (await add_pusher(bob, url, bob.user_id)).ok()
+    async with asyncio.timeout(30):
+        await ada.say(room, "one")
+        assert (await received.get())["counts"] == {"unread": 1}
+        rule = {"pattern": "cake", "actions": ["notify"]}
+        await bob.call("PUT", "pushrules", "global", "content", "cake", body=rule)
+        await ada.say(other, "two")
+        assert (await received.get())["counts"] == {"unread": 2}
+
+
+async def test_compacted_messages_stop_counting(cairn, ada, bob, room):
+    await ada.say(room, "one", "two")
+    assert await counts(bob, room) == (2, 0)
+    cairn.run("compact", "--room", room, "--keep-newest", "0")
+    connection = Connection(bob, lists=window(1))
+    news = (await connection.next())["rooms"][room]
+    assert news["notification_count"] == 0
+    await bob.act(room, "receipt", "m.read", news["timeline"][-1]["event_id"])
+    assert await counts(bob, room) == (0, 0)
+
+
+async def test_receipts_on_compacted_events_only_move_forward(cairn, ada, bob, room):
+    async def after_reading(event_id):
+        await bob.act(room, "receipt", "m.read", event_id)
+        ada.since = None
+        (receipts,) = ephemeral(await ada.now(), room, "m.receipt")
+        return list(receipts)
+
+    older, old = await ada.say(room, "older", "old")
+    await compact(cairn, ada, room, older, old)
+    new = timeline(await ada.now(), room)[-1]["event_id"]
+    for event_id, expected in ((older, older), (old, old), (older, old), (new, new), (old, new)):
+        assert await after_reading(event_id) == [expected]
