@@ -6,9 +6,10 @@
 
 **Cause.** The file had no checksum.
 
-**Fix.** It has one, over all its other fields. A running supervisor writes a damaged file again from what it last read. Anything else refuses it, and says to copy it from another node.
+**Fix.** It has one, over all its other fields. A damaged file is read from its copy, `cluster.spare`, and put back. If both are damaged, the node refuses to start.
+Refusing alone was tried first: after a power cut the whole cluster then waited for that node, and a single node had nothing to copy from.
 A file with no checksum is read as before, and gains one at the first start.
 
-**Cost.** One field, and the file can no longer be edited unless that is deleted.
+**Cost.** One field and a second file. The file can no longer be edited unless that is deleted.
 
 **Test.** `tests/node/test_charter_damage.py` flips every bit in turn.

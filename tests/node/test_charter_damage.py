@@ -3,9 +3,11 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 
+from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import DamagedCharter, Home, SetupError
-from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.node.founding import Founding, found
 from tests.rigs.waiting import eventually
 
@@ -49,18 +51,36 @@ def test_no_node_starts_with_a_damaged_signing_key(start_cairn):
     server.start()
 
 
-async def test_a_running_node_writes_it_again(start_cairn):
-    home = Home(start_cairn(shards=2).data)
+def test_with_both_copies_damaged_it_is_refused(home):
+    for path in (home.charter_file, home.spare_charter_file):
+        path.write_text(path.read_text().replace('"shard_count": 4', '"shard_count": 6'))
+    with pytest.raises(DamagedCharter, match="Copy it from another node"):
+        home.read_charter()
+
+
+async def test_a_node_starts_from_the_spare_and_puts_the_file_back(start_cairn):
+    server = start_cairn(shards=2)
+    home = Home(server.data)
     await eventually(lambda: home.read_charter().has_run)
-    sound = home.read_charter()
-    home.charter_file.write_text(
-        home.charter_file.read_text().replace('"version": 1', '"version": 9')
-    )
+    server.stop()
+    home.write_charter(home.read_charter())
+    sound = home.charter_file.read_text()
+    home.charter_file.write_text(sound.replace('"version": 1', '"version": 9'))
+    server.start()
+    await eventually(lambda: home.charter_file.read_text() == sound)
 
-    def is_mended():
-        try:
-            return home.read_charter() == sound
-        except DamagedCharter:
-            return False
 
-    await eventually(is_mended)
+async def test_a_removed_machine_forgets_its_node_only_once_another_knows(home):
+    a = home.read_charter().roster.nodes[0]
+    b = replace(a, name="b", host="127.0.0.2")
+    home.remember(Roster(2, [a, b]), 10**9)
+    (home.nodes / "b").mkdir(parents=True)
+    access = Access(home)
+    for version_on_a in (2, 3):
+
+        async def answer(*_, version=version_on_a):
+            return version
+
+        access.dialer.call = answer
+        await access.remember(Roster(3, [a]), 10**9)
+        assert home.read_charter().roster.version == version_on_a

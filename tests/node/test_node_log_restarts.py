@@ -1,5 +1,6 @@
 """The log starts again whenever the copies that are left allow it, and never over missing disks."""
 
+import asyncio
 import contextlib
 import os
 import shutil
@@ -105,6 +106,16 @@ async def test_a_file_that_one_node_cannot_read_stops_no_other(start_cairn):
     path.mkdir()
     server.restart(*nodes)
     await healthy(server)
+    await notes.check()
+
+
+async def test_a_cluster_that_was_shrunk_to_one_node_grows_again(start_cairn):
+    server = start_cairn(nodes=2, shards=2)
+    notes = await Notes(server).register()
+    await notes.write()
+    await asyncio.to_thread(server.run, "node", "remove", "node2")
+    await asyncio.to_thread(server.run, "node", "add", "--wait")
+    assert len((await healthy(server))["nodes"]) == 2
     await notes.check()
 
 

@@ -62,7 +62,7 @@ async def take_backup(
     await patiently(access.catch_up)
     await patiently(lambda: pairing.adopt_terms(access))
     try:
-        signing_key = access.home.key_file.read_bytes()
+        signing_key = access.home.read_key()
     except FileNotFoundError:
         raise SetupError("This cluster holds no server: it is a standby, or has moved.") from None
     if store.path.is_relative_to(access.home.path):

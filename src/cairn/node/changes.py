@@ -251,7 +251,9 @@ async def _drop(access: Access, name: str) -> None:
 async def _require_room_to_grow(access: Access) -> None:
     """The vault counts the new node at once, and needs a majority before that node has started."""
     reports, nodes = await gather_reports(access), access.charter.roster.storage()
-    if sum(reports[node.name] is not None for node in nodes) <= (len(nodes) + 1) // 2:
+    # Two nodes keep no spare fragment, so one of them is enough.
+    needed = 1 if len(nodes) == 1 else (len(nodes) + 1) // 2 + 1
+    if sum(reports[node.name] is not None for node in nodes) < needed:
         raise SetupError("Too many nodes are down to add one. Start or replace them first.")
 
 

@@ -7,11 +7,12 @@ import os
 import secrets
 import shutil
 import signal
+from functools import partial
 
-from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.access import Access, roster_version
 from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.fragments import serve_fragments
-from cairn.cluster.deployment.home import DamagedCharter, Home, SetupError
+from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.profiles import Configuration, node_profile
 from cairn.cluster.deployment.reports import NodeReport, node_report
 from cairn.cluster.deployment.roster import ROSTER_KEY, Roster
@@ -88,6 +89,7 @@ class Supervisor:
         self._watch_for_stop()
         await require_no_twin(self._access, self._entry, self._run)
         self._server.provide(self._run, run_id_of)
+        self._server.provide(home := self._access.home, roster_version)
         self._server.provide(self, node_report)
         self._server.provide(Board(), add_activity, read_activity)
         files = FragmentFiles(self._directory.vault) if self._entry.is_storage else None
@@ -104,6 +106,7 @@ class Supervisor:
             self._workers.start()
         self._tasks.repeat(self._check_place, FOLLOW_INTERVAL_S)
         self._tasks.repeat(self._check_fitness, FITNESS_INTERVAL_S)
+        self._tasks.repeat(partial(asyncio.to_thread, home.mend_charter), FITNESS_INTERVAL_S)
         logger.info("Started as process %d", os.getpid())
 
         is_gentle = await self._stop
@@ -201,13 +204,7 @@ class Supervisor:
     async def _follow_log(self) -> None:
         """Give a new log its roster and budget, and keep this machine's copy of them fresh."""
         access = self._access
-        try:
-            await access.refresh()
-        except DamagedCharter:
-            logger.warning("%s is damaged. Writing it again.", access.home.charter_file)
-            with contextlib.suppress(BlockingIOError):
-                await asyncio.to_thread(access.home.mend_charter, access.charter)
-            return
+        await access.refresh()
         keys = (ROSTER_KEY, BUDGET_KEY, FORMAT_KEY)
         spans, charter = [single(key) for key in keys], access.charter
         known = [encode(charter.roster), b"%d" % charter.budget_bytes, b"%d" % FORMAT_VERSION]

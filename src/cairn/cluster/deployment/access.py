@@ -13,9 +13,13 @@ from cairn.cluster.deployment.fragments import connect_vault
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.cluster.ownership.directory import WORKER_PREFIX, decode
-from cairn.net.rpc.peers import Dialer
+from cairn.net.rpc.peers import Dialer, remote
+from cairn.protocol.errors import MatrixError
+from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Log, read_key
 from cairn.storage.vault.striped import StripedVault
+
+ANSWER_TIMEOUT_S, UNHEARD_REST_S = 1.0, 0.1
 
 
 class Access:
@@ -46,10 +50,31 @@ class Access:
         await self.refresh()
 
     async def remember(self, roster: Roster, budget_bytes: int) -> None:
-        """Bring this machine's copy up to date, unless another process is doing so."""
-        with contextlib.suppress(BlockingIOError):
-            await asyncio.to_thread(self.home.remember, roster, budget_bytes)
+        """Bring this machine's copy up to date, unless another process is doing so.
+
+        A node that its own copy lacks cannot start, and after a power cut the others would wait for
+        it. So a roster that drops this machine's node is kept only once one of them has it.
+        """
+        if self._drops_this_machine(roster) and not await self._is_known_elsewhere(roster):
+            await asyncio.sleep(UNHEARD_REST_S)
+        else:
+            with contextlib.suppress(BlockingIOError):
+                await asyncio.to_thread(self.home.remember, roster, budget_bytes)
         await self.refresh()
+
+    def _drops_this_machine(self, roster: Roster) -> bool:
+        known = self.home.read_charter().roster
+        here = [node.name for node in known.storage() if (self.home.nodes / node.name).is_dir()]
+        return bool(here) and roster.version > known.version and not any(map(roster.find, here))
+
+    async def _is_known_elsewhere(self, roster: Roster) -> bool:
+        async def knows(node: NodeEntry) -> bool:
+            with contextlib.suppress(Unavailable, MatrixError, TimeoutError):
+                async with asyncio.timeout(ANSWER_TIMEOUT_S):
+                    return await self.dialer.call(node.address(), roster_version) >= roster.version
+            return False
+
+        return any(await asyncio.gather(*map(knows, roster.storage())))
 
     def entry(self) -> NodeEntry:
         entry = self.charter.roster.find(self.node)
@@ -100,3 +125,8 @@ class Access:
     def _log_addresses(self) -> list[str]:
         nodes = sorted(self.charter.roster.storage(), key=lambda node: node.name != self.node)
         return [node.log_address for node in nodes]
+
+
+@remote
+async def roster_version(home: Home) -> int:
+    return home.read_charter().roster.version

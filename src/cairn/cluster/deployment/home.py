@@ -2,6 +2,7 @@
 
 cairn.toml      the operator's settings
 cluster.json    what was fixed at creation, and the latest roster and budget heard of
+cluster.spare   the same again, which is read if that is damaged
 secrets/        the signing key, the admin secret and the cluster's certificate authority
 nodes/NAME/     one node's log, engines, fragments and process logs
 """
@@ -10,6 +11,7 @@ import contextlib
 import fcntl
 import hmac
 import json
+import logging
 import os
 import time
 from collections.abc import Iterator
@@ -23,6 +25,8 @@ import msgspec
 from cairn.cluster.deployment.roster import Roster
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
+
+logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 5
 """Of the directory and all that is in it. Later formats only add to it, so 1 opens as it is."""
@@ -77,6 +81,7 @@ class Home:
         self.path = path.resolve()
         self.settings_file = self.path / "cairn.toml"
         self.charter_file = self.path / "cluster.json"
+        self.spare_charter_file = self.path / "cluster.spare"
         self.secrets = self.path / "secrets"
         self.key_file = self.secrets / "signing.key"
         self.admin_secret_file = self.secrets / "admin.secret"
@@ -94,29 +99,43 @@ class Home:
         raise SetupError(f"There is no cluster in {path}. Give --dir, or create one with cairn up.")
 
     def read_charter(self) -> Charter:
-        text = self.charter_file.read_bytes()
+        try:
+            return self._read_charter(self.charter_file)
+        except DamagedCharter:
+            with contextlib.suppress(SetupError, OSError):
+                return self._read_charter(self.spare_charter_file)
+            raise
+
+    def _read_charter(self, path: Path) -> Charter:
+        text = path.read_bytes()
         try:
             stamp = msgspec.json.decode(text, type=_Stamp)
             if not OLDEST_FORMAT <= stamp.format <= FORMAT_VERSION:
                 raise SetupError(UnknownFormat(self.path, stamp.format, FORMAT_VERSION))
             if stamp.checksum not in (None, _checksum(msgspec.json.decode(text))):
-                raise DamagedCharter(self.charter_file, "it does not match its checksum")
+                raise DamagedCharter(path, "it does not match its checksum")
             return msgspec.json.decode(text, type=Charter)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise DamagedCharter(self.charter_file, error) from error
+            raise DamagedCharter(path, error) from error
 
     def write_charter(self, charter: Charter) -> None:
         fields = msgspec.to_builtins(charter)
         text = msgspec.json.encode({"checksum": _checksum(fields), **fields})
-        write_whole(self.charter_file, msgspec.json.format(text) + b"\n")
+        for path in (self.charter_file, self.spare_charter_file):
+            write_whole(path, msgspec.json.format(text) + b"\n")
 
-    def mend_charter(self, charter: Charter) -> None:
-        """Put back what a running process read last, if the file is still damaged."""
-        with self._lock():
+    def mend_charter(self) -> None:
+        """Write both copies again from the better one, if they differ."""
+        with contextlib.suppress(FileNotFoundError):
+            if self.charter_file.read_bytes() == self.spare_charter_file.read_bytes():
+                return
+        with contextlib.suppress(BlockingIOError), self._lock():
             try:
-                self.read_charter()
+                charter = self._read_charter(self.charter_file)
             except DamagedCharter:
-                self.write_charter(charter)
+                charter = self.read_charter()
+                logger.warning("%s is damaged, or was edited. Putting it back.", self.charter_file)
+            self.write_charter(charter)
 
     def note_run(self) -> None:
         with self._lock():
