@@ -8,6 +8,8 @@
 
 **Fix.** One is enough there, as two nodes keep no spare fragment. That is safe now that [a node that never ran](a-joining-node-counted-as-a-lost-disk.md) is no lost disk.
 
+**Twin.** With `up.restart_nodes` off, `cairn up` never started a new node that had the name of a removed one. The same test showed it.
+
 **Cost.** Until the second node runs, records go through etcd, and a restart waits for that node.
 
 **Test.** `test_a_cluster_that_was_shrunk_to_one_node_grows_again` in `tests/node/test_node_log_restarts.py`.

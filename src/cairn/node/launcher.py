@@ -137,7 +137,10 @@ class Launcher:
     async def _start_nodes(self) -> None:
         """Start each node that is new or replaced, and, if so set, each that has died."""
         restarts = self._settings.of(UpSettings).restart_nodes
-        for node in self._home.read_charter().roster.nodes:
+        nodes = self._home.read_charter().roster.nodes
+        # A node that is added may take the name and address of one that was removed.
+        self._started &= {(node.name, node.host, node.generation) for node in nodes}
+        for node in nodes:
             child = self._nodes.get(node.name)
             if (child and child.is_running) or NodeDirectory(self._home, node.name).run.holder():
                 self._due[node.name] = monotonic_s() + RESTART_DELAY_S
