@@ -15,6 +15,7 @@ Each supervisor audits its member every 3 s, and the leader does before any chan
 - Confirming only the reads of a takeover leaves every other reader to be remembered.
 - Asking the witness at the first member's revision is cheaper. But a damaged member skips writes whose guards it misjudges, so its revision can name an earlier state, which the witness would confirm.
 - Checksums in values find no hidden row, and change every guard.
+- Taking the audit's witnesses from the roster alone. A removal from two nodes to one then hung, as the only witness had just left it.
 - etcd's own checks raise the alarm that stops all writes.
 
 **Limits.** The outcome of a guard is still one member's word, until its next audit. Its guards hold confirmed values, so damage makes them fail, and the reread that follows is confirmed.

@@ -16,6 +16,7 @@ from cairn.cluster.deployment.roster import ROSTER_KEY
 from cairn.node.etcd import wal
 from cairn.node.etcd.seats import Readdress, Remove
 from cairn.runtime.retrying import persist
+from cairn.storage.logs.etcd import is_leader
 from tests.node.notes import Notes, healthy, says, status_when
 from tests.node.test_node_old_disks import control_of
 from tests.rigs.waiting import eventually
@@ -113,7 +114,10 @@ async def test_a_cluster_that_was_shrunk_to_one_node_grows_again(start_cairn):
     server = start_cairn(nodes=2, shards=2)
     notes = await Notes(server).register()
     await notes.write()
-    await asyncio.to_thread(server.run, "node", "remove", "node2")
+    # The leader stays, so the only other copy of the log is on a node that has left the roster.
+    first, second = server.nodes()
+    follower = second if is_leader(await control_of(server, first).status(30)) else first
+    await asyncio.to_thread(server.run, "node", "remove", follower.name)
     await asyncio.to_thread(server.run, "node", "add", "--wait")
     assert len((await healthy(server))["nodes"]) == 2
     await notes.check()

@@ -42,8 +42,10 @@ class Auditor:
     async def require_sound(self) -> None:
         """Raises `Unavailable` unless another member agrees with this one, or no other votes."""
         async with self._turn:
-            nodes = self._access.charter.roster.storage()
-            others = [node.log_address for node in nodes if node.log_address != self._address]
+            # A node that has left the roster still votes, and may be the only witness.
+            voters = await self._controls[self._address].voters()
+            listed = [node.log_address for node in self._access.charter.roster.storage()]
+            others = sorted({*voters, *listed} - {self._address, ""})
             others.sort(key=lambda address: (address != self._witness, address < self._address))
             poll = await corroborate(self._ask, self._address, others, operator.eq, is_audit=True)
         agreeing = {each.member for each in poll.agreeing}
@@ -62,7 +64,7 @@ class Auditor:
                 f"the copies of the log at {' and '.join(sorted(odd))} differ, and no third can "
                 "decide. Stop the node whose disk is at fault, empty its log/etcd, and start it"
             )
-        if sum(not seat.is_learner for seat in await self._controls[self._address].seats()) > 1:
+        if len(voters) > 1:
             raise Unavailable("no other member has confirmed the leader's copy of the log")
 
     async def close(self) -> None:

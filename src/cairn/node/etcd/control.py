@@ -10,7 +10,7 @@ from cairn.cluster.deployment.certificates import MEMBER_NAME, Credentials
 from cairn.node.etcd.seats import Add, Readdress, Remove, Seat, Step
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Span
-from cairn.storage.logs.etcd_requests import commit_request, read_request
+from cairn.storage.logs.etcd_requests import commit_request, read_request, voters_in
 
 CALL_TIMEOUT_S = 3.0
 QUICK_TIMEOUT_S = 0.7
@@ -63,6 +63,10 @@ class Control:
     async def seats(self) -> list[Seat]:
         reply = await _call(self._cluster.MemberList, rpc.MemberListRequest())
         return [Seat(m.ID, m.peerURLs[0].removeprefix(_SCHEME), m.isLearner) for m in reply.members]
+
+    async def voters(self) -> list[str]:
+        reply = await _call(self._cluster.MemberList, rpc.MemberListRequest())
+        return voters_in(reply)
 
     async def take(self, step: Step) -> None:
         match step:

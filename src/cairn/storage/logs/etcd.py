@@ -23,7 +23,7 @@ from cairn.runtime.randomness import chance
 from cairn.storage.engine import Row
 from cairn.storage.log import Change, Span
 from cairn.storage.logs.corroboration import NOW, Reading, corroborate
-from cairn.storage.logs.etcd_requests import commit_request, read_request, rows_of
+from cairn.storage.logs.etcd_requests import commit_request, read_request, rows_of, voters_in
 from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
 
 logger = logging.getLogger(__name__)
@@ -83,13 +83,11 @@ class _Member:
         self._list = rpc.ClusterStub(self.channel).MemberList
 
     async def voters(self) -> list[str] | None:
-        """Each one's endpoint, which is empty if it has never run."""
         try:
             reply = await self._list(rpc.MemberListRequest(), timeout=STATUS_TIMEOUT_S)
         except grpc.aio.AioRpcError:
             return None
-        urls = [next(iter(each.clientURLs), "") for each in reply.members if not each.isLearner]
-        return [url.removeprefix("https://") for url in urls]
+        return voters_in(reply)
 
     async def status(self) -> Any:
         """None unless the member can serve."""

@@ -48,6 +48,12 @@ def rows_of(responses: Any) -> list[list[Row]]:
     return [[(kv.key, kv.value) for kv in each.response_range.kvs] for each in responses]
 
 
+def voters_in(member_list: Any) -> list[str]:
+    """Each one's endpoint, which is empty if it has never run."""
+    urls = [next(iter(each.clientURLs), "") for each in member_list.members if not each.isLearner]
+    return [url.removeprefix("https://") for url in urls]
+
+
 def _deletions(change: Change) -> Iterator[tuple[bytes, bytes]]:
     """The ranges to delete, less the keys that are put: etcd refuses to do both to one key."""
     for start, end in change.delete:
