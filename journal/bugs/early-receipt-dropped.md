@@ -11,3 +11,5 @@
 **What remains.** Past that overdraft, or after a week, they are still dropped. A refusal would hold up the very parent that the join waits for.
 
 **Test.** `tests/rooms/test_early_receipts_in_a_full_share.py`.
+
+**Test replaced.** `tests/federation/test_early_receipts.py` asserted the drop at a full share. It now asserts it at the end of the overdraft.

@@ -9,7 +9,12 @@ from tests.rigs.local import LocalCluster
 RECEIPT = Receipt(0, "@ada:b.test", "m.read", "", "$read", 1)
 
 
-@pytest.mark.parametrize(("limit", "kept"), [(own_part, [RECEIPT]), (most_for_one, [])])
+def with_overdraft(shard, budget_class):
+    overdraft = int(own_part(shard, budget_class) * early_receipts.OVERDRAFT_SHARE)
+    return most_for_one(shard, budget_class) + overdraft
+
+
+@pytest.mark.parametrize(("limit", "kept"), [(own_part, [RECEIPT]), (with_overdraft, [])])
 async def test_one_is_dropped_for_a_full_share_and_not_for_a_late_loan(
     tmp_path, monkeypatch, limit, kept
 ):
