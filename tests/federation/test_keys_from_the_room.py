@@ -11,6 +11,7 @@ from sim.remote.federation import Federation
 from sim.remote.room import Room
 from sim.servers.synapse import Synapse
 from sim.target import Target
+from sim.wire.client import Response
 from tests.federation.dead_servers import MEGOLM, MEMBER, OldRoom, warning_about
 from tests.federation.scenes import bodies, same_state, text
 from tests.rigs.waiting import eventually
@@ -136,6 +137,36 @@ async def test_a_founder_that_was_set_up_again_from_nothing_has_no_say(cairn, pe
     await old.has_the_state(alice)
 
 
+@pytest.mark.parametrize("answer", [(403, b"<html>Nothing here</html>"), (200, b"{}")])
+async def test_nor_has_a_web_server_at_its_address(cairn, peers, new_user, monkeypatch, answer):
+    old, alice = await OldRoom.hosted(peers, is_founder_gone=True), await new_user(cairn)
+    old.host.known_keys.append(old.gone.signer)
+
+    async def parked(request):
+        return Response(*answer)
+
+    monkeypatch.setattr(old.gone, "answer", parked)
+    await peers.revive(old.gone)
+    alice.patience_seconds = 0
+    (await old.join(alice)).ok()
+    await old.has_the_state(alice)
+
+
+@pytest.mark.parametrize("next_in_rank", ["a moderator", "nobody"])
+async def test_a_dead_admin_does_not_keep_a_later_key_out(cairn, peers, new_user, next_in_rank):
+    old, alice = await OldRoom.hosted(peers, is_founder_gone=True), await new_user(cairn)
+    if next_in_rank == "a moderator":
+        levels = {"users": {old.gone.user("founder"): 100, old.mod: 99, old.bob: 50}}
+        old.add(old.gone.user("founder"), "m.room.power_levels", levels, "")
+    peers.kill(other := await peers.add_server())
+    old.room.add(other.signer, carol := other.user("carol"), MEMBER, {"membership": "join"}, carol)
+    old.host.known_keys.append(old.gone.signer)
+    (await old.join(alice)).ok()
+    assert (MEMBER, carol) not in await alice.state(old.room.id)
+    old.host.known_keys.append(other.signer)
+    await old.has_the_state(alice)
+
+
 @pytest.mark.parametrize("offered_by", ["the admin's server", "another"])
 async def test_later_a_key_for_the_joins_state_needs_the_highest_rank(
     cairn, peers, new_user, offered_by
@@ -175,14 +206,15 @@ async def test_a_signature_in_our_name_that_we_did_not_make_is_not_served(cairn,
             assert made_up.key_id not in ours and len(ours) == len(extra)
 
 
-@pytest.mark.parametrize("rests_on", ["create event", "old power levels"])
+@pytest.mark.parametrize("rests_on", ["create event", "power levels", "old power levels"])
 async def test_a_join_that_needs_a_lost_key_names_its_server_and_the_remedy(
     cairn, peers, new_user, rests_on
 ):
     old = await OldRoom.hosted(peers, is_founder_gone=rests_on == "create event")
-    if rests_on == "old power levels":
+    if rests_on != "create event":
         levels = {"users": {old.bob: 100, old.mod: 99}, "kick": 40}
         old.add(old.mod, "m.room.power_levels", levels, "")
+    if rests_on == "old power levels":
         old.add(old.bob, "m.room.power_levels", {"users": {old.bob: 100}}, "")
     alice = await new_user(cairn)
     alice.patience_seconds = 0

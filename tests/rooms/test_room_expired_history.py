@@ -253,3 +253,37 @@ def test_nor_does_a_parent_that_is_written_after_its_child(on_shard, is_cut):
         assert before.items() <= {e.number: e.cursor for e in whole_timeline(room)[0]}.items()
 
     on_shard(check)
+
+
+def test_a_rejected_invite_in_a_servers_name_hides_none_of_its_messages(on_shard):
+    def check(shard):
+        room, branch = shared_room(shard)
+        forger = Branch(room)
+        forger.clock = forger.depth = 2**52
+        content = {"membership": "invite", "third_party_invite": {"signed": {}}}
+        (outcome,) = receive(room, forger.event(BOB, "m.room.member", content, "@x:away.test"))
+        assert outcome.verdict is Verdict.REJECTED
+        expire(room)
+        assert receive_events(shard, 0, "far.test", [branch.say(BOB, "first")]) == {}
+        assert bodies(room) == ["new", "first"]
+
+    on_shard(check)
+
+
+@pytest.mark.parametrize("doubt", ["a fast clock at the greatest depth", "a cut by format 4"])
+def test_a_message_on_top_of_a_newer_event_is_shown(on_shard, monkeypatch, doubt):
+    def check(shard):
+        room, branch = shared_room(shard)
+        if doubt == "a cut by format 4":
+            monkeypatch.setattr(last_heard, "note_cut", lambda room, cut: None)
+        else:
+            branch.clock, branch.depth = branch.clock + 86_400_000, 2**40
+            receive(room, branch.say(BOB, "odd"))
+        expire(room)
+        branch = Branch(room)
+        branch.clock, branch.depth = branch.clock + 60_000, 100
+        missed = [branch.say(BOB, f"missed {n}") for n in range(2)]
+        walk_back(room, missed, branch.say(CAROL, "late"))
+        assert bodies(room) == ["new", "missed 0", "missed 1", "late"]
+
+    on_shard(check)

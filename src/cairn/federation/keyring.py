@@ -92,6 +92,17 @@ class Keyring:
         """Whether the last request for its keys got no answer."""
         return server in self._silent
 
+    async def is_gone(self, server: str) -> bool:
+        """Whether it has been away for longer than its keys last, or ever since we heard of it."""
+
+        async def renew() -> bool:
+            await self._ask_directly(server)
+            return not self.is_silent(server)
+
+        await self._fetches.run(server, renew, None)
+        keys = await self._front.cluster.call(stored_keys, server)
+        return all(key.valid_until_ms < now_ms() for key in keys.values())
+
     async def find(
         self,
         server: str,

@@ -26,6 +26,8 @@ JOIN_PATIENCE_S, JOIN_POLL_S = 8.0, 0.25
 
 class _Pdus(msgspec.Struct):
     pdus: list[Raw] = []
+    event: Raw = Raw()
+    """In an offer to join."""
 
 
 class Inquiry:
@@ -76,7 +78,7 @@ class Inquiry:
         offer = await self._get(
             server, endpoint("v1/make_join/{}/{}", self._room_id, user_id, query=query)
         )
-        if offer is None or (isinstance(offer, Refused) and offer.remote_status not in (400, 403)):
+        if offer is None or not _knows_room(offer):
             return None
         deadline_s = clock.monotonic_s() + self._patience_s
         uri = endpoint("v1/event/{}", self._control_id)
@@ -109,3 +111,11 @@ class Inquiry:
             except MatrixError:
                 self._unreachable.add(server)
                 return None
+
+
+def _knows_room(offer: _Pdus | Refused) -> bool:
+    """A dead server's address may now have a web server, which gives one answer to everything."""
+    if isinstance(offer, _Pdus):
+        return bool(offer.event)
+    errcode = offer.body.get("errcode", "M_UNRECOGNIZED")
+    return offer.remote_status in (400, 403) and errcode != "M_UNRECOGNIZED"

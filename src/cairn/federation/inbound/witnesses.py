@@ -10,7 +10,7 @@ import asyncio
 import logging
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
-from itertools import islice
+from itertools import compress, islice
 
 from cairn.cluster.front import Front
 from cairn.federation.errors import RemoteError
@@ -49,6 +49,7 @@ QUERY_TIMEOUT_S = 30.0
 GRACE_S = 1.0
 """How long the other witnesses are awaited, once each event has a key."""
 MAX_ANSWER_BYTES = 4 << 20
+MAX_LEADERS_ASKED = 32
 BETWEEN_SEARCHES = Backoff(1.0, 20.0)
 
 Signed = tuple[str, UnverifiedEvent]
@@ -144,6 +145,7 @@ class Witnesses:
         witnesses = [server for server in dict.fromkeys(named) if server not in useless]
         del witnesses[1 + MAX_WITNESSES :]
         offers = await self._collect(room_id, witnesses, samples)
+        leaders, gone = (set(), set()) if provenance.join_id else await self._leaders(standing)
 
         async def is_upheld(owner: str, event: UnverifiedEvent, backers: set[str]) -> bool:
             if (
@@ -151,13 +153,17 @@ class Witnesses:
             ) is not None:
                 return verdict
             # After the join, whoever offers a key can choose a moment at which others are away.
-            if not provenance.join_id and backers.isdisjoint(standing.leaders):
+            # So it takes the leaders' word, or with none left, those who are away count against.
+            if leaders and backers.isdisjoint(leaders):
                 return False
-            others = set(witnesses) - backers - {owner}
+            is_silence_no = not (provenance.join_id or leaders)
+            voters = {*witnesses, *standing.witnesses} - gone if is_silence_no else set(witnesses)
+            others = voters - backers - {owner}
             if len(backers) > len(others):
                 return True
             verdicts = await asyncio.gather(*(inquiry.backs(s, event, owner) for s in others))
-            return len(backers) + verdicts.count(True) > verdicts.count(False)
+            against = verdicts.count(False) + is_silence_no * verdicts.count(None)
+            return len(backers) + verdicts.count(True) > against
 
         async def take(server: str, event: UnverifiedEvent, offered: _Offers) -> bool:
             for (key_id, key), (until_ms, vouchers) in offered.items():
@@ -170,6 +176,18 @@ class Witnesses:
 
         taking = [take(*sample, offered) for sample, offered in zip(samples, offers, strict=True)]
         return all(await asyncio.gather(*taking))
+
+    async def _leaders(self, standing: Standing) -> tuple[set[str], set[str]]:
+        """The other servers of the highest rank that has any left, and those found to be gone."""
+        ranks, gone = dict(standing.ranks), set[str]()
+        ranks.pop(self._front.server_name, None)
+        for rank in sorted(set(ranks.values()), reverse=True):
+            servers = [server for server in ranks if ranks[server] == rank]
+            asked = servers[: MAX_LEADERS_ASKED - len(gone)]
+            gone.update(compress(asked, await asyncio.gather(*map(self._keyring.is_gone, asked))))
+            if leaders := set(servers) - gone:
+                return leaders, gone
+        return set(), gone
 
     async def _collect(
         self, room_id: str, witnesses: list[str], samples: Sequence[Signed]

@@ -11,7 +11,7 @@ from collections.abc import Iterable
 
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.model import Cursor
+from cairn.rooms.model import REJECTED, Cursor
 from cairn.rooms.store import checkpoints
 from cairn.rooms.store.record import DISPLACED, PLACED
 from cairn.rooms.store.schema import FETCHED_AGAIN, NUMBER_BYTES
@@ -78,4 +78,26 @@ def _may_have_expired(room: StoredRoom, event: Event, is_from_sender: bool = Fal
     if (following := room.events.record(room.head.horizon + 1)) is not None:
         arrived_ms = min(arrived_ms, following.received_s * 1000)
     is_old = event.origin_server_ts <= arrived_ms + last_heard.CLOCK_ERROR_MS
-    return is_old or last_heard.may_be_dated_ahead(room, event)
+    if not (is_old or last_heard.may_be_dated_ahead(room, event)):
+        return False
+    return not _has_newer_parent(room, event, arrived_ms)
+
+
+def _has_newer_parent(room: StoredRoom, event: Event, arrived_ms: int) -> bool:
+    """Whether a parent was written after everything that has expired had arrived.
+
+    A place after the horizon does not show that alone: an old parent that we had missed gets one
+    too. So unless we wrote the parent, both dates must agree.
+    """
+    for event_id in event.prev_events:
+        record = room.events.find(event_id)
+        if record is None or not record.flags & PLACED or record.verdict is REJECTED:
+            continue
+        if room.order.cursor_of(record.number)[:NUMBER_BYTES] <= _horizon(room):
+            continue
+        if (entry := room.entry(record.number)) is not None and (
+            server_of(entry.event.sender) == room.shard.server_name
+            or min(entry.event.origin_server_ts, event.origin_server_ts) > arrived_ms
+        ):
+            return True
+    return False

@@ -46,6 +46,7 @@ class _Message(msgspec.Struct, gc=False):
     sender: str
     depth: int
     origin_server_ts: int
+    state_key: str | None = None
 
 
 _RETENTION = Retention(Keep.FLOOR, "A row for each server that has had a room's message compacted.")
@@ -107,14 +108,17 @@ def _last_cut_before_format_5(room: StoredRoom) -> int:
 
 
 def _messages(room: StoredRoom, cut: int) -> Iterator[tuple[_Message, bool]]:
-    """Each with whether it was dated well after it arrived. Pauses."""
+    """Each with whether it was dated well after it arrived. Pauses.
+
+    Rejected state events are left out: they are never hidden, and a third-party invite can name
+    any sender.
+    """
     start, end = room.events.key(room.head.cut + 1), room.events.key(cut + 1)
     while start < end:
         rows, start = MESSAGES.leading(room.shard, start, end, PAGE_ROWS)
         latest_ms = -(2**63)  # that an arrival so far explains. Arrivals rise with their numbers.
         for key, body in sorted(rows.items()):
-            if body:
-                message = _decode_message(body[2 + body[1] :])
+            if body and (message := _decode_message(body[2 + body[1] :])).state_key is None:
                 if message.origin_server_ts > latest_ms:
                     record = room.events.kept_record(int.from_bytes(key[-8:]))
                     latest_ms = record.received_s * 1000 + CLOCK_ERROR_MS
