@@ -9,6 +9,9 @@
 **Fix.** Every `EtcdLog.read` is confirmed by a second member (`storage/logs/corroboration.py`). That covers the twins: manifests, heads, tenures, records, the roster, the budget and key rotations, and rows hidden by a flipped key.
 Each supervisor audits its member every 3 s, and the leader does before any change of members (`node/etcd/audit.py`). An outvoted member rejoins.
 
+A second tester, a model, then froze a member by a bit of its `consistent_index` (`r-cluster/frozen_log_copy_passes_audit`). It applied nothing more, yet matched the others at its old revision.
+So a member whose revision stands still for two audits, while another's moves on beyond it, rejoins too.
+
 **Cost.** Each read of the log goes to two members at once, and a third call follows if a write came between them. A frozen witness costs one read 0.1 s. An audit is three reads. No format changes.
 
 **Lost.**

@@ -51,6 +51,12 @@ def test_no_node_starts_with_a_damaged_signing_key(start_cairn):
     server.start()
 
 
+def test_an_empty_admin_secret_gives_no_token_for_the_dashboard(home):
+    assert home.watcher_secret()
+    home.admin_secret_file.write_text("\n")
+    assert not home.watcher_secret()
+
+
 def test_with_both_copies_damaged_it_is_refused(home):
     for path in (home.charter_file, home.spare_charter_file):
         path.write_text(path.read_text().replace('"shard_count": 4', '"shard_count": 6'))

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 
 import pytest
 
@@ -60,6 +61,20 @@ async def test_a_damaged_member_is_outvoted_and_then_copies_the_log_afresh(start
                 assert await persist(lambda log=access.log: read_key(log, KEY), 0.1, 60) == VALUE
             await access.close()
     await eventually(lambda: is_sound(server, nodes[0]), 120)
+    await healthy(server)
+
+
+async def test_a_member_that_applies_nothing_more_copies_the_log_afresh(start_cairn):
+    server = start_cairn(nodes=3, shards=3)
+    await asyncio.sleep(1)  # etcd writes its database twice a second.
+    server.kill(*(nodes := server.nodes()))
+    with (nodes[2].directory / "log/etcd/member/snap/db").open("r+b") as file:
+        content = file.read()
+        for found in re.finditer(b"consistent_index", content):
+            os.pwrite(file.fileno(), bytes([content[found.end() + 4] ^ 1]), found.end() + 4)
+    server.restart(*nodes)
+    await store_row(server)
+    await eventually(lambda: is_sound(server, nodes[2]), 120)
     await healthy(server)
 
 

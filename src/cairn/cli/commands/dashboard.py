@@ -6,7 +6,7 @@ import click
 
 from cairn.cli import options
 from cairn.cli.connect import AdminClient
-from cairn.cluster.deployment.home import Home
+from cairn.cluster.deployment.home import Home, SetupError
 
 
 @click.command("dashboard")
@@ -14,7 +14,9 @@ from cairn.cluster.deployment.home import Home
 @options.directory_option
 def command(token: bool, directory: Path) -> None:
     """Print a link to the dashboard. It holds a token that can watch, and change nothing."""
-    secret = Home.around(directory).watcher_secret()
+    home = Home.around(directory)
+    if not (secret := home.watcher_secret()):
+        raise SetupError(f"{home.admin_secret_file} is empty. Write a long random line to it.")
     if token:
         click.echo(secret)
     else:

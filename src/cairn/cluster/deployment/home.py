@@ -190,8 +190,12 @@ class Home:
         return self.admin_secret_file.read_text().strip()
 
     def watcher_secret(self) -> str:
-        """A token that can read the dashboard and the metrics, and nothing else."""
-        return hmac.new(self.admin_secret().encode(), b"watcher", "sha256").hexdigest()
+        """A token that can read the dashboard and the metrics, and nothing else.
+
+        There is none while the admin secret is empty, as anyone could derive it.
+        """
+        secret = self.admin_secret()
+        return secret and hmac.new(secret.encode(), b"watcher", "sha256").hexdigest()
 
     @contextlib.contextmanager
     def _lock(self) -> Iterator[None]:

@@ -17,11 +17,24 @@ from cairn.storage.log import Span
 from cairn.storage.logs.corroboration import Reading, corroborate
 
 INTERVAL_S = 3.0
+AUDITS_TO_BE_FROZEN = 2
 _SPANS = (Span(b"", RECORD_SPAN.start), Span(RECORD_SPAN.end, b"\xff" * 8))
 """Records can be large, and stay for a minute. The shard's head has their digest."""
 
 _Rows = frozenset[tuple[bytes, int, bytes]]
 """Each key, the revision that last wrote it, and its value."""
+
+
+class Headway:
+    """Whether this member has stopped applying writes, though its old revisions match."""
+
+    def __init__(self) -> None:
+        self._own = self._others = self.stills = 0
+
+    def note(self, own: int, others: int) -> None:
+        """The revisions of linearizable reads. A member that is stuck ahead proves nothing."""
+        is_still = others > self._others > own == self._own
+        self._own, self._others, self.stills = own, others, self.stills + 1 if is_still else 0
 
 
 class Auditor:
@@ -33,11 +46,14 @@ class Auditor:
         self._witness = ""
         self._last: Reading[_Rows] | None = None
         self._has_changed_by_itself = False
+        self._headway = Headway()
+        self._others_revision = 0
         self._turn = asyncio.Lock()
 
     def forget(self) -> None:
         """The member has a new database."""
         self._last, self._has_changed_by_itself = None, False
+        self._headway = Headway()
 
     async def require_sound(self) -> None:
         """Raises `Unavailable` unless another member agrees with this one, or no other votes."""
@@ -48,6 +64,12 @@ class Auditor:
             others = sorted({*voters, *listed} - {self._address, ""})
             others.sort(key=lambda address: (address != self._witness, address < self._address))
             poll = await corroborate(self._ask, self._address, others, operator.eq, is_audit=True)
+            self._headway.note(self._last.revision if self._last else 0, self._others_revision)
+        if self._headway.stills:
+            reason = "its copy of the log takes no writes, so its disk may be failing"
+            if self._headway.stills >= AUDITS_TO_BE_FROZEN:
+                self._on_damage(reason)
+            raise Unavailable(reason)
         agreeing = {each.member for each in poll.agreeing}
         odd = {each.member for each in poll.others}
         self._witness = min(agreeing - {self._address}, default="")
@@ -81,6 +103,8 @@ class Auditor:
         reading = Reading(address, revision or reply.header.revision, rows)
         if address == self._address and not revision:
             self._compare_with_last(reading)
+        elif not revision:
+            self._others_revision = reading.revision
         return reading
 
     def _compare_with_last(self, reading: Reading[_Rows]) -> None:
