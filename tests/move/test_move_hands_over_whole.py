@@ -1,23 +1,39 @@
 """A cutover hands over only to a cluster that can read every blob, and has the server's key."""
 
+import subprocess
+import sys
+from pathlib import Path
+
 from cairn.move import custody, cutover
 from cairn.move.cutover import Arrival, Prove
 from cairn.protocol.signing import SigningKey
 from tests.move.moving_rig import in_thread, move, start_pair
 from tests.node.fragments import Uploads, damage_uploads, upload_fragments
 
+CAIRN = Path(sys.executable).parent / "cairn"
+
 
 def new_key():
     return f"{SigningKey.generate('example.org').to_text()}\n".encode()
 
 
-async def test_a_removal_on_a_standby_waits_for_the_fragments(start_cairn):
+async def test_a_removal_on_a_standby_waits_for_the_fragments(start_cairn, tmp_path):
     old, new = await start_pair(start_cairn, {"shards": 2}, {"nodes": 3})
     uploads = await Uploads().make(old, 12)
     await move(old, "start", "--to", new.data)
     first, *others = new.nodes()
-    await in_thread(new.run, "node", "remove", *[node.name for node in others])
-    assert len(upload_fragments(first)) >= 12
+    incoming = first.directory / "vault/.incoming"
+    incoming.rename(tmp_path / "incoming")
+    incoming.touch()  # So that it can store nothing for now.
+    command = [CAIRN, "node", "remove", *[node.name for node in others], "--dir", new.data]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as removal:
+        try:
+            assert any("being checked or rebuilt" in line for line in removal.stderr)
+            incoming.unlink()
+            await in_thread(removal.communicate, timeout=120)
+        finally:
+            removal.kill()
+    assert removal.returncode == 0
     assert sum(path.stat().st_size for path in upload_fragments(first)) >= 12 * 400_000
     await move(old, "cutover")
     await uploads.check(new)
