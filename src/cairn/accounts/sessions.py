@@ -4,6 +4,7 @@ import msgspec
 
 from cairn.accounts.users import ACCOUNTS
 from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.restores import Restore, last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import Topic
@@ -55,6 +56,8 @@ class Sessions(msgspec.Struct, array_like=True):
     is_admin: bool
     started: list[Started] = []
     ended: list[bytes] = []
+    restore: Restore | None = None
+    """The last one, in a feed's first update."""
 
 
 DEVICES = Records(
@@ -80,7 +83,7 @@ def _all_sessions(shard: Shard, user_id: str) -> Sessions:
     account = ACCOUNTS.get(shard, user_id)
     devices = list_devices(shard, user_id).items()
     started = [device.started(device_id) for device_id, device in devices]
-    return Sessions(account is not None and account.is_admin, started)
+    return Sessions(account is not None and account.is_admin, started, [], last_restore(shard))
 
 
 SESSIONS = Topic("sessions", Sessions, _all_sessions)

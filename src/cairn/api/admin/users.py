@@ -175,7 +175,7 @@ def _check_local(front: Front, user_id: str) -> None:
 async def _create(front: Front, user_id: str, password: str | None, is_admin: bool) -> None:
     if new_user_id(front, localpart_of(user_id)) != user_id:
         raise invalid_param("A username must be in lower case")
-    await register(front, user_id, password, None, is_admin)
+    await register(front, user_id, password, None, is_admin, is_by_admin=True)
 
 
 def _check_not_demoting_self(admin: str | None, user_id: str, stays_admin: bool | None) -> None:

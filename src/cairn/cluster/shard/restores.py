@@ -5,6 +5,7 @@ Whatever the shard numbered in that future must not get the same number again.
 
 import msgspec
 
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -26,6 +27,11 @@ def restore_writes(restore: Restore) -> Writes:
 
 def last_restore(shard: Shard) -> Restore | None:
     return shard.local(_read_once)
+
+
+@operation
+def read_last_restore(shard: Shard, key: str) -> Restore | None:
+    return last_restore(shard)
 
 
 def unused_from(shard: Shard) -> int:

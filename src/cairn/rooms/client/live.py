@@ -7,6 +7,7 @@ state, are pushed as a fresh start instead. That sends each reader to the shard.
 import logging
 from copy import copy
 
+from cairn.cluster.shard.restores import last_restore
 from cairn.protocol import names
 from cairn.protocol.names import StateKey
 from cairn.protocol.visibility import visibility_of
@@ -152,12 +153,22 @@ def _is_plain(room: Room, entry: Entry) -> bool:
     if head.gaps and (
         GAPS.get(room.shard, room.prefix + (entry.cursor or b"")) is not None
         or room.order.may_move(entry.event)
+        or _follows_loss(room, entry)
     ):
         return False
     has_present_settings = entry.position == head.position and room.tips_only_lag
     if has_present_settings and not head.veils and room.ground.derived(_has_open_history):
         return True
     return is_seen_alike(room, entry, head.current)
+
+
+def _follows_loss(room: Room, entry: Entry) -> bool:
+    """A restore's gap lies between two entries, and not at the later one like any other."""
+    if entry.cursor is None or last_restore(room.shard) is None:
+        return False
+    earlier = room.order.rows(room.order.cut, entry.cursor, 1, backwards=True)
+    low = earlier[0][0] + b"\0" if earlier else room.order.cut
+    return bool(room.order.gaps(low, entry.cursor, 1))
 
 
 def _has_open_history(ground: Ground) -> bool:

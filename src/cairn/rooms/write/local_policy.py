@@ -6,14 +6,20 @@ Every local event passes here, whichever endpoint it came by.
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden
 from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
 from cairn.protocol.local_checks import check_local_event
 from cairn.protocol.names import ALIASES, CREATE_KEY, SERVER_ACL_KEY
 from cairn.rooms.store.record import KEPT
 from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import after_restore
 
 
 def check(room: StoredRoom, event: Event, content: JsonObject) -> None:
-    """Raises a 400 or a 403."""
+    """Raises a 400 or a 403, or a 429 soon after a restore."""
+    # Catching up can itself make a member leave, and a peer's join only asks for a template.
+    is_leaving = event.membership == "leave" and event.state_key == event.sender
+    if not is_leaving and server_of(event.sender) == room.shard.server_name:
+        after_restore.refuse_if_held(room)
     check_local_event(event, room.version, room.ground[CREATE_KEY].event, content)
     if event.type == ALIASES and room.membership(event.sender) != "join":
         raise forbidden("You are not in this room")

@@ -16,7 +16,15 @@ from cairn.rooms.store.head import IMPORTED, save_head
 from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.schema import NUMBER_BYTES, STAGED
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import closing, current, extremities, failures, parking, provisional
+from cairn.rooms.write import (
+    after_restore,
+    closing,
+    current,
+    extremities,
+    failures,
+    parking,
+    provisional,
+)
 from cairn.rooms.write.arrival import check_auth_events, find_parents, identify
 from cairn.rooms.write.storing import Outcome, commit
 from cairn.runtime.errors import Unavailable
@@ -38,6 +46,7 @@ class Writing:
         self._is_taken = room.shard.acquire(room.prefix)
         try:
             settle(room)
+            after_restore.mark(room)
         except BaseException:
             self._release()
             raise

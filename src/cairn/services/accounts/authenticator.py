@@ -11,10 +11,11 @@ from dataclasses import dataclass, field, replace
 from cairn.accounts.refreshing import was_refreshed
 from cairn.accounts.sessions import SESSIONS, Sessions, note_seen
 from cairn.cluster.front import Front
+from cairn.cluster.shard.restores import Restore
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.runtime.clock import wall_s
 from cairn.runtime.memory import MIB, MemoryClass
-from cairn.services.accounts.tokens import hash_token, user_named_in
+from cairn.services.accounts.tokens import hash_token, issued_ms, user_named_in
 
 KNOWN = MemoryClass("access tokens", 192 * MIB)
 USER_BYTES, SESSION_BYTES = 1000, 700
@@ -53,6 +54,14 @@ def expired_token() -> MatrixError:
     )
 
 
+def refusal_of(token: str, restore: Restore | None) -> MatrixError:
+    """For an unknown token. If a restore lost it, the client must keep its encryption keys."""
+    if restore is None or not restore.backup_ms <= issued_ms(token) <= restore.restored_ms:
+        return unknown_token()
+    message = "The server was restored from a backup that lacks this session. Sign in again"
+    return MatrixError(401, "M_UNKNOWN_TOKEN", message, {"soft_logout": True})
+
+
 def not_an_admin() -> MatrixError:
     return forbidden("You are not a server admin")
 
@@ -62,6 +71,7 @@ class Authenticator:
         self._front = front
         self._sessions: dict[bytes, Session] = {}
         self._users: OrderedDict[str, _User] = OrderedDict()
+        self._restore: Restore | None = None
         self._feed = front.feeds.open(SESSIONS, self._on_update, self._forget)
 
     def known(self, token: str) -> Session | None:
@@ -81,6 +91,7 @@ class Authenticator:
                 self._drop(next(iter(self._users)))
             if session is not None:
                 return session
+            raise refusal_of(token, self._restore)
         raise unknown_token()
 
     async def confirm(self, session: Session, as_admin: bool = False) -> None:
@@ -106,6 +117,7 @@ class Authenticator:
 
     def _on_update(self, user_id: str, update: Sessions, is_first: bool) -> None:
         if is_first:
+            self._restore = update.restore
             self._forget(user_id)
             self._users[user_id] = _User(update.is_admin)
             if not update.started:

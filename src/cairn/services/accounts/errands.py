@@ -27,15 +27,23 @@ FIRST_RETRY_S, LAST_RETRY_S = 0.5, 300.0
 
 _RUNNERS: dict[str, Runner] = {}
 _UNORDERED: set[str] = set()
+_SLOW: set[str] = set()
 
 
-def errand(kind: str, *, in_order: bool = True) -> Callable[[Runner], Runner]:
-    """Say how a kind of errand is done. It must be harmless to repeat, even at the same time."""
+def errand(
+    kind: str, *, in_order: bool = True, is_slow: bool = False
+) -> Callable[[Runner], Runner]:
+    """Say how a kind of errand is done. It must be harmless to repeat, even at the same time.
+
+    Slow kinds, which may all be waiting for dead servers, take turns only with each other.
+    """
 
     def register(runner: Runner) -> Runner:
         _RUNNERS[kind] = runner
         if not in_order:
             _UNORDERED.add(kind)
+        if is_slow:
+            _SLOW.add(kind)
         return runner
 
     return register
@@ -51,6 +59,7 @@ class Errands:
         self._watchers: dict[str, asyncio.Task[None]] = {}
         self._slots = asyncio.Semaphore(MAX_HELD)
         self._turns = asyncio.Semaphore(MAX_RUNNING)
+        self._slow_turns = asyncio.Semaphore(MAX_RUNNING)
         self._last: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._feed = front.feeds.open(DOORBELL, lambda key, *_: self._ring(key), self._ring)
         front.tasks.repeat(self._adopt, ADOPT_INTERVAL_S)
@@ -99,7 +108,7 @@ class Errands:
         rest_s = FIRST_RETRY_S
         while True:
             try:
-                async with self._turns:
+                async with self._slow_turns if pending.kind in _SLOW else self._turns:
                     await _RUNNERS[pending.kind](self._front, pending)
                 await self._front.cluster.call(finish_errand, pending.user_id, pending.number)
                 return

@@ -11,11 +11,12 @@ from cairn.accounts.refreshing import refresh_session
 from cairn.accounts.sessions import Renewal
 from cairn.cluster.front import Front
 from cairn.cluster.settings import Seconds, Section
+from cairn.cluster.shard.restores import read_last_restore
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden
 from cairn.protocol.identifiers import is_user_id, server_of
 from cairn.runtime.clock import now_ms
-from cairn.services.accounts.authenticator import unknown_token
+from cairn.services.accounts.authenticator import refusal_of, unknown_token
 from cairn.services.accounts.passwords import check_password
 from cairn.services.accounts.tokens import hash_token, new_token, user_named_in
 
@@ -83,7 +84,7 @@ async def refresh(front: Front, refresh_token: str) -> JsonObject:
     if not await front.cluster.call(
         refresh_session, user_id, presented, hash_token(token), renewal
     ):
-        raise unknown_token()
+        raise refusal_of(refresh_token, await front.cluster.call(read_last_restore, user_id))
     return {"access_token": token, **fields}
 
 

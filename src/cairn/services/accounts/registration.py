@@ -6,10 +6,10 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import ClassVar
 
-from cairn.accounts.lifecycle import create_account, user_in_use
+from cairn.accounts.lifecycle import create_account
 from cairn.accounts.nonces import spend_nonce
 from cairn.accounts.registration_tokens import HOME, count_use
-from cairn.accounts.users import Account, read_account
+from cairn.accounts.users import Account
 from cairn.cluster.front import Front
 from cairn.cluster.settings import Section
 from cairn.protocol.errors import MatrixError, forbidden
@@ -17,6 +17,7 @@ from cairn.protocol.identifiers import fits_identifier, is_new_localpart, localp
 from cairn.rooms.actions.notices import notices_user
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.login import Login
+from cairn.services.accounts.lost_names import check_name, refuse_lost_name
 from cairn.services.accounts.passwords import hash_password
 from cairn.services.accounts.seals import Seals
 
@@ -48,8 +49,7 @@ def new_user_id(front: Front, username: str | None) -> str:
 
 
 async def require_available(front: Front, user_id: str) -> None:
-    if await front.cluster.call(read_account, user_id) is not None:
-        raise user_in_use()
+    await front.cluster.call(check_name, user_id)
 
 
 async def register(
@@ -59,8 +59,12 @@ async def register(
     login: Login | None,
     is_admin: bool = False,
     display_name: str | None = None,
+    *,
+    is_by_admin: bool = False,
 ) -> None:
     """Create an account. With no password, the `login` is the only way into it."""
+    if not is_by_admin:
+        await refuse_lost_name(front, user_id)
     account = Account(now_ms(), "" if password is None else await hash_password(password), is_admin)
     name = display_name or localpart_of(user_id)
     await front.cluster.call(

@@ -5,22 +5,25 @@ includes our own lost events, so that our next one descends from them. Peers and
 to fetch everyone's devices again, as changes to them may have been lost.
 """
 
+import asyncio
 import logging
+from itertools import islice
 from typing import Any
 
 import msgspec
 
 from cairn.accounts.device_keys import device_details
-from cairn.accounts.device_lists import VERSIONS, device_changed
-from cairn.accounts.errands import Errand, add_errand
+from cairn.accounts.device_lists import device_changed
+from cairn.accounts.errands import Errand
 from cairn.accounts.sessions import list_devices
+from cairn.accounts.users import ACCOUNTS, is_deactivated
 from cairn.cluster.front import Front
+from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.operations import job, operation
-from cairn.cluster.shard.restores import Restore, last_restore
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
+from cairn.cluster.shard.tables import parts_of
 from cairn.federation.client import endpoint
-from cairn.federation.errors import RemoteError
+from cairn.federation.errors import Refused, RemoteError
 from cairn.federation.inbound.gaps import survey_of
 from cairn.federation.inbound.receiver import Receiver
 from cairn.federation.outside import remote
@@ -31,14 +34,24 @@ from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.client.companions import everyone_tracked, note_device_change
 from cairn.rooms.registry import open_room, require_room, room_ids
 from cairn.rooms.room import Room
+from cairn.rooms.write.after_restore import (
+    BEHIND,
+    CATCH_UP,
+    SETTLED,
+    unsettled_restore,
+)
+from cairn.runtime.clock import monotonic_s
+from cairn.runtime.errors import Unavailable
 from cairn.services.accounts.errands import errand
 
 logger = logging.getLogger(__name__)
 
-CATCH_UP = "catch up after a restore"
 DAY_S = 86_400
-
-SETTLED = Records(186, "settled restore", Restore, Retention(Keep.FLOOR, "One row a shard."))
+PATIENCE_S, POLL_S = 10.0, 0.1
+"""While the events that lead to a tip are fetched."""
+MAX_MEMBERS = 20
+"""In whose names a peer is asked."""
+NO_DEVICE = "RESTORED"
 
 
 class _Template(msgspec.Struct):
@@ -57,63 +70,105 @@ class _Events(msgspec.Struct):
 @job(DAY_S)
 def settle_restore(shard: Shard) -> None:
     """Every step is harmless to repeat, so a new owner starts again."""
-    if (restore := last_restore(shard)) is None or SETTLED.get(shard) == restore:
+    if (restore := unsettled_restore(shard)) is None:
         return
     for room_id in room_ids(shard):
         if room := open_room(shard, room_id):
-            _settle_room(room, restore)
+            _settle_room(room)
         shard.pause()
-    for key, _ in VERSIONS.under(shard):
-        (user_id,) = parts_of(key, str)
-        if device_id := next(iter(list_devices(shard, user_id)), None):
-            device_changed(shard, user_id, device_id, device_details(shard, user_id, device_id))
+    for key, _ in ACCOUNTS.table.under(shard):
+        _announce_devices(shard, *parts_of(key, str))
         shard.pause()
     SETTLED.put(shard, value=restore)
 
 
-def _settle_room(room: Room, restore: Restore) -> None:
+def _settle_room(room: Room) -> None:
     with room.writing():
-        if last := room.events.last_at_time(restore.restored_ms // 1000):
-            room.order.mark_loss(room.order.boundary_after(last))
-    if room.is_joined and len(room.joined_servers) > 1:
-        add_errand(room.shard, Errand(CATCH_UP, room.room_id))
+        pass  # Whoever first takes the lock marks the room.
     for tracked in everyone_tracked(room, has_left=False):
         if server_of(tracked.user_id) != room.shard.server_name:
             note_device_change(room.shard, room.room_id, tracked.user_id)
         room.shard.pause()
 
 
-@errand(CATCH_UP)
+def _announce_devices(shard: Shard, user_id: str) -> None:
+    """Any update will do: its `prev_id` is one that no peer has, so each fetches the list."""
+    if device_id := next(iter(list_devices(shard, user_id)), None):
+        device_changed(shard, user_id, device_id, device_details(shard, user_id, device_id))
+    elif not is_deactivated(shard, user_id):
+        device_changed(shard, user_id, NO_DEVICE, {"deleted": True})
+
+
+@errand(CATCH_UP, is_slow=True)
 async def catch_up(front: Front, pending: Errand) -> None:
-    """If no peer answers, the room catches up when its next event arrives."""
+    """Every peer is asked, as one may be behind too. It is repeated while none has answered."""
     room_id = pending.user_id
-    member, servers = await front.cluster.call(member_and_peers, room_id)
-    for server in servers:
-        try:
-            if pdus := await _newest_events(front, server, room_id, member):
-                await front.service(Receiver).receive(server, {"pdus": pdus})
-            return
-        except RemoteError as error:
-            logger.info("%s did not say what %s has missed: %s", server, room_id, error.message)
+    members, servers = await front.cluster.call(members_and_peers, room_id)
+    answers = await asyncio.gather(*(_take_tips(front, each, room_id, members) for each in servers))
+    tips = [tip for answer in answers if isinstance(answer, list) for tip in answer]
+    if not tips and any(isinstance(each, RemoteError) and not _is_final(each) for each in answers):
+        raise Unavailable("no peer has answered")
+    deadline = monotonic_s() + PATIENCE_S
+    while unknown := await front.cluster.call(unknown_tips, room_id, tips):
+        if monotonic_s() > deadline:
+            raise Unavailable(f"{unknown[0]} has yet to be stored")
+        await asyncio.sleep(POLL_S)
+    await front.cluster.call(end_catch_up, room_id)
 
 
-async def _newest_events(front: Front, server: str, room_id: str, member: str) -> list[JsonObject]:
-    """The template of a join, which is never sent, is the only way to ask for a room's tips."""
+def _is_final(error: RemoteError) -> bool:
+    """Not a 401, which a peer gives until it can fetch our key."""
+    return isinstance(error, Refused) and error.remote_status in (400, 403, 404)
+
+
+async def _take_tips(
+    front: Front, server: str, room_id: str, members: list[str]
+) -> list[str] | RemoteError:
+    """Gives the peer's tips, once those that we lack are on their way into the room."""
     ask = remote(front).call
-    uri = endpoint("v1/make_join/{}/{}", room_id, member, query={"ver": list(ROOM_VERSIONS)})
-    cited = (await ask(server, "GET", uri, _JoinOffer)).event.prev_events[:MAX_PDUS]
-    tips = [each if isinstance(each, str) else each[0] for each in cited]
-    pdus = []
-    for event_id in await front.cluster.call(unknown_tips, room_id, tips):
-        pdus += (await ask(server, "GET", endpoint("v1/event/{}", event_id), _Events)).pdus[:1]
-    return pdus
+    try:
+        tips, pdus = await _tips_at(front, server, room_id, members), []
+        for event_id in await front.cluster.call(unknown_tips, room_id, tips):
+            pdus += (await ask(server, "GET", endpoint("v1/event/{}", event_id), _Events)).pdus[:1]
+    except RemoteError as error:
+        logger.info("%s did not say what %s has missed: %s", server, room_id, error.message)
+        return error
+    results = await front.service(Receiver).receive(server, {"pdus": pdus}) if pdus else {}
+    is_taken = {event_id: "error" not in result for event_id, result in results.items()}
+    return [tip for tip in tips if is_taken.get(tip, True)]
+
+
+async def _tips_at(front: Front, server: str, room_id: str, members: list[str]) -> list[str]:
+    """The template of a join, which is never sent, is the only way to ask for a room's tips.
+
+    It is refused for a member who has been removed since the backup.
+    """
+    for member in members:
+        uri = endpoint("v1/make_join/{}/{}", room_id, member, query={"ver": list(ROOM_VERSIONS)})
+        try:
+            cited = (await remote(front).call(server, "GET", uri, _JoinOffer)).event.prev_events
+        except Refused as refusal:
+            if refusal.remote_status != 403 or member == members[-1]:
+                raise
+        else:
+            return [each if isinstance(each, str) else each[0] for each in cited[:MAX_PDUS]]
+    return []
 
 
 @operation
-def member_and_peers(shard: Shard, room_id: str) -> tuple[str, list[str]]:
-    room = require_room(shard, room_id)
-    member = next(room.members("join", server=shard.server_name), None)
-    return (member[0], survey_of(room).sources) if member else ("", [])
+def members_and_peers(shard: Shard, room_id: str) -> tuple[list[str], list[str]]:
+    """Nobody after a day. Then the room catches up when its next event arrives."""
+    room, since_ms = require_room(shard, room_id), BEHIND.get(shard, room_id)
+    if since_ms is None or aged_ms(shard) > since_ms + DAY_S * 1000:
+        return [], []
+    joined = islice(room.members("join", server=shard.server_name), MAX_MEMBERS)
+    members = [member[0] for member in joined]
+    return members, survey_of(room).sources if members else []
+
+
+@operation
+def end_catch_up(shard: Shard, room_id: str) -> None:
+    BEHIND.delete(shard, room_id)
 
 
 @operation

@@ -1,0 +1,16 @@
+# A restore made clients discard their encryption keys
+
+**Found by** an independent tester of backups, a model: `backup/restore_signs_out_refreshing_clients`.
+
+**How it showed.** A client that had refreshed its token or signed in since the backup got `soft_logout: false`.
+
+**Cause.** A token that the restore had lost looked like one that was signed out.
+
+**Fix.** A token ends in the time at which it was made. An unknown one from between the backup and the last restore gets a soft logout, also from `/refresh`.
+The date grants nothing, so it needs no proof.
+
+**Cost.** Tokens are 14 characters longer. Earlier ones still work, but have no date. Those members sign in again. A session that both began and ended in the lost time also gets a soft logout.
+
+**An option that lost.** Softening every unknown token would soften real logouts.
+
+**Test.** `tests/backup/test_what_a_restore_lost.py`.

@@ -1,0 +1,55 @@
+"""A room's first steps after a restore from a backup.
+
+Before its first write it gets a gap where the backup ended. A shared room is then *behind* until a
+peer has said what it missed, and for a while our members' events wait for that. Otherwise they
+would fork from our own lost events, and be judged by a state that has since changed.
+"""
+
+from cairn.accounts.errands import Errand, add_errand
+from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.shard.ages import aged_ms
+from cairn.cluster.shard.restores import Restore, last_restore
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.protocol.errors import retry_later
+from cairn.rooms.stored_room import StoredRoom
+
+CATCH_UP = "catch up after a restore"
+HOLD_MS = 60_000
+"""After this a room whose peers are away takes events again."""
+
+SETTLED = Records(186, "settled restore", Restore, Retention(Keep.FLOOR, "One row a shard."))
+MARKED = Records(236, "rooms marked after a restore", int, Retention(Keep.FLOOR, "A row a room."))
+"""The `restored_ms` of the last restore whose gap the room has."""
+BEHIND = Records(
+    237, "rooms behind after a restore", int, Retention(Keep.QUEUE, "Until caught up.", (WORKING,))
+)
+"""Since when."""
+
+
+def unsettled_restore(shard: Shard) -> Restore | None:
+    """The last restore, until every room and account of the shard has been seen to."""
+    restore = last_restore(shard)
+    return None if restore is None or SETTLED.get(shard) == restore else restore
+
+
+def mark(room: StoredRoom) -> None:
+    """Needs the room's lock."""
+    shard, room_id = room.shard, room.room_id
+    restore = unsettled_restore(shard)
+    if restore is None or MARKED.get(shard, room_id) == restore.restored_ms:
+        return
+    if room.head.tips:
+        is_shared = room.is_joined and len(room.joined_servers) > 1
+        if last := room.events.last_at_time(restore.restored_ms // 1000):
+            room.order.mark_loss(room.order.boundary_after(last))
+        if is_shared:
+            BEHIND.put(shard, room_id, value=aged_ms(shard))
+            add_errand(shard, Errand(CATCH_UP, room_id))
+    MARKED.put(shard, room_id, value=restore.restored_ms)
+
+
+def refuse_if_held(room: StoredRoom) -> None:
+    since_ms = BEHIND.get(room.shard, room.room_id) if last_restore(room.shard) else None
+    if since_ms is not None and aged_ms(room.shard) < since_ms + HOLD_MS:
+        raise retry_later("The room is catching up after a restore. Try again shortly", 1000)
