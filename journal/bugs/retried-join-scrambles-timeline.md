@@ -6,7 +6,7 @@
 
 **Cause.** Events that came while the dead join held its lock stayed in the inbox, and were released as live ones after the second join, of which they are ancestors.
 
-**Fix.** When an answer replaces the room's state, waiting events that are less deep than the join are dropped. A server sends such events only for an earlier join. Scrollback fetches them into their place, as it already did when the inbox happened to be sorted between the two joins.
+**Fix.** When an answer replaces the room's state, waiting events that [prove to be the join's ancestors](second-join-drops-acknowledged.md) are dropped. A server sends such events only for an earlier join. Scrollback fetches them into their place, as it already did when the inbox happened to be sorted between the two joins.
 
 **Cost.** They are fetched again.
 

@@ -2,11 +2,12 @@
 
 import pytest
 
+from sim.matrix.events import Event
 from sim.remote import hosting
 from sim.remote.history import HISTORY_ENDPOINTS
 from sim.remote.room import Room
 from sim.wire.client import Response
-from tests.federation.scenes import text
+from tests.federation.scenes import bodies, text
 from tests.rigs.waiting import eventually
 
 MEMBER = "m.room.member"
@@ -65,3 +66,35 @@ async def test_our_last_member_is_put_out_though_nobody_gives_the_parent(
         return room.id not in (await alice.call("GET", "joined_rooms"))["joined_rooms"]
 
     await eventually(is_out)
+
+
+async def test_what_was_redacted_before_our_join_is_not_given_back(cairn, peers, new_user):
+    alice, (host, room) = await new_user(cairn), await remote_room(peers)
+    topic = room.add(host.signer, host.user("bob"), "m.room.topic", {"topic": "abuse"}, "")
+    blank = Event.parse(topic.pdu | {"content": {}}, 11)
+    room.events[topic.id] = room.state["m.room.topic", ""] = blank
+    (await join(alice, host, room)).ok()
+    await peers.link(host).send([topic])
+    assert await alice.call("GET", "rooms", room.id, "state", "m.room.topic", "") == {}
+
+
+async def test_a_join_keeps_what_was_sent_meanwhile_unless_it_descends_from_that(
+    cairn, peers, new_user, monkeypatch
+):
+    alice, (host, room) = await new_user(cairn), await remote_room(peers)
+    bob, admit = host.user("bob"), host._admit
+    older = [room.add(host.signer, bob, "m.room.message", text(n)) for n in range(4)]
+    fork = room.build(host.signer, bob, "m.room.topic", {}, state_key="", parents=older[:1])
+
+    async def send_first(endpoint, *arguments):
+        if endpoint == "send_join":
+            assert await peers.link(host).send([*older[1:3], fork]) == {}
+        return await admit(endpoint, *arguments)
+
+    async def has_the_fork():
+        return fork.id in (await alice.state(room.id)).values()
+
+    monkeypatch.setattr(host, "_admit", send_first)
+    (await join(alice, host, room)).ok()
+    await eventually(has_the_fork)
+    assert await bodies(alice, room.id) == list("0123")

@@ -145,7 +145,7 @@ async def test_nor_has_a_web_server_at_its_address(cairn, peers, new_user, monke
     async def parked(request):
         return Response(*answer)
 
-    monkeypatch.setattr(old.gone, "answer", parked)
+    monkeypatch.setattr(peers._listeners[old.gone.name], "handler", parked)
     await peers.revive(old.gone)
     alice.patience_seconds = 0
     (await old.join(alice)).ok()

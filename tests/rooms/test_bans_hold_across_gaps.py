@@ -71,6 +71,29 @@ def test_someone_who_was_unbanned_inside_the_gap_is_heard(on_shard):
     on_shard(check)
 
 
+@pytest.mark.parametrize("unban", ["of a second ban", "from before ours", "by one since demoted"])
+def test_an_unban_need_not_cite_our_own_ban(on_shard, unban):
+    def check(shard):
+        room = peopled(shard)
+        branch = Branch(room)
+        branch.clock += 60_000
+        missed = [branch.member(TROLL, kind, MOD) for kind in ("ban", "leave")]
+        missed.append(branch.member(TROLL))
+        if unban == "from before ours":
+            receive(room, *missed)
+        ban(room)
+        with room.writing():
+            if unban == "by one since demoted":
+                room.send(ADA, "m.room.power_levels", {"users": {ADA: 100}}, "")
+            room.add_outliers(missed)
+            theirs = room.state_from_ids(branch.state.values())
+        branch.say(TROLL, "missed")
+        is_heard = across(room, branch.say(TROLL), theirs).verdict is Verdict.ACCEPTED
+        assert is_heard == (unban == "of a second ban")
+
+    on_shard(check)
+
+
 @pytest.mark.parametrize("is_older", [False, True])
 def test_an_earlier_gap_excuses_only_what_proves_to_lie_in_it(on_shard, is_older):
     def check(shard):

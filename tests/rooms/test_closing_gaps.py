@@ -110,6 +110,34 @@ def test_what_a_false_state_rejected_is_taken_once_the_gap_closes(on_shard):
     on_shard(check)
 
 
+@WAYS
+@pytest.mark.parametrize("is_banned", [False, True])
+def test_nor_does_the_false_current_state_keep_it_hidden(on_shard, way, is_banned):
+    """The true one still does."""
+
+    def check(shard):
+        room, carol = peopled(shard), "@carol:away.test"
+        branch = Branch(room)
+        missed = [branch.member(carol), branch.say(carol)]
+        false = room.current
+        if is_banned:
+            with room.writing():
+                room.send(ADA, "m.room.member", {"membership": "ban"}, carol)
+        across(room, branch.say(EVE), false)
+        with room.writing():
+            room.add_outliers(missed[:1])
+        honest = [branch.say(carol), branch.say(carol)]
+        assert {outcome.verdict for outcome in receive(room, *honest)} == {Verdict.REJECTED}
+        fill(room, way, *missed)
+        verdicts = {room.lookup(event.event_id).entry.verdict for event in honest}
+        assert verdicts == {Verdict.SOFT_FAILED if is_banned else Verdict.ACCEPTED}
+        if not is_banned:
+            assert (state_ids(room), room.extremities) == (branch.state, branch.parents)
+        assert verify_room(shard, room.room_id).problems == []
+
+    on_shard(check)
+
+
 def test_scrollback_on_a_later_word_cannot_replace_a_true_state(on_shard):
     def check(shard):
         room = peopled(shard)

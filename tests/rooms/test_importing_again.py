@@ -54,7 +54,7 @@ def test_what_was_sent_for_an_earlier_join_does_not_follow_a_later_one(on_shard)
         )
         joining.begin_import(shard, room_id, "12", join.event_id)
         joining.import_events(shard, room_id, "12", join.event_id, [lost], answer)
-        joining.finish_import(shard, room_id, "12", join)
+        joining.finish_import(shard, room_id, "12", join, [event.event_id for event in older])
         assert list(shard.local(Inbox).events(room_id, "peer.test")) == [later]
 
     on_shard(check)

@@ -72,12 +72,21 @@ def import_events(
 
 
 @operation
-def finish_import(shard: Shard, room_id: str, version: str, join: Event) -> None:
+def least_waiting_depth(shard: Shard, room_id: str, at_most: int) -> int:
+    inbox = shard.local(Inbox)
+    firsts = (next(iter(inbox.events(room_id, origin)), None) for origin in inbox.origins(room_id))
+    return min([at_most, *(event.depth for event in firsts if event)])
+
+
+@operation
+def finish_import(
+    shard: Shard, room_id: str, version: str, join: Event, ancestors: list[str]
+) -> None:
     room = room_for_import(shard, room_id, room_version(version))
     with room.writing():
         was_joined, state = room.is_joined, room.finish_import(join).state_before
         if not was_joined:
-            _drop_history(room, join)
+            _drop_history(room, join, set(ancestors))
         is_known = len(join.prev_events) == 1 and state is not None
         parent_states = {join.prev_events[0]: state or 0} if is_known else {}
         ARRIVALS.put(shard, room_id, value=Arrival(join.depth, parent_states, join.sender))
@@ -87,8 +96,8 @@ def finish_import(shard: Shard, room_id: str, version: str, join: Event) -> None
     shard.local(Inbox).ask_to_verify(room_id, NO_ORIGIN)
 
 
-def _drop_history(room: Room, join: Event) -> None:
-    """Events from before the join were sent for an earlier one, whose answer we never stored.
+def _drop_history(room: Room, join: Event, ancestors: set[str]) -> None:
+    """The join's ancestors were sent for an earlier one, whose answer we never stored.
 
     Released, they would follow their own descendants. Scrollback fetches them in their place.
     """
@@ -97,9 +106,10 @@ def _drop_history(room: Room, join: Event) -> None:
         for event in inbox.events(room.room_id, origin):
             if event.depth >= join.depth:
                 break
-            inbox.delete(room.room_id, origin, event.depth, event.event_id)
-            if backlog := inbox.backlogs.get(room.room_id):
-                backlog.drop(event.event_id, origin, event.depth)
+            if event.event_id in ancestors:
+                inbox.delete(room.room_id, origin, event.depth, event.event_id)
+                if backlog := inbox.backlogs.get(room.room_id):
+                    backlog.drop(event.event_id, origin, event.depth)
             room.shard.pause()
 
 

@@ -9,9 +9,11 @@ from cairn.protocol.hashes import content_hash
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.signing import decode_base64
 from cairn.protocol.versions import RoomVersion
+from cairn.rooms.model import EMPTY_STATE
 from cairn.rooms.store.record import KEPT, PLACED, REDACTED, Record
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.arrival import Arrival, identify
+from cairn.rooms.write.provisional import GIVEN, Word
 from cairn.rooms.write.revising import announce
 
 RELAYED = "A state event without its content is taken only from its sender's server"
@@ -45,7 +47,17 @@ def keep_the_better(room: StoredRoom, arrival: Arrival) -> None:
     if not is_blank(held.event, room.version):
         arrival.event = held.event
     elif record.flags & (KEPT | PLACED) and not is_blank(event, room.version):
+        if record.flags & KEPT and _may_be_redacted(room, record, event):
+            return
         room.shard.atomically(_replace, room, record, event)
+
+
+def _may_be_redacted(room: StoredRoom, record: Record, event: Event) -> bool:
+    """A peer's state has redacted events without their redactions. A join's withholds no others."""
+    if record.current == EMPTY_STATE or room.membership(event.sender) == "ban":
+        return True
+    later = GIVEN.under(room.shard, room.room_id, start=(record.number + 1,))
+    return any(given.word is Word.JOIN for _, given in later)
 
 
 def _replace(room: StoredRoom, record: Record, event: Event) -> None:

@@ -44,7 +44,16 @@ def ignores_removal(room: StoredRoom, arrival: Arrival, state: StateVersion) -> 
     membership = room.history.membership(key, number)
     if membership == "leave":
         return arrival.auth.get(key, 0) in room.auth_chain([room.event(number)])
-    return membership == "ban" and number not in room.auth_chain([arrival.event])
+    if membership != "ban" or number in (chain := room.auth_chain([arrival.event])):
+        return False
+    # Of two bans at once, an unban cites only the one that won.
+    for each in set(chain).difference(room.auth_chain([room.event(number)])):
+        room.shard.pause()
+        if room.graph.node(each).key == key and room.history.membership(key, each) == "leave":
+            lookup = authorities(room, state)
+            if check_against_state(room.event(each), room.version, lookup) is None:
+                return False
+    return True
 
 
 def is_away_by_choice(room: StoredRoom, event: Event, state: StateVersion) -> bool:

@@ -1,22 +1,31 @@
 """Working out again the states of an event and its descendants, once a peer's word proves false.
 
 They are read in the timeline's order, which is causal. One that the false state rejected is taken
-after all. One that it wrongly allowed has been shown, and stays so, but leaves the state as it was.
+after all, if the corrected current state allows it. One that it wrongly allowed has been shown,
+and stays so, but leaves the state as it was.
 """
 
 from collections.abc import Container, Iterator, Sequence
 
 from msgspec import Struct
 
+from cairn.protocol.auth import check_against_state
+from cairn.protocol.events import Event
 from cairn.rooms.model import ACCEPTED, END, REJECTED, SOFT_FAILED, Cursor, Entry, StateVersion
 from cairn.rooms.store.head import Tip
 from cairn.rooms.store.record import DISPLACED, KEPT, PLACED, VERDICT, Record
 from cairn.rooms.store.schema import COVERED, NUMBER_BYTES, WANTED, pack_numbers, unpack_numbers
 from cairn.rooms.store.timeline import MAX_PAGE
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import parking, provisional
+from cairn.rooms.write import latecomers, parking, precautions, provisional
 from cairn.rooms.write.amended_states import amended_after
-from cairn.rooms.write.arrival import Arrival, check_auth_events, check_state, state_before
+from cairn.rooms.write.arrival import (
+    Arrival,
+    authorities,
+    check_auth_events,
+    check_state,
+    state_before,
+)
 from cairn.rooms.write.provisional import GIVEN, Given, Word
 from cairn.rooms.write.restored import reconsider
 from cairn.rooms.write.revising import announce
@@ -31,6 +40,7 @@ class Restated(Struct):
     """The extremities among the descendants, with their true states."""
     covered: set[int] = set()
     """The events that have been taken after all, and what lies behind them."""
+    has_soft_failed: bool = False
 
 
 def is_possible(room: StoredRoom, number: int) -> bool:
@@ -66,6 +76,20 @@ def restate(room: StoredRoom, number: int, arrived: Container[str]) -> Restated:
     head.restorations += bool(head.restorations)
     room.save_head()
     room.resolvers.forget()
+    restated = _walk(room, number, arrived, None)
+    if not restated.has_soft_failed:
+        return restated
+    # Only now is it known what the current state should have been.
+    gone = restated.covered | {tip.number for tip in restated.tips}
+    tips = [*restated.tips, *(tip for tip in head.tips if tip.number not in gone)]
+    states = {tip.state for tip in tips}.union(parking.states_without(room, gone))
+    return _walk(room, head.closing[0], arrived, state_before(room, states))
+
+
+def _walk(
+    room: StoredRoom, number: int, arrived: Container[str], current: StateVersion | None
+) -> Restated:
+    head, has_soft_failed = room.head, False
     tips, passed = dict[int, Tip](), set[int]()
     follows: dict[str, set[int]] = {}  # Each descendant, with the nearest revived ones behind it.
     for entry in _entries_from(room, room.order.cursor_of(number)):
@@ -78,6 +102,10 @@ def restate(room: StoredRoom, number: int, arrived: Container[str]) -> Restated:
             passed |= behind
             continue
         record = _judge_again(room, entry, given, arrived if is_first else ())
+        if record.verdict is SOFT_FAILED:
+            has_soft_failed = True
+            if current is not None:
+                record = _pardon(room, event, record, current)
         is_revived = record.number in head.revived
         if is_revived or _is_extremity(room, record.number):
             state = amended_after(room, record)
@@ -95,7 +123,7 @@ def restate(room: StoredRoom, number: int, arrived: Container[str]) -> Restated:
         )
         covered |= provisional.covered_by(room, filter(None, listed))
     staying = [tip for each, tip in tips.items() if each not in passed and each not in covered]
-    return Restated(staying, covered.union(head.revived))
+    return Restated(staying, covered.union(head.revived), has_soft_failed)
 
 
 def _entries_from(room: StoredRoom, start: Cursor) -> Iterator[Entry]:
@@ -131,11 +159,31 @@ def _judge_again(
             if arrival.reason is not None:
                 reconsider(room, arrival)
     if was_void and arrival.verdict is ACCEPTED and record.verdict is not ACCEPTED:
-        check_state(room, arrival, room.current, SOFT_FAILED)
+        arrival.verdict = SOFT_FAILED  # Until `_pardon` has seen it.
         return room.shard.atomically(_revive, room, record, arrival)
     after = _state_after(room, record, arrival)
     record.before, record.after = arrival.before, after
     room.events.save(record)
+    return record
+
+
+def _pardon(room: StoredRoom, event: Event, record: Record, current: StateVersion) -> Record:
+    """Judge a soft-failed event as one that comes across a gap: its own state counts too."""
+
+    def allows(state: StateVersion) -> bool:
+        return check_against_state(event, room.version, authorities(room, state)) is None
+
+    fingerprint = room.events.fingerprint(event.event_id)
+    arrival = Arrival(event, fingerprint, record, before=record.before)
+    if check_auth_events(room, arrival) or arrival.verdict is not ACCEPTED:
+        return record
+    if not allows(record.before) or (room.head.precautions and precautions.objection(room, event)):
+        return record
+    if allows(current) or (
+        not latecomers.ignores_removal(room, arrival, current)
+        and allows(state_before(room, {current, record.before}))
+    ):
+        return room.shard.atomically(_revive, room, record, arrival)
     return record
 
 

@@ -16,6 +16,7 @@ from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, RemoteError, Unreachable
 from cairn.federation.inbound import joining
+from cairn.federation.inbound.join_ancestors import ancestors_of
 from cairn.federation.inbound.large_answers import (
     StateAnswer,
     commonest_signers,
@@ -268,7 +269,8 @@ class _Handshake:
             await self._call(joining.begin_import, room_id, name, join.event_id)
             unstored = await store_state(answer, room_id, version, verifier, store)
             await keep_unstored(self._front, room_id, version, unstored, verifier, server)
-            await self._call(joining.finish_import, room_id, name, join)
+            ancestors = await ancestors_of(self._front, server, join, version)
+            await self._call(joining.finish_import, room_id, name, join, ancestors)
         except MatrixError as error:
             if error.status == HTTPStatus.FORBIDDEN:
                 await self._blame_keys(await keyless_beneath(join, unstored, version, verifier))
