@@ -9,6 +9,9 @@
 **Fix.** For one who was in the room before, the timeline starts at the token, with the whole state. It is `limited` unless they were still joined at the token.
 A token can pass a join before the user's shard hears of it, so the timeline never starts after the join.
 
+**Its twin.** A second tester, also a model, found that a join and a kick between two syncs did the same under `leave`
+(`clients/departure_repeats_history`). Both now ask one function whether the device may hold events.
+
 **Cost.** One more read of a past state for each join.
 
 **Test.** `tests/client/test_syncing_across_a_departure.py`.

@@ -87,3 +87,20 @@ async def test_a_member_who_comes_back_is_sent_no_event_again(ada, bob, syncs_be
     assert memberships(events) == (["join"] if syncs_between else ["leave", "join"])
     assert news["timeline"]["limited"] == syncs_between
     assert ("m.room.create", "") in keys(news["state"]["events"])
+
+
+@pytest.mark.parametrize("is_invited", [False, True])
+async def test_one_who_comes_back_and_is_kicked_is_sent_no_event_again(ada, bob, is_invited):
+    room = await ada.create_room(preset="public_chat")
+    await bob.join(room)
+    await ada.say(room, "old")
+    await bob.now()
+    await bob.act(room, "leave")
+    if is_invited:
+        await ada.act(room, "invite", user_id=bob.user_id)
+    await bob.now()
+    await bob.join(room)
+    await ada.act(room, "kick", user_id=bob.user_id)
+    shown = section(await bob.now(), room, "leave")["timeline"]
+    assert (bodies(shown["events"]), shown["limited"]) == ([], True)
+    assert memberships(shown["events"]) == ["join", "leave"]

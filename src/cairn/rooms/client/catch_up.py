@@ -5,12 +5,15 @@ from itertools import chain
 import msgspec
 from msgspec.structs import replace
 
+from cairn.accounts.memberships import PENDING
 from cairn.cluster.shard.eras import ANY_ERA, Eras
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.net.rpc.connection import MAX_MESSAGE_BYTES
+from cairn.protocol.names import MEMBER
 from cairn.rooms.client.companions import device_changes, everyone_tracked
 from cairn.rooms.client.failures import contained
+from cairn.rooms.client.gists import own_gists
 from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
 from cairn.rooms.client.presence import presence_in
 from cairn.rooms.client.receipts import receipts_for
@@ -180,11 +183,25 @@ def _held_before_joining(sight: Sight, question: Question, want: Want) -> tuple[
     if not want.is_new or want.is_unsent or not question.since:
         return None, False
     # A token can pass a join before the reader's own shard has heard of it.
-    room, held_to = sight.room, min(question.since, want.moved_at - 1)
-    then = room.membership(question.viewer.user_id, room.state_at(held_to) or 0)
-    if not sight.standing.left_position and then not in ("leave", "ban"):
+    held_to = min(question.since, want.moved_at - 1)
+    if not _may_hold_events(sight, held_to):
         return None, False
-    return held_to, then == "join" and held_to == question.since
+    return held_to, held_to == question.since and _was_joined(sight, held_to)
+
+
+def _was_joined(sight: Sight, position: int) -> bool:
+    return sight.room.membership(sight.viewer.user_id, sight.room.state_at(position) or 0) == "join"
+
+
+def _may_hold_events(sight: Sight, position: int) -> bool:
+    """A device that has synced to here has none, if the most it has had is a first invite."""
+    room, key = sight.room, (MEMBER, sight.viewer.user_id)
+    if (state := room.state_at(position)) is None:
+        return sight.standing.left_position > 0
+    if not (number := room.state_number(key, state)):
+        return False
+    is_pending = room.history.membership(key, number) in PENDING
+    return not is_pending or own_gists(room, key[1], number)[1] is not None
 
 
 def _devices(sight: Sight, question: Question, want: Want, through: int) -> list[DeviceChange]:
@@ -201,16 +218,18 @@ def _departure(sight: Sight, question: Question, want: Want) -> News:
     if question.since is not None and not want.is_unsent:
         since = min(question.since, want.moved_at - 1)
     was_in = standing.left_position > (since or 0)
+    is_whole = since is None
     if since is not None and was_in:
-        if room.membership(question.viewer.user_id, room.state_at(since) or 0) != "join":
-            since = None
+        if is_whole := not _was_joined(sight, since):
+            since = since if _may_hold_events(sight, since) else None
     elif since is not None:
         since = want.moved_at - 1
-    news = News(room.room_id, is_snapshot=since is None)
+    news = News(room.room_id, is_snapshot=is_whole)
     stretch = Stretch(sight, question.views[want.view], news, since, want.moved_at)
     stretch.end_at_departure(was_in)
     stretch.add_timeline()
-    stretch.add_state(full=question.full_state)
+    news.is_limited |= is_whole and since is not None
+    stretch.add_state(full=question.full_state or is_whole)
     if question.since is not None and standing.left_position > question.since:
         news.devices = everyone_tracked(room, has_left=True)
     return news

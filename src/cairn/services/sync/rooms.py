@@ -154,6 +154,7 @@ class RoomReader:
         for task in self._asking.values():
             task.cancel()
         self._asking.clear()
+        self._late.clear()
 
     async def harvest(self, *, is_strict: bool) -> Harvest:
         """Take all that is ready, and move the token. A strict one waits for every shard."""
