@@ -11,6 +11,8 @@ Each supervisor audits its member every 3 s, and the leader does before any chan
 
 A second tester, a model, then froze a member by a bit of its `consistent_index` (`r-cluster/frozen_log_copy_passes_audit`). It applied nothing more, yet matched the others at its old revision.
 So a member whose revision stands still for two audits, while another's moves on beyond it, rejoins too.
+The same tester made a member's revision leap ahead (`r-cluster/leaping_log_copy_passes_audit`), so that it shared none with the others. An audit with no verdict now reads a witness, itself and the witness again,
+and a member that is out of order with two rejoins. A process that heard the leap forgets it after 5 s of older answers.
 
 **Cost.** Each read of the log goes to two members at once, and a third call follows if a write came between them. A frozen witness costs one read 0.1 s. An audit is three reads. No format changes.
 

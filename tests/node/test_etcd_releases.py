@@ -1,6 +1,7 @@
 """Which etcd runs. Set CAIRN_TEST_ETCDS to programs, oldest first, to try real upgrades."""
 
 import asyncio
+import itertools
 import os
 import shutil
 import sys
@@ -13,6 +14,7 @@ from cairn.cluster.deployment.home import SetupError
 from cairn.node.etcd import upkeep
 from cairn.node.etcd.binary import Release, find_etcd, succession_obstacle
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.retrying import persist
 from cairn.storage.log import Change, read_key
 from cairn.storage.logs.etcd import EtcdLog, EtcdTls
 from tests.node.notes import Notes, healthy, says, status_when
@@ -146,6 +148,22 @@ async def test_a_read_from_before_a_commit_is_refused():
     with pytest.raises(Unavailable, match="older"):
         await read_key(log, b"k")
     assert await read_key(log, b"k") == b"10"
+    await log.close()
+
+
+async def test_one_members_leap_does_not_bar_every_later_read(monkeypatch):
+    revisions = itertools.chain([1 << 24], itertools.count(10))
+
+    async def transact(request, metadata):
+        header = SimpleNamespace(raft_term=2, revision=next(revisions))
+        each = SimpleNamespace(response_range=SimpleNamespace(kvs=[]))
+        return SimpleNamespace(header=header, responses=[each])
+
+    monkeypatch.setattr("cairn.storage.logs.etcd.PAST_ANSWERS_S", 0.05)
+    log = EtcdLog(lambda: ["member"], EtcdTls(b"", b"", b""), 1 << 20)
+    log._member = lambda _: SimpleNamespace(transact=transact, status=asyncio.Event().wait)
+    await read_key(log, b"k")
+    await persist(lambda: read_key(log, b"k"), 0.01, 10)
     await log.close()
 
 

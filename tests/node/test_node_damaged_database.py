@@ -64,17 +64,22 @@ async def test_a_damaged_member_is_outvoted_and_then_copies_the_log_afresh(start
     await healthy(server)
 
 
-async def test_a_member_that_applies_nothing_more_copies_the_log_afresh(start_cairn):
+@pytest.mark.parametrize("counter", [b"consistent_index", b"finishedCompactRev"])
+async def test_a_member_whose_revision_freezes_or_leaps_copies_the_log_afresh(start_cairn, counter):
     server = start_cairn(nodes=3, shards=3)
+    nodes = server.nodes()
+    path = nodes[2].directory / "log/etcd/member/snap/db"
+    await eventually(lambda: counter in path.read_bytes(), 60)
     await asyncio.sleep(1)  # etcd writes its database twice a second.
-    server.kill(*(nodes := server.nodes()))
-    with (nodes[2].directory / "log/etcd/member/snap/db").open("r+b") as file:
+    server.kill(*nodes)
+    with path.open("r+b") as file:
         content = file.read()
-        for found in re.finditer(b"consistent_index", content):
+        for found in re.finditer(counter, content):
             os.pwrite(file.fileno(), bytes([content[found.end() + 4] ^ 1]), found.end() + 4)
     server.restart(*nodes)
+    await eventually(lambda: "copying the log afresh" in server.log.read_text(), 120)
     await store_row(server)
-    await eventually(lambda: is_sound(server, nodes[2]), 120)
+    assert await is_sound(server, nodes[2])
     await healthy(server)
 
 

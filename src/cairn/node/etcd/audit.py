@@ -6,15 +6,16 @@ a damaged leader would give its database to each joiner, until the damage had a 
 
 import asyncio
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.roster import ROSTER_KEY
 from cairn.cluster.ownership.directory import RECORD_SPAN
 from cairn.node.etcd.control import Control
 from cairn.runtime.errors import Unavailable
-from cairn.storage.log import Span
-from cairn.storage.logs.corroboration import Reading, corroborate
+from cairn.storage.log import Span, single
+from cairn.storage.logs.corroboration import NOW, Reading, corroborate
 
 INTERVAL_S = 3.0
 AUDITS_TO_BE_FROZEN = 2
@@ -77,7 +78,10 @@ class Auditor:
             self._has_changed_by_itself = False
             return
         is_disputed = self._address in odd and len(odd | agreeing) > 1
-        if is_disputed and (agreeing or self._has_changed_by_itself):
+        is_outvoted = is_disputed and bool(agreeing)
+        if not is_disputed and (apart := await self._out_of_step_with(others)):
+            odd, is_disputed, is_outvoted = {self._address, *apart}, True, len(apart) > 1
+        if is_outvoted or (is_disputed and self._has_changed_by_itself):
             reason = "its copy of the log differs from the others', so its disk may be failing"
             self._on_damage(reason)
             raise Unavailable(reason)
@@ -94,10 +98,33 @@ class Auditor:
             if address != self._address:
                 await control.close()
 
-    async def _ask(self, address: str, revision: int) -> Reading[_Rows]:
+    async def _out_of_step_with(self, others: Sequence[str]) -> list[str]:
+        """Members whose revisions are far apart have none in common at which to be compared.
+
+        But of three linearizable reads in turn, the second has a revision between the others'.
+        """
+
+        async def is_in_step(other: str) -> bool | None:
+            revisions = []
+            for address in (other, self._address, other):
+                try:
+                    reply = await self._control(address).read_spans([single(ROSTER_KEY)], NOW)
+                except Unavailable:
+                    return None
+                revisions.append(reply.header.revision)
+            return revisions == sorted(revisions)
+
+        found = await asyncio.gather(*map(is_in_step, others))
+        apart = [other for other, each in zip(others, found, strict=True) if each is False]
+        return [] if any(found) else apart
+
+    def _control(self, address: str) -> Control:
         if address not in self._controls:
             self._controls[address] = Control(address, self._access.credentials)
-        reply: Any = await self._controls[address].read_spans(_SPANS, revision)
+        return self._controls[address]
+
+    async def _ask(self, address: str, revision: int) -> Reading[_Rows]:
+        reply: Any = await self._control(address).read_spans(_SPANS, revision)
         found = (row for each in reply.responses for row in each.response_range.kvs)
         rows = frozenset((row.key, row.mod_revision, row.value) for row in found)
         reading = Reading(address, revision or reply.header.revision, rows)

@@ -40,6 +40,8 @@ SLUGGISH_CALL_S, AVOID_S = 1.0, 10.0
 REFUSAL_PAUSE_S = 0.05
 """Paces callers that retry at once."""
 
+PAST_ANSWERS_S = 5.0
+"""A deposed leader learns of it sooner. If answers stay older, a damaged member gave the newer."""
 READ_ATTEMPTS = 2
 """The revision at which two members are compared may be compacted meanwhile."""
 
@@ -126,6 +128,7 @@ class EtcdLog:
         self._members: dict[str, _Member] = {}
         self._current = endpoints()[0]
         self._term = self._revision = 0
+        self._past_since: float | None = None
         self._used_bytes = 0
         self._is_led_here = False
         self._calls: set[_Call] = set()
@@ -207,8 +210,11 @@ class EtcdLog:
         reply = await self._transact(read_request(spans))
         # Before 3.4.42, 3.5.28 and 3.6.9, a leader that was paused can answer from its past.
         if reply.header.revision < known:
-            self._check_at = 0.0
+            self._check_at, self._past_since = 0.0, self._past_since or monotonic_s()
+            if monotonic_s() > self._past_since + PAST_ANSWERS_S:
+                self._revision = 0
             raise Unavailable("etcd gave an answer that is older than an earlier one")
+        self._past_since = None
         return Reading(endpoint, reply.header.revision, rows_of(reply.responses))
 
     def is_crowded(self) -> bool:
