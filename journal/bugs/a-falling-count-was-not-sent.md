@@ -10,6 +10,7 @@
 
 **Cost.** A session keeps two numbers a room.
 
-**What remains.** After a change of push rules or of the ignore list, a room's new count comes with its next news.
+**What remains.** A change of push rules or of the ignore list counts a session's unread rooms again, since a second tester found that twin
+(`clients/count_stays_after_ignoring`). A device that had no session then gets a room's new count with its next news.
 
 **Test.** `tests/client/test_unread_counts.py`.

@@ -100,3 +100,14 @@ async def test_receipts_on_compacted_events_only_move_forward(cairn, ada, bob, r
     new = timeline(await ada.now(), room)[-1]["event_id"]
     for event_id, expected in ((older, older), (old, old), (older, old), (new, new), (old, new)):
         assert await after_reading(event_id) == [expected]
+
+
+async def test_ignoring_a_sender_clears_their_mentions_at_once(ada, bob, room):
+    await ada.send(room, mention(bob))
+    connection = Connection(bob, lists=window(1))
+    assert (await connection.next())["rooms"][room]["highlight_count"] == 1
+    assert await counts(bob, room) == (1, 1)
+    ignored = {"ignored_users": {ada.user_id: {}}}
+    await bob.call("PUT", "user", bob.user_id, "account_data", "m.ignored_user_list", body=ignored)
+    assert (await connection.next())["rooms"][room]["highlight_count"] == 0
+    assert await counts(bob, room) == (0, 0)

@@ -121,6 +121,8 @@ class RoomReader:
         self._scope = scope
         self.viewer = Viewer(watcher.reader.user_id, watcher.device_id)
         self._asking: dict[int, asyncio.Task[_Fetched]] = {}
+        self._miscounted: set[str] = set()
+        """Rooms that had unread events by rules which have since changed."""
         self._late: set[int] = set()
         """Shards that were asked for an earlier harvest, and so perhaps an earlier request."""
         self._patient_until = 0.0
@@ -161,9 +163,7 @@ class RoomReader:
         viewer, reader = self.viewer, self._watcher.reader
         if viewer.ignored is not reader.ignored or viewer.rules is not reader.rules:
             if (viewer.ignored, viewer.rules) != (reader.ignored, reader.rules):
-                self.unread.clear()
-                self._watcher.moved.update(self._asking)
-                self.stop()
+                self._recount_all()
             self.viewer = Viewer(viewer.user_id, viewer.device_id, reader.ignored, reader.rules)
         if is_strict:
             self._doubt_unleased()
@@ -178,6 +178,14 @@ class RoomReader:
             if not (is_strict or asks_again) or all(t.done() for t in self._asking.values()):
                 break
         return self._take(plan)
+
+    def _recount_all(self) -> None:
+        watcher = self._watcher
+        self._miscounted.update(room_id for room_id, count in self.unread.items() if count.counts)
+        self.unread.clear()
+        tails = filter(None, map(watcher.reader.tails.get, self._miscounted))
+        watcher.moved.update(self._asking, (tail.shard for tail in tails))
+        self.stop()
 
     def _drop_outdated(self) -> bool:
         """Late answers that may have the text of an event which has been redacted since.
@@ -307,6 +315,10 @@ class RoomReader:
             self._advance(shard, fetched)
             harvest.joined += [Excerpt(_gap(room_id, fetched)) for room_id in fetched.gaps]
             harvest.joined += map(Excerpt, fetched.answer.joined)
+            if recounted := self._miscounted & {tail.room_id for tail in fetched.tails}:
+                self._miscounted -= recounted
+                recounted -= {news.room_id for news in fetched.answer.joined}
+                harvest.joined += [Excerpt(News(room_id)) for room_id in recounted]
             harvest.left += fetched.answer.left
             self.unread |= fetched.answer.unread
             for news in fetched.answer.left:
@@ -393,6 +405,8 @@ class RoomReader:
             return False
         if any(want.is_new or want.is_unsent or want.has_left for want in question.wants):
             return False
+        if any(tail.room_id in self._miscounted for tail in tails):
+            return False
         if shard in hub.tails.mending or not all(map(self._can_use, tails)):
             return False
         if any(tail.covers_from > since for tail in tails):
@@ -436,7 +450,7 @@ class RoomReader:
         """Put each room that has anything to tell in the question, or else in `outside`."""
         views: dict[View, int] = {}
         # Counting is the dear part, so a quiet room waits until something happens in it.
-        stirred = {tail.room_id for tail in self._watcher.changed}
+        stirred = {tail.room_id for tail in self._watcher.changed} | self._miscounted
         question.wants, is_first = [], question.since is None
         for room_id, held in rooms.items():
             view = self._scope.view_of(room_id)
