@@ -7,6 +7,7 @@
 **Cause.** The file had no checksum.
 
 **Fix.** It has one, over all its other fields. A damaged file is read from its copy, `cluster.spare`, and put back. If both are damaged, the node refuses to start.
+That includes a flipped format, which at first passed for a later release's (`r-cluster/flipped_format_is_never_mended`).
 Refusing alone was tried first: after a power cut the whole cluster then waited for that node, and a single node had nothing to copy from.
 A file with no checksum is read as before, and gains one at the first start.
 

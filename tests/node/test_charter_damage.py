@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.home import DamagedCharter, Home, SetupError
+from cairn.cluster.deployment.home import DamagedCharter, Home
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.node.founding import Founding, found
 from tests.rigs.waiting import eventually
@@ -25,10 +25,7 @@ def test_no_flipped_bit_changes_what_is_read(home):
         damaged = bytearray(text)
         damaged[bit // 8] ^= 1 << bit % 8
         home.charter_file.write_bytes(damaged)
-        try:
-            assert home.read_charter() == sound, damaged
-        except SetupError:
-            continue
+        assert home.read_charter() == sound, damaged
 
 
 def test_a_file_with_no_checksum_is_read_as_before(home):

@@ -111,6 +111,10 @@ class Home:
         try:
             stamp = msgspec.json.decode(text, type=_Stamp)
             if not OLDEST_FORMAT <= stamp.format <= FORMAT_VERSION:
+                # A later release may sum differently, so only a sum that fits shows damage.
+                fields, known = msgspec.json.decode(text), range(OLDEST_FORMAT, FORMAT_VERSION + 1)
+                if any(stamp.checksum == _checksum({**fields, "format": each}) for each in known):
+                    raise DamagedCharter(path, "its format has changed")
                 raise SetupError(UnknownFormat(self.path, stamp.format, FORMAT_VERSION))
             if stamp.checksum not in (None, _checksum(msgspec.json.decode(text))):
                 raise DamagedCharter(path, "it does not match its checksum")
