@@ -1,5 +1,5 @@
-"""If the key was rotated after the backup, the restored server drops its own later bans and
-state, differs from its peers, and says that it is healthy.
+"""If the key was rotated after the backup, the restored server lacks its own later bans and
+state, and differs from its peers, until the operator lists the lost key.
 
 The key is rotated after the backup, and then our moderator bans a user in a room shared with
 Synapse. The control does not rotate.

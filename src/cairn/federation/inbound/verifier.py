@@ -58,9 +58,13 @@ class Verifier:
         return {server for _, server, _ in self._not_found}
 
     def lacks(self, event: UnverifiedEvent) -> dict[str, list[str]]:
-        """The key IDs of each other server that signed, if no usable key of it is at hand."""
+        """The key IDs of each server that signed, if no usable key of it is at hand.
+
+        A restore can lose a key of ours, which only `old_keys` brings back. We sign what is stored
+        in our name, so where witnesses are heard, an unknown key of ours is a forgery.
+        """
         lacking: dict[str, list[str]] = {}
-        covered = {self._front.server_name}
+        covered = {self._front.server_name} if self._provenance else set()
         for server, key_id in event.needs:
             if self._keyring.cached(server, key_id, event.key_valid_at_ms) or self._room_key(
                 event, server, key_id
