@@ -64,4 +64,4 @@ Synapse and matrix-js-sdk were not on those machines. They meet a restored serve
 About one run in fifty of the test with matrix-js-sdk never showed one message from after the restore. The server had it, and the client had its key. The client
 had sent a message of its own while its sync was still backing off. On finding that message in a `limited` timeline, the SDK takes the timeline to be
 continuous and throws away all before it. Forcing that order lost the message in 2 runs of 3, and in none of 3 with `pendingEventOrdering: "detached"`,
-which keeps unsent messages out of the timeline. The test's client keeps the default, and reads a message before it speaks. The server cannot help, since the timeline must be `limited`.
+which keeps unsent messages out of the timeline. The test runs with that, and with the default, where the client reads a message before it speaks. The server cannot help, since the timeline must be `limited`.

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from sim.clients import Client
 from sim.target import Target
 from tests.backup.backup_rig import back_up, restored, say
@@ -11,13 +13,18 @@ from tests.real_clients.people import register
 from tests.rigs.waiting import eventually
 
 
-async def test_synapse_and_a_real_client_go_on(start_cairn, start_synapse, sign_in, tmp_path):
+@pytest.mark.parametrize(
+    "options", [{}, {"pendingEventOrdering": "detached"}], ids=["default", "detached"]
+)
+async def test_synapse_and_a_real_client_go_on(
+    start_cairn, start_synapse, sign_in, tmp_path, options
+):
     old, synapse = await asyncio.gather(
         in_thread(start_cairn, nodes=3, shards=6), in_thread(start_synapse)
     )
     user_ids = [await register(old, "ada"), await register(synapse, "cy")]
     ada, cy = devices = await asyncio.gather(
-        sign_in("js", old.client_url, "ada"), sign_in("js", synapse.client_url, "cy")
+        sign_in("js", old.client_url, "ada", None, options), sign_in("js", synapse.client_url, "cy")
     )
     secret_room = await ada.create_encrypted_room("Committee", user_ids[1:])
     await cy.accept_invitation(secret_room)
@@ -51,9 +58,10 @@ async def test_synapse_and_a_real_client_go_on(start_cairn, start_synapse, sign_
         said += [await say(bob, hall, "back"), await say(di, hall, "welcome")]
         for member in (bob, di):
             await eventually(lambda member=member: has_all(member))
-        # The SDK hides what precedes its own message in a limited timeline, so Ada syncs first.
-        await cy.drop_room_key(secret_room)
-        await talk.check(ada, {await cy.say(secret_room, "are you back?"): "are you back?"}, {})
+        if not options:
+            # By default the SDK hides what precedes its own message in a limited timeline.
+            await cy.drop_room_key(secret_room)
+            await talk.check(ada, {await cy.say(secret_room, "back?"): "back?"}, {})
         await talk.go_round("after the restore")
         for texts, _ in rounds:
             for device in devices:

@@ -37,7 +37,7 @@ async function send(roomId, content) {
 
 await serve({
   // With a `windowSize`, the device uses sliding sync and never calls /sync.
-  async signIn(baseUrl, user, password, windowSize) {
+  async signIn(baseUrl, user, password, windowSize, options = {}) {
     credentials = { type: "m.login.password", identifier: { type: "m.id.user", user }, password };
     const login = await sdk.createClient({ baseUrl }).loginRequest(credentials);
     client = sdk.createClient({
@@ -55,6 +55,7 @@ await serve({
       lazyLoadMembers: true,
       initialSyncLimit: 5,
       slidingSync: sliding,
+      ...options,
     });
     await until(() => client.isInitialSyncComplete());
     return [login.user_id, login.device_id];
