@@ -6,10 +6,10 @@
 
 **Cause.** Most statuses were taken as final, the round ended at its first failure, and its progress was saved regardless.
 
-**Fix.** Every failure is tried again, behind the round's other messages. After five in a row a mere count is sent. If that fails too, the pusher starts again from its saved progress,
-so a gateway that returns gets what is still unread, as it is then. A message is given up only if it is refused between two counts that are taken.
+**Fix.** After any failure the pusher rests, and starts again from its saved progress, remembering what was taken and the last badge. So a gateway that returns gets what is still unread, as it is then.
+A message is given up only after three answers of 400 or 413 from a gateway that has taken another.
 
-**Cost.** A gateway that is gone for good is tried for ever, about six times in 82 s, while something is unread. A part of a round may be sent twice.
+**Cost.** A gateway that is gone for good is tried for ever, up to three times a minute, while something is unread. While one message keeps failing, others can wait a minute.
 
 **Option that lost.** Keeping owed messages in memory: hours later they could carry text that has since been redacted.
 

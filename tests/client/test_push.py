@@ -39,6 +39,8 @@ async def gateway():
         if "failing" in keys[0]:
             return web.Response(status=507)
         received.put_nowait(notification)
+        if "squeamish" in keys[0] and "SECRET" in str(notification):
+            return web.Response(status=502)
         if "terse" in keys[0]:
             return web.json_response({"rejected": None})
         return web.json_response({"rejected": [key for key in keys if "stale" in key]})
@@ -213,6 +215,21 @@ async def test_a_gateway_hears_of_messages_and_invites(ada, bob, room, gateway):
         assert "content" not in invite
 
 
+async def test_a_retried_push_is_read_afresh(ada, bob, room, gateway):
+    url, received = gateway
+    (await add_pusher(bob, url, f"squeamish {room}")).ok()
+    secret = await ada.send(room, {"msgtype": "m.text", "body": "SECRET"})
+    async with asyncio.timeout(30):
+        assert (await received.get())["event_id"] == secret
+        await ada.call("PUT", "rooms", room, "redact", secret, "1", body={})
+        later = await ada.send(room, {"msgtype": "m.text", "body": "later"})
+        while (await received.get()).get("event_id") != later:
+            pass
+    last = await ada.send(room, {"msgtype": "m.text", "body": "last"})
+    async with asyncio.timeout(30):
+        assert (await received.get())["event_id"] == last
+
+
 @pytest.mark.parametrize("pushkeys", [("failing", "healthy"), ("terse",)])
 async def test_a_phone_gets_each_notification_once_whatever_gateways_answer(
     ada, bob, room, gateway, pushkeys
@@ -220,7 +237,7 @@ async def test_a_phone_gets_each_notification_once_whatever_gateways_answer(
     url, received = gateway
     for pushkey in pushkeys:
         (await add_pusher(bob, url, f"{pushkey} {room}")).ok()
-    async with asyncio.timeout(30):  # A failing gateway is tried for 81 s.
+    async with asyncio.timeout(30):
         for number in range(3):
             event_id = await ada.send(room, {"msgtype": "m.text", "body": str(number)})
             assert (await received.get())["event_id"] == event_id

@@ -1,11 +1,11 @@
 """A notification is owed until its gateway has taken it."""
 
 import json
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
 
-from cairn.runtime.backoff import Backoff
 from cairn.runtime.errors import Unavailable
 from cairn.services.push import gateway
 from cairn.services.push.pushers import Pusher
@@ -26,10 +26,13 @@ def deliver(monkeypatch):
         taken = []
         monkeypatch.setattr(gateway, "web", lambda _: SimpleNamespace(fetch=fetch))
         messages = [gateway.Message({"event_id": each}, []) for each in EVENTS]
-        await gateway.deliver(None, "@ada:a.test", PUSHER, messages, 1)
-        return sorted(taken)
+        past = gateway.Round()
+        for _ in range(10):
+            with suppress(Unavailable):
+                await gateway.deliver(None, "@ada:a.test", PUSHER, messages, 1, past)
+                return sorted(taken)
+        raise Unavailable
 
-    monkeypatch.setattr(gateway, "RETRY", Backoff(0.001, 0.001))
     return deliver
 
 
@@ -45,3 +48,10 @@ async def test_one_that_is_always_refused_holds_up_no_other(deliver):
 async def test_a_gateway_that_stays_down_is_still_owed_the_round(deliver):
     with pytest.raises(Unavailable):
         await deliver(lambda _: 503)
+
+
+async def test_one_that_gets_502s_stays_owed_and_the_others_come_once(deliver):
+    asked = []
+    with pytest.raises(Unavailable):
+        await deliver(lambda event_id: asked.append(event_id) or (502 if event_id == "$a" else 200))
+    assert (asked.count("$b"), asked.count("$c")) == (1, 1)

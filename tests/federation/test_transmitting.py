@@ -1,6 +1,7 @@
 """Transactions on the wire, to host names, and the queue behind them."""
 
 import asyncio
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
@@ -204,3 +205,10 @@ async def test_transactions_wait_only_without_spare_time_and_never_past_the_limi
     assert started == ["idle", "overdue"]
     monkeypatch.setattr(load, "busy_share", lambda: 0.0)
     await eventually(lambda: "new" in started)
+
+
+async def test_a_front_that_is_out_of_touch_sends_nothing(network):
+    sending = to(network, await network.serve("a.test", peer := Peer()))
+    sending._equipment = replace(sending._equipment, is_in_touch=lambda: False)
+    assert not await sending.deliver(NUMBERS, [], 0)
+    assert peer.taken == []

@@ -52,7 +52,8 @@ def device_changed(shard: Shard, user_id: str, device_id: str, details: JsonObje
         "user_id": user_id,
         "device_id": device_id,
         "stream_id": previous + 1,
-        "prev_id": [previous] if previous else [],
+        # So that its receiver fetches the whole list. An update can come after a newer one.
+        "prev_id": [],
     }
     publish_change(shard, Change(user_id, DEVICE_UPDATE, update | details))
 

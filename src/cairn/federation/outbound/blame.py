@@ -44,10 +44,12 @@ class OwnFaults:
         self._cut_off_at = self._silent_at()
         self._unanswered.clear()
 
+    def is_in_touch(self) -> bool:
+        return monotonic_s() - self._in_touch_at <= FRONT_TIMEOUT_S
+
     def stalled_at(self) -> float:
         """When this process was last stopped, starved, or cut off from its cluster."""
-        now = monotonic_s()
-        return now if now - self._in_touch_at > FRONT_TIMEOUT_S else self._stalled_at
+        return self._stalled_at if self.is_in_touch() else monotonic_s()
 
     def unable_at(self) -> float:
         """When even a healthy server could last not have been reached."""

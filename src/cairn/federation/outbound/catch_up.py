@@ -1,6 +1,7 @@
 """Writing off what a server has not taken, and sending what it is owed when it returns."""
 
 import asyncio
+from collections.abc import Callable
 
 from msgspec import Struct
 
@@ -22,6 +23,9 @@ from cairn.rooms.remote.reading import Viewer
 from cairn.rooms.remote.servers import readable_up_to
 
 TIP_PIN_S = 3600
+
+SendingQueued = tuple[list[DurableEdu], Callable[[], None]]
+"""The EDUs that are queued now, and what takes them off the queue once they are sent."""
 
 
 class Missed(Struct, array_like=True):
@@ -81,8 +85,13 @@ async def _note_debts(front: Front, server: str, pdus: list[Pdu]) -> list[str]:
     return list(first_missed)
 
 
-async def catch_up(front: Front, transmitter: Transmitter) -> bool:
-    """Send the next part of what the server is owed. False if it does not take that."""
+async def catch_up(
+    front: Front, transmitter: Transmitter, sending_queued: Callable[[], SendingQueued]
+) -> bool:
+    """Send the next part of what the server is owed. False if it does not take that.
+
+    Tips may be newer than EDUs that are still queued, and need their keys. So those go first too.
+    """
     cluster, server = front.cluster, transmitter.server
     owed = await cluster.call(owed_to, server)
     if not (owed.rooms or owed.edus):
@@ -94,8 +103,10 @@ async def catch_up(front: Front, transmitter: Transmitter) -> bool:
         calls = [cluster.call(missed_events, room, server, after) for room, after in unread.items()]
         pages = dict(zip(unread, await asyncio.gather(*calls), strict=True))
         pdus += [pdu for page in pages.values() for pdu in page.pdus]
-        if not await _send(front, transmitter, edus, pdus, unsettled):
+        queued, forget = sending_queued() if pdus else ([], lambda: None)
+        if not await _send(front, transmitter, edus + queued, pdus, unsettled):
             return False
+        forget()
         unread = {room_id: page.more_after for room_id, page in pages.items() if page.more_after}
         edus, pdus = [], []
     settled = owed.rooms.keys() - unsettled

@@ -10,7 +10,12 @@ from msgspec import Struct
 
 from cairn.cluster.front import Front
 from cairn.federation.outbound.absences import postpone
-from cairn.federation.outbound.catch_up import catch_up, set_aside_rows, write_off_rows
+from cairn.federation.outbound.catch_up import (
+    SendingQueued,
+    catch_up,
+    set_aside_rows,
+    write_off_rows,
+)
 from cairn.federation.outbound.pacing import Pacer
 from cairn.federation.outbound.sightings import Sightings
 from cairn.federation.outbound.transmitter import Transmitter, rest_after
@@ -270,10 +275,19 @@ class Destination:
     async def _catch_up(self) -> None:
         # From here on a new event is queued, since the tips that are about to be read may lack it.
         self._owed_rooms.clear()
-        has_answered = await self._sending(catch_up(self._context.front, self._transmitter))
+        front = self._context.front
+        has_answered = await self._sending(catch_up(front, self._transmitter, self._queued_edus))
         self._is_checked = False
         if not has_answered:
             await self._postpone()
+
+    def _queued_edus(self) -> SendingQueued:
+        rows = [parcel.row for parcel in self._edus if isinstance(parcel.row, DurableEdu)]
+
+        def forget() -> None:
+            del self._edus[: len(rows)]
+
+        return rows, forget
 
 
 def _fitting(queue: list[Parcel], most: int) -> list[bytes]:

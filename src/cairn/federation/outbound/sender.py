@@ -63,6 +63,7 @@ class Sender:
             remote(front).discovery,
             self.count.add_work,
             self.faults,
+            self.faults.is_in_touch,
         )
         front.cluster.on_view.append(self._on_view)
         front.cluster.dialer.handlers[OUTBOUND_PUSH] = self._on_push

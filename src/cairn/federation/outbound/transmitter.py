@@ -53,6 +53,8 @@ class Equipment:
     add_work: Callable[[float], None]
     """Takes the seconds spent in signing and writing."""
     faults: OwnFaults
+    is_in_touch: Callable[[], bool] = lambda: True
+    """If not, another front may have taken over, and sent newer things already."""
 
 
 class Transmitter:
@@ -124,7 +126,7 @@ class Transmitter:
 
     async def _attempt(self, transaction: Transaction) -> int:
         """The answer's status, or 0 for none."""
-        if self._is_abandoned:
+        if self._is_abandoned or not self._equipment.is_in_touch():
             return 0
         try:
             return await self._equipment.discovery.connect(

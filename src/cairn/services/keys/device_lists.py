@@ -65,7 +65,6 @@ def queue_update(shard: Shard, user_id: str, servers: list[str], pending: Errand
     if not finish_errand(shard, user_id, pending.number):
         return
     edu_type, content = _decode_edu(pending.details)
-    # A server that missed updates sees the gap in `prev_id`, and fetches the whole list.
     queue_edu(shard, user_id, servers, edu_type, content, subject=f"{edu_type} {user_id}")
 
 

@@ -1,9 +1,8 @@
 """Talking to push gateways: https://spec.matrix.org/latest/push-gateway-api/"""
 
 import logging
-from collections import deque
-from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import dataclass, field
 from typing import ClassVar
 
 import msgspec
@@ -17,14 +16,14 @@ from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.push_rules import Actions, tweaks_of
 from cairn.rooms.client.unread import Notification
-from cairn.runtime.backoff import Backoff
 from cairn.runtime.errors import Unavailable
 from cairn.services.push.pushers import Pusher, remove_pusher
 
 logger = logging.getLogger(__name__)
 
 NOTIFY_PATH = "/_matrix/push/v1/notify"
-RETRIES, RETRY = 4, Backoff(1.0, 60.0, factor=4.0)
+REFUSALS, MOST_REFUSALS = (400, 413), 3
+MOST_FAILURES_IN_A_TRY = 3
 MAX_REPLY_BYTES = 64 << 10
 _IDS = ("event_id", "room_id")
 _DETAILS = ("type", "sender", "content", "user_is_target", "sender_display_name", "room_name")
@@ -65,60 +64,55 @@ def message_for(notification: Notification) -> Message:
     return Message(fields, notification.actions)
 
 
-class _Rejected(Exception):
-    """The gateway wants no more for this push key."""
+@dataclass(slots=True)
+class Round:
+    """What outlasts a pusher's fresh starts, until everything that it owed has been settled."""
+
+    settled: set[object] = field(default_factory=set)
+    """By event ID."""
+    tries: Counter[object] = field(default_factory=Counter)
+    refusals: Counter[object] = field(default_factory=Counter)
 
 
 async def deliver(
-    front: Front, user_id: str, pusher: Pusher, messages: list[Message], unread: int
+    front: Front, user_id: str, pusher: Pusher, messages: list[Message], unread: int, past: Round
 ) -> None:
-    """Raises `Unavailable` while the gateway is down, so that what is owed stays owed."""
+    """Try each once, and raise `Unavailable` if any is still owed.
 
-    async def send(message: Message) -> bool:
-        rejected = await _post(front, pusher.url, _body(pusher, message, unread))
-        if rejected and pusher.pushkey in rejected:
-            raise _Rejected
-        return rejected is not None
-
-    try:
-        await send_all(messages, send)
-    except _Rejected:
-        await front.cluster.call(remove_pusher, user_id, pusher.app_id, pusher.pushkey)
-
-
-async def send_all(messages: list[Message], send: Callable[[Message], Awaitable[bool]]) -> None:
-    """One is given up only if it is refused between two mere counts that are taken."""
-
-    async def require_gateway() -> None:
-        if not await send(Message({}, [])):
-            raise Unavailable("The push gateway takes nothing")
-
-    waiting, failures = deque(messages), 0
-    while waiting and failures <= RETRIES:
-        if failures:
-            await RETRY.wait(failures)
-        if await send(message := waiting.popleft()):
-            failures = 0
-        else:
-            waiting.append(message)
-            failures += 1
-    if waiting:
-        await require_gateway()
-    for message in waiting:
-        if not await send(message):
-            await require_gateway()
-            logger.warning("A push gateway always refuses %s", message.fields.get("event_id"))
+    The caller then reads them again, since they may be redacted or read by the next try.
+    """
+    owed = {each.fields.get("event_id"): each for each in messages}
+    failures = 0
+    for name in sorted(
+        (name for name in owed if name not in past.settled), key=past.tries.__getitem__
+    ):
+        status, rejected = await _post(front, pusher.url, _body(pusher, owed[name], unread))
+        if pusher.pushkey in rejected:
+            await front.cluster.call(remove_pusher, user_id, pusher.app_id, pusher.pushkey)
+            return
+        past.tries[name] += 1
+        # Only a gateway that has taken another is believed to mean its refusal.
+        past.refusals[name] += status in REFUSALS and bool(past.settled)
+        if status // 100 == 2:
+            past.settled.add(name)
+        elif past.refusals[name] == MOST_REFUSALS:
+            logger.warning("A push gateway always answers %d to %s", status, name)
+            past.settled.add(name)
+        elif (failures := failures + 1) == MOST_FAILURES_IN_A_TRY:
+            break
+    if failures:
+        raise Unavailable("The push gateway has not taken everything")
 
 
-async def _post(front: Front, url: str, body: bytes) -> list[str] | None:
-    """The push keys that the gateway rejects, or None if it did not take the request."""
+async def _post(front: Front, url: str, body: bytes) -> tuple[int, list[str]]:
+    """The status, or 0 for no answer, and the push keys that the gateway rejects."""
     headers = {"Content-Type": "application/json"}
     try:
         answer = await web(front).fetch("POST", url, body, headers=headers, limit=MAX_REPLY_BYTES)
     except MatrixError as error:
         logger.info("A push gateway failed: %s", error)
-        return None
-    return _rejected_in(answer.body) if 200 <= answer.status < 300 else None
+        return 0, []
+    return answer.status, _rejected_in(answer.body) if answer.status // 100 == 2 else []
 
 
 def _rejected_in(body: bytes) -> list[str]:

@@ -1,12 +1,13 @@
 """Sending notifications. For each pusher, one front syncs on its user's behalf.
 
 So a room's shard does nothing for push, and a slow gateway holds up no other pusher. The token is
-stored after each round of sending, which makes delivery at least once. For a gateway that stays
-down, the pusher starts again from that token, and so sends only what is still unread.
+stored after each round of sending, which makes delivery at least once. After any failure the
+pusher starts again from that token, and so sends only what is still unread, as it is by then.
 """
 
 import asyncio
 import logging
+from dataclasses import dataclass, field
 
 from cairn.accounts.memberships import Membership, read_memberships
 from cairn.cluster.front import Front, standing
@@ -18,6 +19,7 @@ from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import View
 from cairn.rooms.client.push_rules import SILENT, Actions, Occasion, level_of, rules_of
 from cairn.rooms.client.unread import read_notifications
+from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.push import gateway
@@ -39,6 +41,7 @@ logger = logging.getLogger(__name__)
 ADOPT_INTERVAL_S = 0.5
 REST_S = 1.0
 """Between one pusher's rounds."""
+RETRY = Backoff(1.0, 60.0, factor=4.0)
 SAVE_INTERVAL_S = 3600.0
 MAX_PER_ROOM = 5
 """Of the notifications from one room in one round, the newest are sent."""
@@ -93,9 +96,9 @@ class Notifier:
                 }
 
     async def _serve(self, user_id: str, pusher_id: PusherId) -> None:
-        hub = self._front.service(Hub)
+        hub, memory = self._front.service(Hub), _Memory()
         while not hub.is_stopping:
-            sender = _Sender(hub, user_id, pusher_id)
+            sender = _Sender(hub, user_id, pusher_id, memory)
             try:
                 async with self._starting:
                     await sender.start()
@@ -104,11 +107,22 @@ class Notifier:
                 logger.info("Notifications for %s are delayed: %s", user_id, error)
             finally:
                 sender.close()
-            await asyncio.sleep(REST_S)
+            memory.failures += 1
+            await (RETRY.wait(memory.failures) if memory.round.tries else asyncio.sleep(REST_S))
+
+
+@dataclass(slots=True)
+class _Memory:
+    """What a pusher keeps when it starts again."""
+
+    round: gateway.Round = field(default_factory=gateway.Round)
+    badge: int = 0
+    """As the gateway last took it."""
+    failures: int = 0
 
 
 class _Sender:
-    def __init__(self, hub: Hub, user_id: str, pusher_id: PusherId) -> None:
+    def __init__(self, hub: Hub, user_id: str, pusher_id: PusherId, memory: _Memory) -> None:
         self._hub = hub
         self._call = hub.front.cluster.call
         self._user_id = user_id
@@ -117,7 +131,7 @@ class _Sender:
         self._rooms = RoomReader(self._watcher, Scope(lambda _: _COUNTS_ONLY))
         self._sent: dict[str, int] = {}
         """A shard's notifications can run ahead of the token, and must not be sent again."""
-        self._badge = 0
+        self._memory = memory
 
     async def start(self) -> None:
         progress = await self._call(read_progress, self._user_id, self._pusher_id)
@@ -136,6 +150,7 @@ class _Sender:
                 progress = self._rooms.token.text()
                 await self._call(save_progress, self._user_id, self._pusher_id, progress)
                 saved_at = monotonic_s()
+            self._memory.round, self._memory.failures = gateway.Round(), 0
             await asyncio.sleep(REST_S)
             await self._watcher.wait(SAVE_INTERVAL_S)
 
@@ -148,14 +163,16 @@ class _Sender:
         for excerpt in harvest.joined:
             messages += await self._from_room(excerpt.news.room_id, before)
         due = [message for message in messages if message is not None]
-        if due or self._unread() < self._badge:
+        if due or self._unread() < self._memory.badge:
             await self._count_quiet_rooms()
         badge = self._unread()
-        if badge < self._badge and not due:
+        if badge < self._memory.badge and not due:
             due.append(gateway.Message({}, []))
-        self._badge = badge
         if due and (pusher := await self._call(read_pusher, self._user_id, self._pusher_id)):
-            await gateway.deliver(self._hub.front, self._user_id, pusher, due, badge)
+            await gateway.deliver(
+                self._hub.front, self._user_id, pusher, due, badge, self._memory.round
+            )
+        self._memory.badge = badge
         return bool(due)
 
     def _unread(self) -> int:

@@ -1,0 +1,16 @@
+# A node that woke from a pause brought a signed-out device back
+
+`federation/paused_sender_revives_device`, found by an independent federation tester, a model.
+
+**How it showed.** It repeated an old device update after another node had delivered the sign-out. Synapse listed the device again, with its keys.
+
+**Cause.** A retry's timer fired before the view that would have taken the lane away. Synapse had seen that update's `prev_id`, so it believed it.
+
+**Fix.** A front that has not heard from its cluster for 3 s writes no transaction. Bytes that are already in a socket get past any such check, so every device update
+also has an empty `prev_id`, which makes its receiver fetch the list.
+
+**Cost.** One request from each interested server for each change of a device.
+
+**What remains.** An update of cross-signing keys has no such field, so one that a pause catches between the check and the write can still land late. Reasoned, not run.
+
+**Test.** The last in `tests/federation/test_order_of_keys.py`, and the last in `tests/federation/test_transmitting.py`.

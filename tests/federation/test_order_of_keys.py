@@ -1,0 +1,57 @@
+"""Keys go before the events that need them, and no stale word of a device is believed."""
+
+import asyncio
+
+import orjson
+
+from cairn.accounts import device_lists
+from cairn.accounts.devices import sign_in
+from cairn.accounts.lifecycle import create_account
+from cairn.accounts.users import Account
+from cairn.federation.outbound import catch_up
+from cairn.federation.outbound.absences import write_off
+from cairn.federation.outbound.destination import Destination
+from cairn.federation.outbound.transmitter import Transmitter
+from cairn.rooms.remote.outbound_rows import Pdu
+from tests.accounts.test_account_retention import device
+from tests.federation.test_own_outages import log, rig  # noqa: F401
+from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import ADA, new_room, say
+
+
+async def test_a_key_that_is_queued_during_a_catch_up_goes_before_the_tips(rig, monkeypatch):  # noqa: F811
+    async def attempt(self, transaction):
+        sent.append(orjson.loads(transaction.body))
+        return 200
+
+    def add_edu(self, parcel, real=Destination.add_edu):
+        real(self, parcel)
+        is_queued.set()
+
+    def missed_events(shard: object, room_id: str, server: str, after: int) -> catch_up.Missed:
+        is_reading.set()
+        shard.wait(is_queued.wait())
+        return catch_up.Missed([Pdu(tip, "12")])
+
+    sent, is_reading, is_queued = [], asyncio.Event(), asyncio.Event()
+    tip = await rig.local.on_shard(0, lambda shard: say(new_room(shard), "hello").event)
+    monkeypatch.setattr(Transmitter, "_attempt", attempt)
+    monkeypatch.setattr(Destination, "add_edu", add_edu)
+    monkeypatch.setattr(catch_up.missed_events, "function", missed_events)
+    await rig.local.call(write_off, "b.test", {tip.room_id: None}, [])
+    rig.start()
+    await eventually(is_reading.is_set)
+    await log(rig, [b'"key"'])
+    await eventually(lambda: sent)
+    assert (sent[0]["edus"], len(sent[0]["pdus"])) == (["key"], 1)
+    await log(rig, [b'"last"'])
+    await eventually(lambda: len(sent) > 1)
+    assert sent[1]["edus"] == ["last"]
+
+
+async def test_every_update_of_a_device_has_its_receiver_fetch_the_list(rig, monkeypatch):  # noqa: F811
+    changes = []
+    monkeypatch.setattr(device_lists, "LISTENERS", [lambda _, change: changes.append(change)])
+    await rig.local.call(create_account, ADA, Account(0), "Ada", device("A"))
+    await rig.local.call(sign_in, ADA, device("B"), None)
+    assert [change.edu_content["prev_id"] for change in changes] == [[], []]
