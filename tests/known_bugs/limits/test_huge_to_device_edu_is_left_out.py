@@ -1,0 +1,14 @@
+"""A to-device EDU of over 4 MiB is acknowledged and reaches no device. In the control: 2 MB."""
+
+import orjson
+
+from cairn.federation.inbound.large_transactions import parsed_in_parts, split
+from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
+
+
+@known_bug("huge-edu")
+def test_huge_to_device_edu_is_left_out():
+    devices = {f"D{number}": {"key": "x" * 1000} for number in range(2000 if CONTROL else 5000)}
+    content = {"sender": "@bob:b.test", "message_id": "1", "messages": {"@ada:a.test": devices}}
+    body = orjson.dumps({"edus": [{"edu_type": "m.direct_to_device", "content": content}]})
+    bug_unless(sum(map(len, parsed_in_parts(split(body)["edus"]))) == len(devices))
