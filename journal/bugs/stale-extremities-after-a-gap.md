@@ -11,7 +11,7 @@ Resolving a long-covered state with today's judges old events by new power level
 (`rooms/write/provisional.py`, `closing.py`). `own_tip` is cited beside the extremities only if some of those go uncited. As in Synapse, scrollback makes no extremity.
 
 **Repair.** After the upgrade each filled gap in front of the cut is checked once, in the same way (`rooms/repair/filled_gaps.py`). Extremities from which another descends go.
-Of 60 generated rooms that the last release stored, 54 had a wrong state or extremity, and 2 still do: each had lost an extremity, which comes back when an event cites it. Nothing behind a cut can be checked.
+Of 60 generated rooms that the last release stored, 54 had a wrong state or extremity, and 2 still do: each had lost an extremity, which comes back when an event cites it. Nothing behind a cut can be checked, so [an extremity there is merged](stale-extremity-behind-cut.md).
 
 **Cost.** A row for each open gap and each join by handshake (table 165), and a short one for each fetched event until the anchor horizon passes it. Resets that we have signed are permanent.
 

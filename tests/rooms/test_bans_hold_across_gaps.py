@@ -114,6 +114,28 @@ def test_an_earlier_gap_excuses_only_what_proves_to_lie_in_it(on_shard, is_older
     on_shard(check)
 
 
+@pytest.mark.parametrize("way", ["pushed", "scrollback"])
+@pytest.mark.parametrize("who", ["a leaver", "one who came and left", "one banned before"])
+def test_what_came_live_is_judged_again_once_it_proves_to_lie_in_a_gap(on_shard, way, who):
+    def check(shard):
+        room = peopled(shard)
+        branch, user = Branch(room), "@new:evil.test" if who == "one who came and left" else TROLL
+        if who == "one banned before":
+            ban(room)
+        early = [branch.member(user), said := branch.say(user)]
+        leave = branch.member(user, "leave")
+        with room.writing():
+            room.add_outliers([early[0], leave])
+            true = room.state_from_ids(branch.state.values())
+        across(room, branch.say(EVE), true)
+        receive(room, *early)
+        assert verdict_of(room, said) is Verdict.SOFT_FAILED
+        fill(room, way, leave)
+        assert (verdict_of(room, said) is Verdict.ACCEPTED) == (who != "one banned before")
+
+    on_shard(check)
+
+
 @pytest.mark.parametrize("source", ["admin.test", "peer.test"])
 def test_a_merged_state_is_taken_as_it_is_only_from_the_most_powerful(on_shard, source):
     """Resolved again with the moderator's fork, it would gain their topic."""

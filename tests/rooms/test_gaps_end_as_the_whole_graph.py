@@ -89,11 +89,7 @@ class Story:
         room, name = room_of(shard, self.graph), join.event_id
         placed = {each for each in self.events if self.is_placed(room, each)}
         is_unknown = {name}.isdisjoint(placed | self.oracle.rejected)
-        has_misjudged = any(
-            room.events.find(each).verdict is Verdict.REJECTED
-            for each in placed - self.oracle.rejected
-        )
-        if is_unknown and placed <= self.behind(name) and not has_misjudged:
+        if is_unknown and placed <= self.behind(name):
             with room.writing():
                 room.begin_import(name)
                 state = self.oracle.state_before[name].values()

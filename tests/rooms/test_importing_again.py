@@ -6,6 +6,8 @@ from cairn.federation.inbound import joining
 from cairn.federation.inbound.inbox import Inbox
 from cairn.federation.inbound.receiving import receive_events
 from cairn.protocol.errors import MatrixError
+from cairn.rooms.compaction.operations import compact_room, verify_room
+from cairn.rooms.model import Verdict
 from cairn.rooms.remote.intents import intend_join
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say, state_ids
 
@@ -56,5 +58,39 @@ def test_what_was_sent_for_an_earlier_join_does_not_follow_a_later_one(on_shard)
         joining.import_events(shard, room_id, "12", join.event_id, [lost], answer)
         joining.finish_import(shard, room_id, "12", join, [event.event_id for event in older])
         assert list(shard.local(Inbox).events(room_id, "peer.test")) == [later]
+
+    on_shard(check)
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_an_answer_brings_in_what_a_false_state_had_rejected(on_shard, is_cut):
+    def check(shard):
+        room, carol = new_room(shard, "11"), "@carol:away.test"
+        receive(room, Branch(room).member(BOB))
+        with room.writing():
+            room.send(ADA, "m.room.power_levels", {"users": {ADA: 100, carol: 100}}, "")
+        resident = Branch(room)
+        missed, child = resident.member(carol), resident.say(BOB)
+        honest = [resident.event(carol, TOPIC, {}, ""), resident.member(BOB, "ban", carol)]
+        with room.writing():
+            room.receive(child, {missed.event_id: room.current})
+            room.add_outliers([missed])
+        assert {outcome.verdict for outcome in receive(room, *honest)} == {Verdict.REJECTED}
+        with room.writing():
+            leave = room.send(ADA, MEMBER, {"membership": "leave"}, ADA).event
+        if is_cut:
+            compact_room(shard, room.room_id, 0)
+        resident.state[leave.key] = leave.event_id
+        resident.parents.append(leave.event_id)
+        answer, join = list(resident.state.values()), resident.member(ADA)
+        joining.begin_import(shard, room.room_id, "11", join.event_id)
+        joining.import_events(shard, room.room_id, "11", join.event_id, honest, answer)
+        joining.finish_import(shard, room.room_id, "11", join, [])
+        assert state_ids(room) == resident.state
+        receive(room, missed, resident.say(carol))
+        assert state_ids(room) == resident.state
+        for _ in range(2):
+            assert verify_room(shard, room.room_id).problems == []
+            compact_room(shard, room.room_id, 0)
 
     on_shard(check)

@@ -3,7 +3,7 @@
 import pytest
 
 from cairn.rooms import upkeep
-from cairn.rooms.compaction.operations import verify_room
+from cairn.rooms.compaction.operations import compact_room, verify_room
 from cairn.rooms.repair.operations import REPAIRS, repair_extremities
 from cairn.rooms.store.head import Parked
 from cairn.rooms.write import arrival, closing, extremities, provisional
@@ -61,6 +61,34 @@ def test_an_extremity_that_a_later_gap_leads_back_to(on_shard, monkeypatch):
         assert len(room.extremities) == 2
         upgrade(shard)
         assert room.extremities == branch.parents
+
+    on_shard(check)
+
+
+def stale_behind_a_cut(shard, monkeypatch):
+    room = peopled(shard)
+    branch = Branch(room, say(room))
+    missed = branch.say(EVE)
+    with monkeypatch.context() as format_4:
+        format_4.setattr(provisional, "save", lambda *_: None)
+        format_4.setattr(provisional, "list_behind", lambda *_: None)
+        format_4.setattr(closing, "check_next", closing.skip_next)
+        across(room, branch.say(EVE), room.current)
+        fill(room, "scrollback", missed)
+    receive(room, *(branch.say(EVE) for _ in range(5)))
+    compact_room(shard, room.room_id, 1)
+    assert len(room.extremities) == 2
+    return room, branch
+
+
+def test_an_extremity_behind_a_cut_is_merged_before_it_can_reset_anything(on_shard, monkeypatch):
+    def check(shard):
+        room, _ = stale_behind_a_cut(shard, monkeypatch)
+        upgrade(shard)
+        branch = Branch(room)
+        receive(room, branch.event(MOD, TOPIC, {}, ""))
+        receive(room, branch.event(ADA, LEVELS, {"users": {ADA: 100}}, ""))
+        assert (state_ids(room), room.extremities) == (branch.state, branch.parents)
 
     on_shard(check)
 

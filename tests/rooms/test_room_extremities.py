@@ -135,6 +135,21 @@ def test_many_different_states_are_merged_though_no_member_may_speak(on_shard, m
     on_shard(check)
 
 
+def test_states_that_nobody_may_merge_are_bounded_all_the_same(on_shard, monkeypatch):
+    monkeypatch.setattr(upkeep, "MAX_SENDERS_TRIED", 0)
+    monkeypatch.setattr(parking, "MAX_STATES", 40)
+
+    def check(shard):
+        start = say(room := new_room(shard))
+        for n in range(200):
+            receive(room, Branch(room, start).event(ADA, "x", {}, str(n)))
+            assert len(room.head.parked) <= 40
+            assert len(list(room.state_items(type="x"))) == n + 1
+        assert count_of(room) == 200
+
+    on_shard(check)
+
+
 def test_a_checkpoint_names_a_bounded_number_of_extremities(on_shard):
     def check(shard):
         room = new_room(shard)

@@ -27,6 +27,7 @@ from cairn.protocol.canonical import JsonObject, decode_json
 from cairn.protocol.client_format import client_json, stripped_event
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
 from cairn.runtime.clock import now_ms
 
 PENDING = ("invite", "knock")
@@ -169,14 +170,37 @@ def remote_membership(
 
 @operation
 def record_remote(
-    shard: Shard, user_id: str, event: Event, room_version: str, stripped: list[JsonObject]
+    shard: Shard,
+    user_id: str,
+    event: Event,
+    room_version: str,
+    stripped: list[JsonObject],
+    began_from: str = "",
 ) -> None:
-    """Record a user's knock, or the end of a knock or an invite."""
+    """Record the user's knock or leave, unless something newer has come during its handshake.
+
+    `began_from` is the event of the row before that handshake.
+    """
     known = MEMBERSHIPS.get(shard, user_id, event.room_id)
-    if event.membership is not None and not (known and known.membership == "join"):
-        # Or a server could leave any number of rows, by withdrawing each invite.
-        payer = known.payer if known and event.sender != user_id else None
-        ended = remote_membership(event, room_version, stripped, payer)
+    if known is None or (
+        known.membership != "join" and known.event_id in (began_from, *event.auth_events)
+    ):
+        record(shard, user_id, event.room_id, remote_membership(event, room_version, stripped))
+
+
+@postable("accounts.memberships.end_pending")
+@operation
+def end_pending(shard: Shard, user_id: str, event: Event) -> None:
+    """Take a leave or ban for an invite or knock in a room that this server is not in.
+
+    Without the room's state, only the inviter's server can be believed to have taken one back.
+    """
+    known = MEMBERSHIPS.get(shard, user_id, event.room_id)
+    if known is None or known.membership not in PENDING or known.event_id not in event.auth_events:
+        return
+    if known.membership == "knock" or server_of(event.sender) == server_of(known.sender):
+        # Without a payer, a server could leave any number of rows by withdrawing each invite.
+        ended = remote_membership(event, known.room_version, [], known.payer)
         record(shard, user_id, event.room_id, ended)
 
 
@@ -198,10 +222,10 @@ def record_invite(shard: Shard, user_id: str, room_id: str, invite: Membership) 
 
 
 @operation
-def reject_remote(shard: Shard, user_id: str, room_id: str, ts: int) -> None:
+def reject_remote(shard: Shard, user_id: str, room_id: str, pending_id: str, ts: int) -> None:
     """End an invite or knock for the user alone, when no server in the room would take a leave."""
     known = MEMBERSHIPS.get(shard, user_id, room_id)
-    if known is not None and known.membership in PENDING:
+    if known is not None and known.membership in PENDING and known.event_id == pending_id:
         record(shard, user_id, room_id, _declined(user_id, known, ts))
 
 

@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 import orjson
 from msgspec import Raw
 
-from cairn.accounts.memberships import PENDING, membership_in, record_remote
+from cairn.accounts.memberships import membership_in
 from cairn.cluster.front import Front
 from cairn.federation.inbound.edu_barriers import Escort
 from cairn.federation.inbound.edus import EDU_HANDLERS
@@ -33,6 +33,7 @@ from cairn.federation.inbound.receiving import (
 )
 from cairn.federation.inbound.releasing import is_passing
 from cairn.federation.inbound.verifier import KeysUnavailable, Verifier
+from cairn.federation.inbound.withdrawals import withdrawn_user
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.protocol.errors import MatrixError, bad_json
@@ -278,22 +279,14 @@ class Receiver:
         errors = await self._cluster.call(receive_events, index, origin, events, receipts, assumed)
         for event in events if errors else ():
             error = errors.get(event.event_id)
-            if error and not (error == NOT_IN_ROOM and await self._ends_invite(event)):
+            if error and not (error == NOT_IN_ROOM and await self._has_ended_invite(event)):
                 results[event.event_id] = {"error": error}
 
-    async def _ends_invite(self, event: Event) -> bool:
-        """Without the room's state, only the inviter can be believed to have taken it back."""
-        user_id = event.state_key or ""
-        if event.membership not in ("leave", "ban") or not self._front.is_local(user_id):
+    async def _has_ended_invite(self, event: Event) -> bool:
+        if (user_id := withdrawn_user(event, self._front.server_name)) is None:
             return False
         known = await self._cluster.call(membership_in, user_id, event.room_id)
-        if known is None or known.membership not in PENDING:
-            return False
-        is_inviter = event.sender == known.sender or known.membership == "knock"
-        if not is_inviter or known.event_id not in event.auth_events:
-            return False
-        await self._cluster.call(record_remote, user_id, event, known.room_version, [])
-        return True
+        return known is not None and known.event_id == event.event_id
 
 
 def _escort_for(events: list[Event], origin: str, edus: bytes) -> Escort:

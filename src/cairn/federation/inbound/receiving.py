@@ -16,6 +16,7 @@ from cairn.federation.inbound.releasing import (
     sort_event,
     verdict_on,
 )
+from cairn.federation.inbound.withdrawals import pass_on_withdrawal
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.names import SERVER_ACL
@@ -200,6 +201,7 @@ def _receive(
     inbox = shard.local(Inbox)
     if room is None or not room.is_joined:
         if not join_under_way(shard, event.room_id):
+            pass_on_withdrawal(shard, event)
             return NOT_IN_ROOM
         if not is_acknowledged and (
             refusal := inbox.refusal(event.room_id, origin, len(event.json))

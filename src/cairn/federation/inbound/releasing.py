@@ -13,6 +13,7 @@ from cairn.federation.inbound.backlog import Waiter
 from cairn.federation.inbound.built_on import copy_of, is_built_on
 from cairn.federation.inbound.inbox import Inbox
 from cairn.federation.inbound.left_out_store import restore
+from cairn.federation.inbound.withdrawals import pass_on_withdrawal
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event
 from cairn.rooms.model import Missing, Received, StateVersion, Verdict
@@ -156,6 +157,8 @@ def sort_trays(shard: Shard, room_id: str) -> bool:
         return False
     for origin in inbox.origins(room_id):
         for event in inbox.events(room_id, origin):
+            if room is None or not room.is_joined:
+                pass_on_withdrawal(shard, event)
             if room is None:  # It was kept for a join that failed.
                 inbox.delete(room_id, origin, event.depth, event.event_id)
             else:

@@ -37,8 +37,14 @@ class NeedsRooms(Struct, tag=True):
 
 @command
 def change_own_membership(
-    shard: Shard, room_id: str, user_id: str, content: bytes, joined_rooms: list[str] | None
+    shard: Shard,
+    room_id: str,
+    user_id: str,
+    content: bytes,
+    joined_rooms: list[str] | None,
+    is_pending_elsewhere: bool = False,
 ) -> str | Elsewhere | NeedsRooms:
+    """The user may have an invite or knock that the room lacks, if it crossed our first join."""
     fields = decode_object(content)
     if fields["membership"] in ("join", "knock"):
         refuse_if_blocked(shard, room_id)
@@ -52,17 +58,31 @@ def change_own_membership(
             return Elsewhere(last_known=other_servers(room))
         if fields["membership"] == "leave":
             refuse_if_unread_notice(room, user_id)
-        allowed = restricted.allowed_rooms(room, user_id)
-        if fields["membership"] == "join" and allowed is not None:
-            if joined_rooms is None:
-                return NeedsRooms()
-            if (authoriser := restricted.local_authoriser(room)) is None:
-                servers = {*map(server_of, restricted.named_authorisers(room))}
-                return Elsewhere(authorisers=list(servers))
-            if set(allowed).isdisjoint(joined_rooms):
-                raise forbidden("You are in none of the rooms whose members may join this one")
-            fields[names.JOIN_AUTHORISER] = authoriser
-        return set_state(room, user_id, names.MEMBER, user_id, fields)
+        is_unknown = is_pending_elsewhere and room.membership(user_id) in (None, "leave")
+        if is_unknown and fields["membership"] == "leave":
+            return Elsewhere(last_known=other_servers(room))
+        try:
+            return _change_here(room, user_id, fields, joined_rooms)
+        except MatrixError as refusal:
+            if not (is_unknown and fields["membership"] == "join" and refusal.status == 403):
+                raise
+            return Elsewhere(last_known=other_servers(room))
+
+
+def _change_here(
+    room: Room, user_id: str, fields: JsonObject, joined_rooms: list[str] | None
+) -> str | Elsewhere | NeedsRooms:
+    allowed = restricted.allowed_rooms(room, user_id)
+    if fields["membership"] == "join" and allowed is not None:
+        if joined_rooms is None:
+            return NeedsRooms()
+        if (authoriser := restricted.local_authoriser(room)) is None:
+            servers = {*map(server_of, restricted.named_authorisers(room))}
+            return Elsewhere(authorisers=list(servers))
+        if set(allowed).isdisjoint(joined_rooms):
+            raise forbidden("You are in none of the rooms whose members may join this one")
+        fields[names.JOIN_AUTHORISER] = authoriser
+    return set_state(room, user_id, names.MEMBER, user_id, fields)
 
 
 @command

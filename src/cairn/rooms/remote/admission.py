@@ -32,6 +32,8 @@ JOIN_PIN_S = 6 * 3600
 """A server that joined with partial state asks for the rest at the join's parents."""
 MAX_ALLOWED_ROOMS = 100
 HEROES = 5
+_STILL_ANSWERED = {"join": ("join",), "knock": ("knock", "invite", "join")}
+"""The memberships during which a handshake may be repeated."""
 _NAME_KEYS = (("m.room.name", ""), ("m.room.canonical_alias", ""))
 
 
@@ -170,9 +172,13 @@ def _resident_room(shard: Shard, room_id: str, origin: str | None) -> Room:
 
 
 def _admit(room: Room, origin: str, event: Event) -> Entry:
-    # Otherwise it would be stored as refused, and anyone could fill the room with such events.
-    refusal = check_against_state(event, room.version, room.state_lookup())
-    if refusal is not None and not is_judged(room, event):
+    if is_judged(room, event):
+        # The answer tells of the room as it is now. A leave's tells nothing.
+        standing = _STILL_ANSWERED.get(event.membership or "")
+        if standing and room.membership(event.sender) not in standing:
+            raise forbidden("The user's membership has changed since that event")
+    elif (refusal := check_against_state(event, room.version, room.state_lookup())) is not None:
+        # Otherwise it would be stored as refused, and anyone could fill the room with such events.
         raise forbidden(refusal)
     outcome = room.receive(event)
     if isinstance(outcome, Missing):

@@ -1,12 +1,14 @@
 """Checking the gaps that were filled before format 5, as `write.closing` now does at the time.
 
 That removes the stale extremities which they left, and corrects the states that a peer made up.
-It reaches as far back as the cut. Every step is harmless to repeat.
+It reaches as far back as the cut. An extremity behind that is merged, before it can reset later
+state. Every step is harmless to repeat.
 """
 
 from collections.abc import Iterator
 
 from cairn.protocol.identifiers import server_of
+from cairn.rooms import upkeep
 from cairn.rooms.model import ACCEPTED, END, Entry
 from cairn.rooms.room import Room
 from cairn.rooms.store.event_store import LIVE
@@ -27,6 +29,16 @@ def check_all(room: Room) -> None:
     if stale := _stale_extremities(room):
         with room.writing():
             extremities.replace(room, stale, [], lambda: None)
+    if _may_be_stale_behind_cut(room):
+        upkeep.merge(room)
+
+
+def _may_be_stale_behind_cut(room: Room) -> bool:
+    """Only while it changes nothing, since the merge signs the resolved state for everyone."""
+    tips = room.head.tips
+    if not room.is_joined or not any(tip.number <= room.head.cut for tip in tips[:-1]):
+        return False
+    return not any(room.history.turnover(tips[-1].state, room.current))
 
 
 def _stale_extremities(room: Room) -> set[int]:

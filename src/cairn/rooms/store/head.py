@@ -31,6 +31,7 @@ class Parked(Struct, array_like=True, gc=False):
     id: int
     state: StateVersion
     count: int
+    is_folded: bool = False
 
 
 class SlotBlock(Struct, array_like=True, gc=False):

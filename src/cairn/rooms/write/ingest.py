@@ -24,7 +24,7 @@ from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import blank_copies, expired, failures, latecomers, precautions
+from cairn.rooms.write import blank_copies, expired, failures, latecomers, precautions, restating
 from cairn.rooms.write.arrival import (
     Arrival,
     authorities,
@@ -121,10 +121,7 @@ def backfill(
             depth = depths[event.event_id] = latecomers.true_depth(room, arrival, depths)
             if not (room.head.horizon and _has_expired(room, arrival)):
                 _check_latecomer(room, arrival, places[event.event_id], depth)
-                moves = room.head.moves
                 _take_place(room, arrival, filler, places[event.event_id])
-                if room.head.moves != moves and arrival.cursor is not None:
-                    latecomers.pardon_moved(room, arrival.cursor, moves)
             record = admit(room, arrival, moves_tips=False)
             note_passed_over(room, record, arrival.children)
             results[event.event_id] = Received(arrival.verdict, record.number, arrival.reason)
@@ -173,6 +170,8 @@ def _add_outlier(room: StoredRoom, event: Event) -> Received | Missing:
     arrival = identify(room, event)
     if arrival is None:
         return Received(REJECTED, 0, _FOREIGN)
+    if room.head.importing and arrival.record and arrival.record.verdict is REJECTED:
+        restating.reinstate(room, arrival, arrival.record)
     if arrival.record is not None:
         return Received(arrival.record.verdict, arrival.record.number, None, True)
     if failures.failures and failures.is_hopeless(failures.write_of(event)):
@@ -277,7 +276,10 @@ def _take_place(
         planned = filler.reserve(filler.latest_of(arrival.event.prev_events), child)
     arrival.cursor = planned
     if planned is not None:
+        moves = room.head.moves
         filler.pull_ancestors(arrival.event, planned, partial(_index_move, room))
+        if room.head.moves != moves:
+            latecomers.pardon_moved(room, planned, moves)
 
 
 def _index_move(room: StoredRoom, number: int) -> None:

@@ -10,12 +10,13 @@ from collections.abc import Mapping
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER
-from cairn.rooms.model import EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
+from cairn.rooms.model import ACCEPTED, EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import VERDICT, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write.arrival import Arrival, authorities
+from cairn.rooms.write import precautions
+from cairn.rooms.write.arrival import Arrival, authorities, check_auth_events, state_before
 from cairn.rooms.write.revising import announce
 
 
@@ -62,20 +63,48 @@ def is_away_by_choice(room: StoredRoom, event: Event, state: StateVersion) -> bo
 
 
 def pardon_moved(room: StoredRoom, place: Cursor, moves_before: int) -> None:
-    """Show the soft-failed latecomers that have just proved to lie in an earlier gap. Pauses."""
+    """Show the soft-failed events that have just proved to lie in an earlier gap. Pauses."""
     then, count = state_before_gap(room, place), room.head.moves - moves_before
+    is_cited = _leads_to_accepted(room, place)
     for _, number in room.order.rows(room.cut, place, count, backwards=True):
         room.shard.pause()
         entry = room.entry(number) if number else None
         if entry is None or entry.verdict is not SOFT_FAILED:
             continue
-        event, moves = entry.event, room.order.moves_of(number)
-        was_fetched = moves and moves[0][1][NUMBER_BYTES:] != LIVE and moves[-1][0] >= moves_before
-        is_void = event.state_key is not None and entry.state_after == entry.state_before
-        if not was_fetched or is_void:
+        moves, record = room.order.moves_of(number), room.events.kept_record(number)
+        if not moves or moves[-1][0] < moves_before:
             continue
-        if not then or check_against_state(event, room.version, authorities(room, then)) is None:
-            room.shard.atomically(_show, room, room.events.kept_record(number))
+        # One that came live must lie behind an extremity, and this makes none.
+        was_live = moves[0][1][NUMBER_BYTES:] == LIVE
+        if (is_cited or not was_live) and is_excused(room, entry.event, record, then):
+            room.shard.atomically(_show, room, record)
+
+
+def _leads_to_accepted(room: StoredRoom, place: Cursor) -> bool:
+    """Whether the event that opened the gap was accepted."""
+    end = place[:NUMBER_BYTES] + LIVE
+    rows = room.order.rows(end, end + b"\0", 1, backwards=False)
+    record = room.events.record(rows[0][1]) if rows and rows[0][1] else None
+    return record is not None and record.verdict is ACCEPTED
+
+
+def is_excused(room: StoredRoom, event: Event, record: Record, state: StateVersion) -> bool:
+    """Whether a soft-failed event would have been taken across a gap, in that state. Pauses."""
+
+    def allows(state: StateVersion) -> bool:
+        return check_against_state(event, room.version, authorities(room, state)) is None
+
+    arrival = Arrival(event, room.events.fingerprint(event.event_id), record, before=record.before)
+    if event.state_key is not None and record.after == record.before:
+        return False
+    if check_auth_events(room, arrival) or arrival.reason or not allows(record.before):
+        return False
+    if room.head.precautions and precautions.objection(room, event):
+        return False
+    if not state or allows(state):
+        return True
+    is_out = ignores_removal(room, arrival, state)
+    return not is_out and allows(state_before(room, {state, record.before}))
 
 
 def _show(room: StoredRoom, record: Record) -> None:

@@ -5,6 +5,8 @@ newest are *parked*: each moves from the head to a row of its own, and the head 
 that share a state. A parked extremity counts in the current state until an event descends from it.
 
 Each different state costs time at every event, so `rooms.upkeep` merges them when there are many.
+Where it cannot, they are at last *folded*: all their extremities count as having the current state.
+That forgets the values that had lost, until their forks are cited.
 """
 
 from collections import Counter
@@ -19,6 +21,10 @@ from cairn.storage.engine import prefix_end
 
 MAX_TIPS = 64
 KEPT_TIPS = 32
+MAX_STATES = 512
+"""Resolving them takes memory that grows with the square of this."""
+MAX_STATES_AFTER_FOLD = 32
+"""Each then costs far more, and exactness is lost already."""
 GROUP_BYTES = 4
 
 
@@ -38,6 +44,10 @@ def park_oldest(room: StoredRoom) -> None:
             groups[tip.state] = group
         group.count += 1
         PARKED.put(room.shard, room.events.key(tip.number), group.id.to_bytes(GROUP_BYTES))
+    most = MAX_STATES_AFTER_FOLD if head.parked[0].is_folded else MAX_STATES
+    if len(head.parked) > most and head.target is None:
+        count = sum(group.count for group in head.parked)
+        head.parked = [Parked(head.parked[-1].id, head.current, count, is_folded=True)]
 
 
 def parked_among(room: StoredRoom, numbers: Iterable[int]) -> dict[int, int]:
@@ -106,5 +116,5 @@ def _as_tip(room: StoredRoom, number: int) -> list[Tip]:
 
 
 def _group_of(head: Head, row: bytes) -> Parked:
-    """Format 4 folded groups into one, which took the greatest ID. See `repair.folds`."""
+    """A fold gives its group the greatest ID of those that it replaces."""
     return next(group for group in head.parked if group.id >= int.from_bytes(row))

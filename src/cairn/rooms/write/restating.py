@@ -9,19 +9,16 @@ from collections.abc import Container, Iterator, Sequence
 
 from msgspec import Struct
 
-from cairn.protocol.auth import check_against_state
-from cairn.protocol.events import Event
 from cairn.rooms.model import ACCEPTED, END, REJECTED, SOFT_FAILED, Cursor, Entry, StateVersion
 from cairn.rooms.store.head import Tip
 from cairn.rooms.store.record import DISPLACED, KEPT, PLACED, VERDICT, Record
 from cairn.rooms.store.schema import COVERED, NUMBER_BYTES, WANTED, pack_numbers, unpack_numbers
 from cairn.rooms.store.timeline import MAX_PAGE
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import latecomers, parking, precautions, provisional
+from cairn.rooms.write import latecomers, parking, provisional
 from cairn.rooms.write.amended_states import amended_after
 from cairn.rooms.write.arrival import (
     Arrival,
-    authorities,
     check_auth_events,
     check_state,
     state_before,
@@ -104,8 +101,10 @@ def _walk(
         record = _judge_again(room, entry, given, arrived if is_first else ())
         if record.verdict is SOFT_FAILED:
             has_soft_failed = True
-            if current is not None:
-                record = _pardon(room, event, record, current)
+            if current is not None and latecomers.is_excused(room, event, record, current):
+                fingerprint = room.events.fingerprint(event.event_id)
+                arrival = Arrival(event, fingerprint, record, before=record.before)
+                record = room.shard.atomically(_revive, room, record, arrival)
         is_revived = record.number in head.revived
         if is_revived or _is_extremity(room, record.number):
             state = amended_after(room, record)
@@ -124,6 +123,29 @@ def _walk(
         covered |= provisional.covered_by(room, filter(None, listed))
     staying = [tip for each, tip in tips.items() if each not in passed and each not in covered]
     return Restated(staying, covered.union(head.revived), has_soft_failed)
+
+
+def reinstate(room: StoredRoom, arrival: Arrival, old: Record) -> None:
+    """A join's answer has a state event that we rejected, perhaps only for a false state.
+
+    If its auth events allow it, states can name it from now on. It is not shown.
+    """
+    event = arrival.event
+    if event.state_key is None or check_auth_events(room, arrival) or arrival.reason is not None:
+        return
+
+    def commit() -> None:
+        cursor = room.events.cursor(old)
+        if cursor is None or room.order.is_behind_cut(cursor):
+            new = store(room, arrival)
+        else:
+            new = _store_as_state(room, old, arrival, cursor)
+            new.flags |= PLACED | SOFT_FAILED
+            new.before, new.after = old.before, old.after
+        room.events.save(new)
+        room.save_head()
+
+    room.shard.atomically(commit)
 
 
 def _entries_from(room: StoredRoom, start: Cursor) -> Iterator[Entry]:
@@ -159,31 +181,11 @@ def _judge_again(
             if arrival.reason is not None:
                 reconsider(room, arrival)
     if was_void and arrival.verdict is ACCEPTED and record.verdict is not ACCEPTED:
-        arrival.verdict = SOFT_FAILED  # Until `_pardon` has seen it.
+        arrival.verdict = SOFT_FAILED  # Until the second walk.
         return room.shard.atomically(_revive, room, record, arrival)
     after = _state_after(room, record, arrival)
     record.before, record.after = arrival.before, after
     room.events.save(record)
-    return record
-
-
-def _pardon(room: StoredRoom, event: Event, record: Record, current: StateVersion) -> Record:
-    """Judge a soft-failed event as one that comes across a gap: its own state counts too."""
-
-    def allows(state: StateVersion) -> bool:
-        return check_against_state(event, room.version, authorities(room, state)) is None
-
-    fingerprint = room.events.fingerprint(event.event_id)
-    arrival = Arrival(event, fingerprint, record, before=record.before)
-    if check_auth_events(room, arrival) or arrival.verdict is not ACCEPTED:
-        return record
-    if not allows(record.before) or (room.head.precautions and precautions.objection(room, event)):
-        return record
-    if allows(current) or (
-        not latecomers.ignores_removal(room, arrival, current)
-        and allows(state_before(room, {current, record.before}))
-    ):
-        return room.shard.atomically(_revive, room, record, arrival)
     return record
 
 

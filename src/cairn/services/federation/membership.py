@@ -94,7 +94,7 @@ async def leave_remote(
         await handshake.try_each(via, handshake.knock_or_leave)
     except MatrixError as error:
         logger.info("No server took the leave of %s from %s: %s", user_id, room_id, error.message)
-        await front.cluster.call(reject_remote, user_id, room_id, now_ms())
+        await front.cluster.call(reject_remote, user_id, room_id, handshake.began_from, now_ms())
 
 
 async def invite_remote(
@@ -133,6 +133,8 @@ class _Handshake:
         self._kind: str = content["membership"]
         self._candidates_found: list[str] = []
         self._delivered_by_s = 0.0
+        self.began_from = ""
+        """The user's member event before the handshake."""
 
     async def try_each(self, via: Iterable[str], attempt: Callable[[str], Awaitable[None]]) -> None:
         """A resident's clear refusal is final. Anything else is a reason to try the next."""
@@ -158,7 +160,9 @@ class _Handshake:
             server, "PUT", uri, JsonObject, body, limit=MAX_HANDSHAKE_BYTES
         )
         preview = stripped_state(answer.get("knock_room_state"))
-        await self._call(record_remote, self._user_id, event, version.identifier, preview)
+        await self._call(
+            record_remote, self._user_id, event, version.identifier, preview, self.began_from
+        )
 
     async def join(self, server: str) -> None:
         while True:
@@ -322,6 +326,7 @@ class _Handshake:
 
     async def _candidates(self, via: Iterable[str]) -> list[str]:
         known = await self._call(membership_in, self._user_id, self._room_id)
+        self.began_from = known.event_id if known else ""
         hints = [server_of(known.sender), *_senders_servers(known.shown)] if known else []
         servers = dict.fromkeys([*via, *hints])
         usable = [s for s in servers if is_server_name(s) and s != self._front.server_name]

@@ -64,10 +64,14 @@ async def _change_own(
     front: Front, user_id: str, room_id: str, content: JsonObject, via: Sequence[str]
 ) -> str:
     call, encoded = front.cluster.call, encode_checked(content, strict=False)
-    outcome = await call(members.change_own_membership, room_id, user_id, encoded, None)
+    known = await call(membership_in, user_id, room_id)
+    is_remote = known is not None and known.membership in PENDING and not known.room_position
+    outcome = await call(members.change_own_membership, room_id, user_id, encoded, None, is_remote)
     if isinstance(outcome, NeedsRooms):
         joined = await call(rooms_of, user_id)
-        outcome = await call(members.change_own_membership, room_id, user_id, encoded, joined)
+        outcome = await call(
+            members.change_own_membership, room_id, user_id, encoded, joined, is_remote
+        )
     if isinstance(outcome, Elsewhere):
         # Guesses are only for a client that names no other server.
         named = [server for server in via if server != front.server_name]
