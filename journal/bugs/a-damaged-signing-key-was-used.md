@@ -1,6 +1,6 @@
 # A damaged signing key was used
 
-**Found by** an independent tester of the operator's tools, a model: `t-ops/damaged_key_is_used`. Another showed that a backup took such a key: `r-cluster/backup_takes_damaged_key`.
+**Found by** an independent tester of the operator's tools, a model: `operations/damaged_key_is_used`. Another showed that a backup took such a key: `review/backup_takes_damaged_key`.
 
 **How it showed.** With one bit of its key file flipped, a node published another key under the same ID, and status said healthy.
 

@@ -9,9 +9,9 @@
 **Fix.** Every `EtcdLog.read` is confirmed by a second member (`storage/logs/corroboration.py`). That covers the twins: manifests, heads, tenures, records, the roster, the budget and key rotations, and rows hidden by a flipped key.
 Each supervisor audits its member every 3 s, and the leader does before any change of members (`node/etcd/audit.py`). An outvoted member rejoins.
 
-A second tester, a model, then froze a member by a bit of its `consistent_index` (`r-cluster/frozen_log_copy_passes_audit`). It applied nothing more, yet matched the others at its old revision.
+A second tester, a model, then froze a member by a bit of its `consistent_index` (`review/frozen_log_copy_passes_audit`). It applied nothing more, yet matched the others at its old revision.
 So a member whose revision stands still for two audits, while another's moves on beyond it, rejoins too.
-The same tester made a member's revision leap ahead (`r-cluster/leaping_log_copy_passes_audit`), so that it shared none with the others. An audit with no verdict now reads a witness, itself and the witness again,
+The same tester made a member's revision leap ahead (`review/leaping_log_copy_passes_audit`), so that it shared none with the others. An audit with no verdict now reads a witness, itself and the witness again,
 and a member that is out of order with two rejoins. A process that heard the leap forgets it after 5 s of older answers.
 
 **Cost.** Each read of the log goes to two members at once, and a third call follows if a write came between them. A frozen witness costs one read 0.1 s. An audit is three reads. No format changes.

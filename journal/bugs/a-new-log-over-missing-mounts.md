@@ -1,6 +1,6 @@
 # A new log was founded over missing mounts
 
-**Found by** an independent storage tester, a model, by reading, and shown by another: `t-ops/missing_mounts_found_empty_server`.
+**Found by** an independent storage tester, a model, by reading, and shown by another: `operations/missing_mounts_found_empty_server`.
 
 **How it showed.** With every `nodes/` empty, the nodes founded an empty log and served under the old name and key. A real directory that was then put back would be erased as its node rejoined.
 

@@ -1,6 +1,6 @@
 # A power cut during a removal left the rest waiting
 
-**Found by** an independent tester of the operator's tools, a model: `t-ops/remove_then_power_cut_never_recovers`.
+**Found by** an independent tester of the operator's tools, a model: `operations/remove_then_power_cut_never_recovers`.
 
 **How it showed.** The power failed just as `cairn node remove` dropped a node. The others waited for that node, and it refused to start.
 

@@ -1,6 +1,6 @@
 # An empty admin secret opened the dashboard
 
-**Found by** an independent tester of the operator's tools, a model: `t-ops/empty_admin_secret_opens_dashboard`.
+**Found by** an independent tester of the operator's tools, a model: `operations/empty_admin_secret_opens_dashboard`.
 
 **How it showed.** With `secrets/admin.secret` empty, the metrics answered to a token that anyone can compute.
 

@@ -1,6 +1,6 @@
 # A cutover passed over the settings of a node that was down
 
-**Found by** an independent tester of the operator's tools, a model: `t-ops/cutover_skips_settings_of_down_node`.
+**Found by** an independent tester of the operator's tools, a model: `operations/cutover_skips_settings_of_down_node`.
 
 **How it showed.** A standby's node with a short `media.max_age` was stopped, and the cutover went through without `--force`. When it returned it deleted uploads.
 

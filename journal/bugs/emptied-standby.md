@@ -1,6 +1,6 @@
 # A standby that was emptied opened shards of its own
 
-**Found by** an independent tester of the operator's tools, a model: `t-ops/emptied_standby_never_catches_up`.
+**Found by** an independent tester of the operator's tools, a model: `operations/emptied_standby_never_catches_up`.
 
 **How it showed.** A paired standby started with an empty `nodes/`. `cairn move start` then never returned, or failed with an internal error.
 

@@ -1,6 +1,6 @@
 # A kick of our last member never showed, if we lacked its parent
 
-**Found by** an independent clients tester, a model: `t-clients/kick_during_outage_leaves_ghost_room`.
+**Found by** an independent clients tester, a model: `clients/kick_during_outage_leaves_ghost_room`.
 
 **How it showed.** After an outage a stock Synapse caught us up with the kick alone. The member stayed joined, her messages got a 200, and a later invite was never shown.
 

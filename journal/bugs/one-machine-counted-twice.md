@@ -1,6 +1,6 @@
 # A host name that led to another node counted that node twice
 
-**Found by** an independent tester of the operator's tools, a model: `t-ops/alias_host_counts_twice`.
+**Found by** an independent tester of the operator's tools, a model: `operations/alias_host_counts_twice`.
 
 **How it showed.** `cairn node replace c --host localhost`, on a's machine, gave a healthy cluster with a node to spare. Losing that one machine stopped it.
 

@@ -1,6 +1,6 @@
 # Redacting a server ACL cut the room off for good
 
-**Found by** an independent tester of clients, a model: `t-clients/redacted_acl_cuts_room_off`.
+**Found by** an independent tester of clients, a model: `clients/redacted_acl_cuts_room_off`.
 
 **How it showed.** A moderator removed the ACL's line in a client. Every other server's events were then refused, and a peer refused the admin's new ACL too.
 

@@ -1,6 +1,6 @@
 # A removal dropped a living node before dead ones, and lost the log's quorum
 
-**Found by** an independent tester of the operator's tools, a model: `t-ops/remove_drops_live_node_before_dead`.
+**Found by** an independent tester of the operator's tools, a model: `operations/remove_drops_live_node_before_dead`.
 
 **How it showed.** With d and e dead of five, `cairn node remove c d e` left two voters of four. The cluster never served again.
 

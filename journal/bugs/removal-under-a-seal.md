@@ -18,7 +18,7 @@ A mirror copies again each blob that cannot be read, and gives no proof while a 
 **Cost.** A cutover and a rehearsal begin with one read of the whole copy. A proof takes one more round trip to the new nodes. The calls between nodes changed.
 
 **Twins.** A blob that was written for the old roster, and published only after the count: the removal now waits for staged blobs, and every count mends them too.
-A tester of the operator's tools, a model, showed that one as `t-ops/remove_misses_snapshot_under_way`. A mirror that
+A tester of the operator's tools, a model, showed that one as `operations/remove_misses_snapshot_under_way`. A mirror that
 restarted without a blob of its own manifest never fetched it: it does now.
 
 **Options that lost.** Refusing `remove` during a move: a move can start during a removal. Having mirrors answer for their blobs: a retired cluster, and a standby

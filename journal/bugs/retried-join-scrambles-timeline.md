@@ -1,6 +1,6 @@
 # After a repeated join, older messages followed newer ones
 
-**Found by** an independent core tester, a model: `t-core/retried_join_scrambles_timeline`.
+**Found by** an independent core tester, a model: `core/retried_join_scrambles_timeline`.
 
 **How it showed.** A node died during a first join to a busy room. After the client's repeat, hundreds of messages from before the second join were appended after it.
 

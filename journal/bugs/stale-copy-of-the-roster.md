@@ -1,6 +1,6 @@
 # Commands went by a stale copy of the roster
 
-**Found by** an independent tester of the operator's tools, a model: `t-ops/stale_copy_evicts_healthy_node`.
+**Found by** an independent tester of the operator's tools, a model: `operations/stale_copy_evicts_healthy_node`.
 
 **How it showed.** From a copy of the directory in which no node ran, status called a healthy node down. The `replace` that it advised set that node's host back to the dead one.
 
