@@ -19,8 +19,11 @@ _MODERATOR, _FOUNDER, _UNVOUCHED = "moderator", "founder", "moderator whose key 
 class DeadServers:
     """The host is healthy, and has the old keys, as any server that was in the room would."""
 
-    def __init__(self, world: World, host: RemoteServer, rekeyed: RemoteServer, dead: str) -> None:
+    def __init__(
+        self, world: World, host: RemoteServer, rekeyed: RemoteServer, dead: str, unproven: set[str]
+    ) -> None:
         self._world = world
+        self._unproven = unproven
         self._host = host
         self._dead = dead
         # It was set up again from nothing, so it does not say that it is in these rooms either.
@@ -62,6 +65,8 @@ class DeadServers:
         troll = MEMBER, host.user("troll")
         # The host could have made up a ban that comes after the join, so its key proves nothing.
         unchanged = {} if late is host.signer else {troll: room.state[troll]}
+        if unchanged:
+            self._unproven.add(room.id)
         room.add(late, moderator, MEMBER, {"membership": "ban"}, troll[1])
         said.append(self._say(room))
         if errors := await world.federation.link(host).send(said[-1:]):

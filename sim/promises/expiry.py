@@ -12,7 +12,7 @@ from sim.promises import readers
 from sim.promises.doors import path_of
 from sim.promises.hosts import HostedCairn
 from sim.promises.record import COMPACTED
-from sim.promises.rig import NODE_BUDGET_BYTES, Rig, wait_healthy
+from sim.promises.rig import NODE_BUDGET_BYTES, Rig
 from sim.promises.world import Member, World, until
 from sim.remote.room import Room
 from sim.remote.server import RemoteServer
@@ -119,4 +119,4 @@ def _restart_all(rig: Rig) -> None:
     nodes = rig.cluster.nodes()
     rig.cluster.kill(*nodes)
     rig.cluster.restart(*nodes)
-    wait_healthy(rig.cluster)
+    rig.wait_healed(rig.cluster)

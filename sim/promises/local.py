@@ -80,6 +80,7 @@ def run_trial(trial: Trial, directory: Path) -> Path:
             identity = stage.authority.issue(LOAD_ADDRESS)
             site = Site(roamer, identity, LOAD_ADDRESS, LOAD_ADDRESS, _BASE_PORT)
         session = Session(trial.load, site, rig, recorder)
+        rig.unproven_rooms = session.unproven_rooms
         afterwards = partial(expiry.probe_expired_anchors, rig) if trial.expire else None
         try:
             asyncio.run(

@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from sim.promises.faults import FAULTS, Fault
-from sim.promises.rig import Rig, node_urls, wait_healthy
+from sim.promises.rig import Rig, node_urls
 from sim.promises.session import Session
 from sim.servers.cairn import Cairn
 from sim.servers.processes import LaunchError
@@ -23,10 +23,10 @@ def move(rig: Rig, session: Session, new: Cairn, fault: Fault | None) -> None:
     ]
     fault = fault or FAULTS[rig.rng.choice(_USUAL_FAULTS)]
     _under_fire(old, hit[0], fault, "move", "start", "--to", str(new.data))
-    wait_healthy(new)
+    rig.wait_healed(new)
     session.turn_to([*node_urls(old), *node_urls(new)])
     _under_fire(old, hit[1], fault, "move", "cutover")
-    wait_healthy(new)
+    rig.wait_healed(new)
     rig.cluster = new
     rig.linger(2, 4)
     session.turn_to(node_urls(new))

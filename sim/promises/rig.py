@@ -13,6 +13,7 @@ from pathlib import Path
 
 import psutil
 
+from sim.promises.healing import has_healed
 from sim.promises.hosts import HostedCairn
 from sim.promises.record import Recorder, now
 from sim.servers.cairn import Cairn, Node
@@ -36,6 +37,8 @@ class Rig:
         """The one in charge. A move changes it."""
         self.rng = random.Random(f"faults {seed}")
         self.note = recorder.note
+        self.unproven_rooms: set[str] = set()
+        """The session's."""
         self._label = ""
         self._budgets: dict[Cairn, int] = {}
 
@@ -70,18 +73,29 @@ class Rig:
 
     @contextlib.contextmanager
     def fault(self, name: str, victims: Sequence[Node] = ()) -> Iterator[None]:
-        """Do the harm and undo it inside. This then waits until the cluster is healthy."""
+        """Do the harm and undo it inside. This then waits until the cluster has healed."""
         began, name = now(), name + self._label
         try:
             yield
             undone = now()
-            wait_healthy(self.cluster)
+            self.wait_healed(self.cluster)
         except BaseException:
             self.note("fault", name=name, began=began, nodes=[node.name for node in victims])
             raise
         healing = round(now() - undone, 1)
         nodes = [node.name for node in victims]
         self.note("fault", name=name, began=began, nodes=nodes, healthy_after_s=healing)
+
+    def wait_healed(self, cluster: Cairn) -> None:
+        deadline, complaints = now() + HEALING_SECONDS, None
+        while now() < deadline:
+            with contextlib.suppress(LaunchError, subprocess.TimeoutExpired):
+                status = cluster.status()
+                if has_healed(status, self.unproven_rooms) or has_handed_over(cluster):
+                    return
+                complaints = status["problems"] + status["warnings"]
+            time.sleep(1.0)
+        raise LaunchError(f"not healthy after {HEALING_SECONDS:g} s: {complaints}")
 
     def pick(self, count: int, cluster: Cairn | None = None) -> list[Node]:
         return self.rng.sample((cluster or self.cluster).nodes(), count)
@@ -176,18 +190,6 @@ def has_handed_over(cluster: Cairn) -> bool:
     """It then owns no shard, and repairs nothing."""
     homes = [cluster.data, *(host.disk for host in getattr(cluster, "hosts", {}).values())]
     return any((home / "secrets" / "moved.json").exists() for home in homes)
-
-
-def wait_healthy(cluster: Cairn) -> None:
-    deadline, problems = now() + HEALING_SECONDS, None
-    while now() < deadline:
-        with contextlib.suppress(LaunchError, subprocess.TimeoutExpired):
-            status = cluster.status()
-            if status["healthy"] or has_handed_over(cluster):
-                return
-            problems = status["problems"]
-        time.sleep(1.0)
-    raise LaunchError(f"not healthy after {HEALING_SECONDS:g} s: {problems}")
 
 
 def node_urls(cluster: Cairn) -> tuple[str, ...]:

@@ -94,6 +94,8 @@ class Session:
         self._traffic = Traffic(self._world)
         self._probes = Probes(self._world, self._traffic, operator.token)
         self._is_loading = True
+        self.unproven_rooms: set[str] = set()
+        """Each was sent a ban under a key that proves nothing, so its state stays unverified."""
         self._recorder = recorder
         self._names = site.server_names()
         self._crowd = None
@@ -179,7 +181,7 @@ class Session:
             world.spawn((await outages()).keep_probing(is_loading, WRITTEN_OFF_SECONDS))
         flooder, stranger, host, rekeyed = [await self._add_server() for _ in range(4)]
         world.spawn(Flood(world, flooder, stranger, self._operator.token).keep_flooding(is_loading))
-        return DeadServers(world, host, rekeyed, dead=next(self._names))
+        return DeadServers(world, host, rekeyed, next(self._names), self.unproven_rooms)
 
     def _start(self, *work: Coroutine[Any, Any, object]) -> list[asyncio.Task[None]]:
         return [asyncio.create_task(self._world.guarded(each)) for each in work]
