@@ -9,7 +9,7 @@
 **Fix.** After any failure the pusher rests, and starts again from its saved progress, remembering what was taken and the last badge. So a gateway that returns gets what is still unread, as it is then.
 A message is given up only after three answers of 400 or 413 from a gateway that has taken another.
 
-**Cost.** A gateway that is gone for good is tried for ever, up to three times a minute, while something is unread. While one message keeps failing, others can wait a minute.
+**Cost.** A gateway that is gone for good is tried for ever, with up to three requests every 16 s, while something is unread. While one message keeps failing, others can wait that long.
 
 **Option that lost.** Keeping owed messages in memory: hours later they could carry text that has since been redacted.
 

@@ -118,7 +118,7 @@ async def test_peers_get_no_id_twice_and_are_told_to_fetch_devices(start_cairn, 
                 lambda: [u for u in updates() if u["stream_id"] not in used]
             )
             assert first["stream_id"] > max(used)
-            assert not used & set(first["prev_id"])
+            assert first["prev_id"] == []
             await scene.alice_says("back")
 
             async def is_told_of_bob():

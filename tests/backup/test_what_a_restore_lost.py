@@ -120,7 +120,7 @@ async def test_peers_are_told_of_a_member_who_had_no_device(start_cairn, tmp_pat
 
         def is_told_to_fetch():
             updates = [e["content"] for e in scene.peer.edus if "prev_id" in e["content"]]
-            return any(max(each["prev_id"], default=0) > backup["taken_ms"] for each in updates)
+            return any(e["stream_id"] > backup["taken_ms"] and not e["prev_id"] for e in updates)
 
         async with restored(old, tmp_path / "backups", tmp_path / "new"):
             await eventually(is_told_to_fetch)

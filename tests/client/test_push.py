@@ -230,6 +230,19 @@ async def test_a_retried_push_is_read_afresh(ada, bob, room, gateway):
         assert (await received.get())["event_id"] == last
 
 
+async def test_a_badge_is_cleared_after_a_round_that_was_taken_in_part(ada, bob, room, gateway):
+    url, received = gateway
+    (await add_pusher(bob, url, f"squeamish {room}")).ok()
+    for body in "SECRET", "plain":
+        last = await ada.send(room, {"msgtype": "m.text", "body": body})
+    async with asyncio.timeout(60):
+        while (await received.get()).get("event_id") != last:
+            pass
+        await bob.act(room, "receipt", "m.read", last)
+        while (await received.get())["counts"] != {"unread": 0}:
+            pass
+
+
 @pytest.mark.parametrize("pushkeys", [("failing", "healthy"), ("terse",)])
 async def test_a_phone_gets_each_notification_once_whatever_gateways_answer(
     ada, bob, room, gateway, pushkeys

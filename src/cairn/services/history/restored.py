@@ -92,7 +92,7 @@ def _settle_room(room: Room) -> None:
 
 
 def _announce_devices(shard: Shard, user_id: str) -> None:
-    """Any update will do: its `prev_id` is one that no peer has, so each fetches the list."""
+    """Any update will do, as each has its receiver fetch the list."""
     if device_id := next(iter(list_devices(shard, user_id)), None):
         device_changed(shard, user_id, device_id, device_details(shard, user_id, device_id))
     elif not is_deactivated(shard, user_id):

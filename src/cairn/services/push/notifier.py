@@ -41,7 +41,7 @@ logger = logging.getLogger(__name__)
 ADOPT_INTERVAL_S = 0.5
 REST_S = 1.0
 """Between one pusher's rounds."""
-RETRY = Backoff(1.0, 60.0, factor=4.0)
+RETRY = Backoff(1.0, 16.0, factor=4.0)
 SAVE_INTERVAL_S = 3600.0
 MAX_PER_ROOM = 5
 """Of the notifications from one room in one round, the newest are sent."""
@@ -117,7 +117,7 @@ class _Memory:
 
     round: gateway.Round = field(default_factory=gateway.Round)
     badge: int = 0
-    """As the gateway last took it."""
+    """The most that the phone may be showing."""
     failures: int = 0
 
 
@@ -169,6 +169,7 @@ class _Sender:
         if badge < self._memory.badge and not due:
             due.append(gateway.Message({}, []))
         if due and (pusher := await self._call(read_pusher, self._user_id, self._pusher_id)):
+            self._memory.badge = max(self._memory.badge, badge)  # It may take only some.
             await gateway.deliver(
                 self._hub.front, self._user_id, pusher, due, badge, self._memory.round
             )
