@@ -1,5 +1,5 @@
 """While a healthy gateway refuses one notification, each later one waits for the next try of that
-one, which is up to a minute away.
+one, which is up to 16 s away.
 
 In the control the gateway refuses nothing.
 """
@@ -32,5 +32,5 @@ def test_refused_push_delays_others(world):
     ada.say(room, "too large")
     until(lambda: CONTROL or len(gateway.refused) >= 4, 40)
     began, later = time.monotonic(), ada.say(room)
-    is_prompt = until(lambda: gateway.got(later), 15)
-    verdict("a push within 15 s", f"{is_prompt} after {time.monotonic() - began:.0f} s", is_prompt)
+    is_prompt = until(lambda: gateway.got(later), 8)
+    verdict("a push within 8 s", f"{is_prompt} after {time.monotonic() - began:.0f} s", is_prompt)
