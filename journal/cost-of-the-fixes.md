@@ -1,0 +1,43 @@
+# What the correctness fixes cost
+
+`cc05458` is 74 commits after `1d82e6c`. On `everyday`, its median CPU for each event is 2% higher at 500/s and 1% higher at 1,000/s,
+which is less than either commit varies between runs. **The local joins of the set-up took about 30% longer**, and there the ranges do not overlap.
+
+The commits took turns, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else, with Debian's Python 3.11.2.
+Three nodes shared 12 cores, and the load had the rest. Each commit used its own simulator, on a world of 180 rooms, 1,200 members and 60 remote servers.
+
+```
+scripts/install test && scripts/install-etcd && . .venv/bin/activate
+python -m sim run everyday --nodes 3 --shards 12 --scale 0.02 --cores 12 --processes 6 \
+    --set processes.fronts=2 --set processes.shard_workers=2 --compact 10s --warmup 3 --drain 6 \
+    --seconds 30 --rate 500 --rate 1000 --seed 1 >out.json
+python -m sim.summary <out.json
+```
+
+## Every run
+
+Runs are numbered in the order in which they ran. Every stage held the limits, and no answer was wrong. Latencies are p50 / p99 in ms.
+
+| Offered/s | Commit | Run | CPU for each event, ms | Reply | `/sync` | Remote server |
+|---|---|---|---|---|---|---|
+| 500 | `1d82e6c` | 1 | 9.16 | 10 / 28 | 36 / 98 | 85 / 196 |
+| | | 3 | 8.72 | 10 / 23 | 31 / 70 | 81 / 196 |
+| | | 5 | 8.52 | 9 / 20 | 29 / 68 | 67 / 165 |
+| | `cc05458` | 2 | 9.12 | 10 / 26 | 39 / 77 | 84 / 264 |
+| | | 4 | 8.91 | 9 / 23 | 33 / 70 | 88 / 210 |
+| | | 6 | 8.63 | 8 / 22 | 30 / 69 | 68 / 174 |
+| 1,000 | `1d82e6c` | 1 | 5.50 | 14 / 37 | 79 / 164 | 151 / 852 |
+| | | 3 | 5.29 | 13 / 31 | 67 / 134 | 144 / 506 |
+| | | 5 | 5.09 | 11 / 28 | 60 / 108 | 114 / 326 |
+| | `cc05458` | 2 | 5.39 | 14 / 36 | 71 / 142 | 124 / 733 |
+| | | 4 | 5.33 | 13 / 34 | 73 / 146 | 159 / 786 |
+| | | 6 | 5.02 | 12 / 31 | 54 / 103 | 108 / 414 |
+
+In the set-up, the first load process's 1,000 local joins took 4.9, 5.0 and 4.1 s on `1d82e6c`, and 6.4, 6.5 and 6.1 s on `cc05458`. The cause was not looked for.
+
+## What the figures cannot show
+
+- **A cost of a few percent.** Both commits got 6 to 9% cheaper from their first run to their last. `cc05458` always ran second, so that drift favours it.
+- **A change in the tail.** At 1,000/s the median of the p99s to a remote server rose from 506 to 733 ms, but the older commit alone ranges from 326 to 852.
+- **The highest rate that holds.** No worker took more than half a core. Fronts [answer in rounds](../docs/sync.md#holding-replies-under-load) under load, so dearer work can appear as fewer syncs instead of more CPU.
+- **Other conditions.** There was one seed, a minute of load, no network between the nodes and no node fault. `bulk` and sliding sync were not run.
