@@ -56,8 +56,9 @@ def test_a_join_under_the_id_of_a_leave_is_given_no_state(on_shard):
         join = under_id(Branch(room).member(EVE), leave.event_id)
         admit_join(shard, room.room_id, "evil.test", join, False)
 
-    with pytest.raises(MatrixError, match=r"another event|banned"):
+    with pytest.raises(MatrixError, match=r"another event|banned|has changed since") as refusal:
         on_shard(check)
+    assert refusal.value.status == 403
 
 
 def test_a_member_event_without_a_state_key_is_not_judged_like_a_join(on_shard):
