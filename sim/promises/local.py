@@ -18,7 +18,7 @@ from sim.promises.host_faults import HOST_FAULTS
 from sim.promises.hosts import LOAD_ADDRESS, HostedCairn
 from sim.promises.moves import move
 from sim.promises.record import Recorder
-from sim.promises.rig import NODE_BUDGET_BYTES, Rig, node_urls
+from sim.promises.rig import NODE_BUDGET_BYTES, Rig, UnhealedError, node_urls
 from sim.promises.session import Load, Session, Site
 from sim.servers.authority import Authority
 from sim.servers.cairn import Cairn
@@ -122,6 +122,13 @@ class _Stage:
         return self._running.enter_context(_leaving_only_logs(cluster))
 
     def play(self, rig: Rig, session: Session) -> None:
+        """A cluster that does not heal fails the run. The audit still says what it has lost."""
+        try:
+            self._play_faults(rig, session)
+        except UnhealedError as error:
+            rig.note("broken", what=str(error))
+
+    def _play_faults(self, rig: Rig, session: Session) -> None:
         time.sleep(_QUIET_SECONDS)
         end = time.monotonic() + self._trial.seconds
         for fault in self._trial.faults:

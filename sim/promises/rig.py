@@ -31,6 +31,10 @@ _ETCD_OPTIONS = {
 }
 
 
+class UnhealedError(LaunchError):
+    """The cluster serves, so it can be audited, but something is still wrong with it."""
+
+
 class Rig:
     def __init__(self, cluster: Cairn, recorder: Recorder, seed: int) -> None:
         self.cluster = cluster
@@ -87,15 +91,16 @@ class Rig:
         self.note("fault", name=name, began=began, nodes=nodes, healthy_after_s=healing)
 
     def wait_healed(self, cluster: Cairn) -> None:
-        deadline, complaints = now() + HEALING_SECONDS, None
+        deadline, complaints, is_ready = now() + HEALING_SECONDS, None, False
         while now() < deadline:
             with contextlib.suppress(LaunchError, subprocess.TimeoutExpired):
                 status = cluster.status()
                 if has_healed(status, self.unproven_rooms) or has_handed_over(cluster):
                     return
-                complaints = status["problems"] + status["warnings"]
+                complaints, is_ready = status["problems"] + status["warnings"], status["ready"]
             time.sleep(1.0)
-        raise LaunchError(f"not healthy after {HEALING_SECONDS:g} s: {complaints}")
+        error = UnhealedError if is_ready else LaunchError
+        raise error(f"not healthy after {HEALING_SECONDS:g} s: {complaints}")
 
     def pick(self, count: int, cluster: Cairn | None = None) -> list[Node]:
         return self.rng.sample((cluster or self.cluster).nodes(), count)
