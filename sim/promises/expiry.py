@@ -112,7 +112,7 @@ def _shift_clocks(rig: Rig, hours: int) -> None:
     if not isinstance(rig.cluster, HostedCairn):
         raise TypeError("only hosts have clocks of their own")
     for host in rig.cluster.hosts.values():
-        host.shift_clock(hours * 3600)
+        host.shift_clock(hours * 3600, has_passed=True)
 
 
 def _restart_all(rig: Rig) -> None:

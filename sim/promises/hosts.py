@@ -60,7 +60,7 @@ class Host:
 
     def build(self) -> None:
         self.network.touch()
-        self.clock.write_bytes(bytes(8))
+        self.clock.write_bytes(bytes(16))
         _run("unshare", f"--net={self.network}", "true")
         _run(f"ip link add port{self._number} type veth peer name eth0 netns", self.network)
         _run(f"ip link set port{self._number} master switch up")
@@ -118,9 +118,10 @@ class Host:
     def free_disk(self) -> None:
         (self.disk / "filler").unlink()
 
-    def shift_clock(self, seconds: int) -> None:
+    def shift_clock(self, seconds: int, *, has_passed: bool = False) -> None:
+        """It is a wrong clock, unless that time `has_passed`."""
         with self.clock.open("r+b") as file:
-            file.write(struct.pack("q", seconds))
+            file.write(struct.pack("qq", seconds, has_passed))
 
     @contextlib.contextmanager
     def unheard_by(self, others: Iterable["Host"]) -> Iterator[None]:
