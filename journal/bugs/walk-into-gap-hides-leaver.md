@@ -1,13 +1,13 @@
-# A late event hid what a departed member had said in an open gap
+# A late event hides what a departed member said in an open gap
+
+**Still open**, as `hidden-in-gap`.
 
 **Found by** an independent tester of the fixes, a model: `rooms/walk_into_gap_hides_leaver`.
 
-**How it showed.** A server's catch-up cited messages that lay in a gap. Their sender had left since, and all twenty stayed hidden.
+**How it shows.** A server's catch-up cited messages that lay in a gap. Their sender had left since, and all twenty stayed hidden.
 
-**Cause.** They were fetched as parents of a live event, and so soft-failed by the current state. When they moved into the gap, only those that scrollback had fetched were judged again.
+**Cause.** They are fetched as parents of a live event, and so soft-failed by the current state. When they move into the gap, only those that scrollback fetched are judged again.
 
-**Fix.** Whatever moves into a gap is judged again by the state at that gap's opening (`latecomers.is_excused`), whichever way the event that moves it came. The ID of the gap's missing parent proves that they are that old.
+**Tried and undone.** Judging again whatever moves into a gap, however it came, showed the messages. But a room that compacts then numbered its events differently from its twin that does not, and `tests/rooms/test_room_lag.py` failed too. Why was not traced.
 
-**Cost.** One check for each soft-failed event that moves. They stay hidden until the gap is filled down to them, and for good if the event that opened the gap was not accepted.
-
-**Test.** `test_what_came_live_is_judged_again_once_it_proves_to_lie_in_a_gap` in `tests/rooms/test_bans_hold_across_gaps.py`.
+**Test.** `tests/known_bugs/rooms/test_walk_into_gap_hides_leaver.py`.

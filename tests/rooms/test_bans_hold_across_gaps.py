@@ -115,15 +115,13 @@ def test_an_earlier_gap_excuses_only_what_proves_to_lie_in_it(on_shard, is_older
 
 
 @pytest.mark.parametrize("way", ["pushed", "scrollback"])
-@pytest.mark.parametrize("who", ["a leaver", "one who came and left", "one banned before"])
-def test_what_came_live_is_judged_again_once_it_proves_to_lie_in_a_gap(on_shard, way, who):
+def test_what_a_banned_user_sent_live_stays_hidden_once_it_proves_to_lie_in_a_gap(on_shard, way):
     def check(shard):
         room = peopled(shard)
-        branch, user = Branch(room), "@new:evil.test" if who == "one who came and left" else TROLL
-        if who == "one banned before":
-            ban(room)
-        early = [branch.member(user), said := branch.say(user)]
-        leave = branch.member(user, "leave")
+        branch = Branch(room)
+        ban(room)
+        early = [branch.member(TROLL), said := branch.say(TROLL)]
+        leave = branch.member(TROLL, "leave")
         with room.writing():
             room.add_outliers([early[0], leave])
             true = room.state_from_ids(branch.state.values())
@@ -131,7 +129,7 @@ def test_what_came_live_is_judged_again_once_it_proves_to_lie_in_a_gap(on_shard,
         receive(room, *early)
         assert verdict_of(room, said) is Verdict.SOFT_FAILED
         fill(room, way, leave)
-        assert (verdict_of(room, said) is Verdict.ACCEPTED) == (who != "one banned before")
+        assert verdict_of(room, said) is Verdict.SOFT_FAILED
 
     on_shard(check)
 

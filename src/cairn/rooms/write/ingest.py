@@ -121,7 +121,10 @@ def backfill(
             depth = depths[event.event_id] = latecomers.true_depth(room, arrival, depths)
             if not (room.head.horizon and _has_expired(room, arrival)):
                 _check_latecomer(room, arrival, places[event.event_id], depth)
+                moves = room.head.moves
                 _take_place(room, arrival, filler, places[event.event_id])
+                if room.head.moves != moves and arrival.cursor is not None:
+                    latecomers.pardon_moved(room, arrival.cursor, moves)
             record = admit(room, arrival, moves_tips=False)
             note_passed_over(room, record, arrival.children)
             results[event.event_id] = Received(arrival.verdict, record.number, arrival.reason)
@@ -276,10 +279,7 @@ def _take_place(
         planned = filler.reserve(filler.latest_of(arrival.event.prev_events), child)
     arrival.cursor = planned
     if planned is not None:
-        moves = room.head.moves
         filler.pull_ancestors(arrival.event, planned, partial(_index_move, room))
-        if room.head.moves != moves:
-            latecomers.pardon_moved(room, planned, moves)
 
 
 def _index_move(room: StoredRoom, number: int) -> None:

@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER
-from cairn.rooms.model import ACCEPTED, EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
+from cairn.rooms.model import EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import VERDICT, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
@@ -63,29 +63,20 @@ def is_away_by_choice(room: StoredRoom, event: Event, state: StateVersion) -> bo
 
 
 def pardon_moved(room: StoredRoom, place: Cursor, moves_before: int) -> None:
-    """Show the soft-failed events that have just proved to lie in an earlier gap. Pauses."""
+    """Show the soft-failed latecomers that have just proved to lie in an earlier gap. Pauses."""
     then, count = state_before_gap(room, place), room.head.moves - moves_before
-    is_cited = _leads_to_accepted(room, place)
     for _, number in room.order.rows(room.cut, place, count, backwards=True):
         room.shard.pause()
         entry = room.entry(number) if number else None
         if entry is None or entry.verdict is not SOFT_FAILED:
             continue
-        moves, record = room.order.moves_of(number), room.events.kept_record(number)
-        if not moves or moves[-1][0] < moves_before:
+        event, moves = entry.event, room.order.moves_of(number)
+        was_fetched = moves and moves[0][1][NUMBER_BYTES:] != LIVE and moves[-1][0] >= moves_before
+        is_void = event.state_key is not None and entry.state_after == entry.state_before
+        if not was_fetched or is_void:
             continue
-        # One that came live must lie behind an extremity, and this makes none.
-        was_live = moves[0][1][NUMBER_BYTES:] == LIVE
-        if (is_cited or not was_live) and is_excused(room, entry.event, record, then):
-            room.shard.atomically(_show, room, record)
-
-
-def _leads_to_accepted(room: StoredRoom, place: Cursor) -> bool:
-    """Whether the event that opened the gap was accepted."""
-    end = place[:NUMBER_BYTES] + LIVE
-    rows = room.order.rows(end, end + b"\0", 1, backwards=False)
-    record = room.events.record(rows[0][1]) if rows and rows[0][1] else None
-    return record is not None and record.verdict is ACCEPTED
+        if not then or check_against_state(event, room.version, authorities(room, then)) is None:
+            room.shard.atomically(_show, room, room.events.kept_record(number))
 
 
 def is_excused(room: StoredRoom, event: Event, record: Record, state: StateVersion) -> bool:
