@@ -17,7 +17,7 @@ from sim.promises.healing import has_healed
 from sim.promises.hosts import HostedCairn
 from sim.promises.record import Recorder, now
 from sim.servers.cairn import Cairn, Node
-from sim.servers.processes import LaunchError, environment, find_program
+from sim.servers.processes import LaunchError, environment, files_under, find_program
 
 NODE_BUDGET_BYTES = 400_000_000
 """The least that a node may have, which makes the budget as hard to keep as it can be."""
@@ -158,11 +158,8 @@ class Rig:
     def flip_bytes(self, directory: Path, share: float) -> dict[Path, bytes]:
         """Invert a few bytes in that share of the files, in place. Returns what they now hold."""
         damaged = {}
-        for path in sorted(directory.rglob("*")):
-            with (
-                contextlib.suppress(FileNotFoundError, IsADirectoryError),
-                path.open("r+b") as file,
-            ):
+        for path in files_under(directory):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
                 if (data := bytearray(file.read())) and self.rng.random() < share:
                     for offset in {self.rng.randrange(len(data)) for _ in range(3)}:
                         data[offset] ^= 0xFF

@@ -171,3 +171,8 @@ def allocated_bytes(directory: Path) -> int:
                 status = os.lstat(os.path.join(parent, name))
                 blocks[status.st_ino] = status.st_blocks
     return 512 * sum(blocks.values())
+
+
+def files_under(directory: Path) -> list[Path]:
+    """In order, while files come and go. `Path.rglob` raises if a folder goes during its walk."""
+    return sorted(Path(parent, name) for parent, _, names in os.walk(directory) for name in names)

@@ -9,6 +9,7 @@ import aiohttp
 
 from sim.moving.chatter import Chatter
 from sim.remote.federation import Federation
+from sim.servers.processes import files_under
 from sim.target import Target
 from tests.rigs.waiting import eventually
 
@@ -75,7 +76,7 @@ async def download(cluster, client, media):
 
 def files_holding(directory, secret):
     found = []
-    for path in directory.rglob("*"):
+    for path in files_under(directory):
         with contextlib.suppress(OSError):
             if path.is_file() and secret in path.read_bytes():
                 found.append(path)

@@ -13,6 +13,7 @@ import zstandard
 from sim.clients import Client
 from sim.remote.federation import Federation
 from sim.scenarios import rig
+from sim.servers.processes import files_under
 from sim.target import Target
 from tests.federation.scenes import Scene
 from tests.rigs.waiting import eventually
@@ -85,7 +86,7 @@ def legible(data):
 
 def files_holding(directory, *needles):
     holding = []
-    for path in filter(Path.is_file, directory.rglob("*")):
+    for path in filter(Path.is_file, files_under(directory)):
         with contextlib.suppress(FileNotFoundError):
             if any(needle in text for text in legible(path.read_bytes()) for needle in needles):
                 holding.append(str(path.relative_to(directory)))
