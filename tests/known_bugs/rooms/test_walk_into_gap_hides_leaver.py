@@ -14,7 +14,7 @@ from tests.rooms.room_rig import Branch, receive
 from tests.rooms.test_closing_gaps import EVE, TROLL, across, fill, peopled
 
 
-def judged(shard, user):
+def judged(shard, way, user):
     room = peopled(shard)
     branch = Branch(room)
     early = [branch.member(user), said := branch.say(user)]
@@ -27,16 +27,19 @@ def judged(shard, user):
         fill(room, "scrollback", *early, leave)
     else:
         receive(room, *early)
-        fill(room, "scrollback", leave)
+        assert room.lookup(said.event_id).entry.verdict is Verdict.SOFT_FAILED
+        fill(room, way, leave)
     return room.lookup(said.event_id).entry.verdict
 
 
 @known_bug("hidden-in-gap")
 @pytest.mark.parametrize("user", [TROLL, "@new:evil.test"])
-def test_walk_into_gap_hides_leaver(tmp_path, user):
+@pytest.mark.parametrize("way", ["pushed", "scrollback"])
+def test_walk_into_gap_hides_leaver(tmp_path, way, user):
     async def run():
         async with LocalCluster(tmp_path, shards=1) as local:
-            return await local.on_shard(0, lambda shard: judged(shard, user))
+            return await local.on_shard(0, lambda shard: judged(shard, way, user))
 
     got = asyncio.run(run())
+    assert got is not Verdict.REJECTED
     verdict(Verdict.ACCEPTED, got, got is Verdict.ACCEPTED)
