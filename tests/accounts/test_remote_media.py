@@ -96,3 +96,11 @@ def test_a_quarantined_file_is_not_fetched(cairn, peer):
     operator(cairn).ok("POST", f"/_synapse/admin/v1/media/quarantine/{peer.medium}")
     assert register(cairn).download(peer.medium).status_code == 404
     assert peer.asked == []
+
+
+@pytest.mark.parametrize("kind", ["multipart/related", "multipart/mixed; boundary=inner"])
+def test_a_file_may_itself_be_multipart(cairn, peer, kind):
+    page = b"--inner\r\n\r\nA saved page\r\n--inner--\r\n"
+    peer.files[SIGNED] = multipart(f"Content-Type: {kind}\r\n".encode(), page)
+    response = register(cairn).download(peer.medium)
+    assert (response.content, response.headers["Content-Type"]) == (page, kind)

@@ -57,6 +57,8 @@ class Membership(msgspec.Struct, array_like=True, gc=False):
     """In `PREVIEW_BYTES`. A row from before format 4 is not, until it is stored again."""
     is_revised: bool = False
     """Only `shown` changed at `position`, so it is no new invite."""
+    is_from_outside: bool = False
+    """A leave or ban of a user who was only invited, or had nothing to do with the room."""
 
     @property
     def size(self) -> int:
@@ -138,6 +140,10 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
             known.shown = membership.shown or known.shown
             _store(shard, user_id, room_id, known)
             return
+    if membership.membership in ("leave", "ban"):
+        membership.is_from_outside = (
+            known is None or known.membership == "invite" or known.is_from_outside
+        )
     membership.position, membership.recorded_ms = shard.next_position(), now_ms()
     _store(shard, user_id, room_id, membership)
     if membership.membership in ("join", *PENDING) and is_deactivated(shard, user_id):
@@ -227,6 +233,17 @@ def reject_remote(shard: Shard, user_id: str, room_id: str, pending_id: str, ts:
     known = MEMBERSHIPS.get(shard, user_id, room_id)
     if known is not None and known.membership in PENDING and known.event_id == pending_id:
         record(shard, user_id, room_id, _declined(user_id, known, ts))
+
+
+def as_shown(user_id: str, held: Membership, ignored: frozenset[str]) -> Membership:
+    """An ignored user's withdrawal of an invite looks like the invitee's own refusal.
+
+    It cannot be left out, as a device may have the invite from before the ignoring.
+    """
+    if not (held.is_from_outside and held.sender in ignored):
+        return held
+    declined = _declined(user_id, held, held.recorded_ms)
+    return msgspec.structs.replace(declined, position=held.position, is_forgotten=True)
 
 
 def _declined(user_id: str, pending: Membership, ts: int) -> Membership:

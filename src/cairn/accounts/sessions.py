@@ -46,10 +46,9 @@ class Device(msgspec.Struct, array_like=True):
         return self.token_hash, device_id, seen_ms, self.renewal.expires_ms
 
     def shown(self, device_id: str) -> JsonObject:
-        """As its owner and the server's admins see it."""
+        """As its owner and the server's admins see it. matrix-nio insists on a name."""
         seen = {"last_seen_ts": self.seen_ms, "last_seen_ip": self.seen_address}
-        named = {} if self.name is None else {"display_name": self.name}
-        return {"device_id": device_id, **named, **seen}
+        return {"device_id": device_id, "display_name": self.name or "", **seen}
 
 
 class Sessions(msgspec.Struct, array_like=True):

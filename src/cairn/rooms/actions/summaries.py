@@ -1,7 +1,8 @@
 """What a room shows to those who have not joined: in the directory, in spaces, in previews."""
 
-from msgspec import Struct
+from msgspec import Struct, json
 
+from cairn.cluster.client import Cluster
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
@@ -44,12 +45,20 @@ class Summary(Struct, omit_defaults=True):
         return self.world_readable or self.join_rule in ("public", "knock", "knock_restricted")
 
 
-@operation
-def describe_room(shard: Shard, room_id: str, viewer: str, with_children: bool) -> Summary | None:
+async def read_summary(
+    cluster: Cluster, room_id: str, viewer: str, *, with_children: bool
+) -> Summary | None:
     """None unless we are in the room. The caller decides whether the viewer may see the result.
 
     The viewer is a user or a server, and `membership` is theirs.
     """
+    found = await cluster.call(describe_room, room_id, viewer, with_children)
+    return None if found is None else json.decode(found, type=Summary)
+
+
+@operation
+def describe_room(shard: Shard, room_id: str, viewer: str, with_children: bool) -> bytes | None:
+    """As JSON, since a link in an old room may hold an integer that MessagePack cannot."""
     room = open_room(shard, room_id)
     if room is None or not room.is_joined:
         return None
@@ -64,7 +73,7 @@ def describe_room(shard: Shard, room_id: str, viewer: str, with_children: bool) 
         summary.membership = "invite"
     if with_children:
         summary.children_state = _children(room) if summary.room_type == "m.space" else []
-    return summary
+    return json.encode(summary)
 
 
 def is_world_readable(room: Room) -> bool:

@@ -1,14 +1,13 @@
 """The counts and members from which a client names a room."""
 
-from itertools import chain, islice
-
 from cairn.protocol import names
 from cairn.protocol.events import Event
 from cairn.rooms.client.updates import Summary
 from cairn.rooms.room import Room
 from cairn.rooms.store.ground import Ground
+from cairn.rooms.store.roster import EARLIEST, earliest_of
 
-MAX_HEROES = 5
+MAX_HEROES = EARLIEST - 1
 NAME, AVATAR, CANONICAL_ALIAS = "m.room.name", "m.room.avatar", "m.room.canonical_alias"
 SUMMARY_TYPES = frozenset({names.MEMBER, NAME, AVATAR, CANONICAL_ALIAS})
 
@@ -39,12 +38,10 @@ def _text(event: Event | None, field: str) -> str | None:
 
 
 def _candidates(room: Room) -> list[tuple[str, int]]:
-    present = chain(room.members("join"), room.members("invite"))
-    users = list(islice(present, MAX_HEROES + 1))
-    if len(users) > 1:
+    if len(users := room.roster.earliest()) > 1:
         return users
     everyone = room.state_items(type=names.MEMBER)
-    return [(user_id, number) for (_, user_id), number in islice(everyone, MAX_HEROES + 1)]
+    return earliest_of((user_id, number) for (_, user_id), number in everyone)
 
 
 def _profile(room: Room, number: int) -> dict[str, str]:

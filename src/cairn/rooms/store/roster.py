@@ -2,6 +2,9 @@
 
 from collections.abc import Iterator
 from functools import cached_property
+from heapq import nsmallest
+from itertools import chain, islice
+from operator import itemgetter
 
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import key_of, key_of_texts, parts_of
@@ -11,8 +14,16 @@ from cairn.rooms.store.head import Head
 from cairn.rooms.store.schema import KNOWN_SERVERS, MEMBERS, NUMBER_BYTES, SERVERS
 
 FIRST_PAGE_ROWS = 8
-"""Most readers want only a few members, such as those that a room is named after."""
+"""Most readers want only a few members."""
+EARLIEST = 6
+"""Five heroes for a room's name, and the reader."""
+MAX_RANKED = 2000
+"""Members are ranked inside an event's step, so only so many can be."""
 _INDEXED = {"join": b"j", "invite": b"i", "knock": b"k", "ban": b"b"}
+
+
+def earliest_of(members: Iterator[tuple[str, int]]) -> list[tuple[str, int]]:
+    return nsmallest(EARLIEST, islice(members, MAX_RANKED), key=itemgetter(1))
 
 
 class Roster:
@@ -20,6 +31,7 @@ class Roster:
         self._shard = shard
         self._prefix = prefix
         self._head = head
+        self._earliest: list[tuple[str, int]] = []
 
     @cached_property
     def servers(self) -> dict[str, int]:
@@ -36,10 +48,21 @@ class Roster:
             host, name = parts_of(key[len(stem) :], str, str)
             yield f"{name}:{host}", int.from_bytes(number)
 
+    def earliest(self) -> list[tuple[str, int]]:
+        """The joined and invited members whose events came first."""
+        if not self._earliest:
+            present = (self.members(membership, None, None) for membership in ("join", "invite"))
+            self._earliest = earliest_of(chain.from_iterable(present))
+        return self._earliest
+
     def apply(self, change: StateChange) -> None:
         (kind, user_id), old, new = change.key, change.old_membership, change.new_membership
         if kind != MEMBER:
             return
+        if len(self._earliest) < EARLIEST or any(
+            0 < number <= self._earliest[-1][1] for number in (change.old, change.new)
+        ):
+            self._earliest = []
         if new in _INDEXED:
             MEMBERS.put(self._shard, self._key(new, user_id), change.new.to_bytes(NUMBER_BYTES))
         if old == new:

@@ -25,6 +25,13 @@ MAX_METADATA_BYTES = 64 << 10
 FETCH_TIMEOUT_S = 300.0
 
 
+class _FlatReader(MultipartReader):
+    """A part is a file's bytes, even if that file's own type is `multipart/*`."""
+
+    def _get_part_reader(self, headers: CIMultiDictProxy[str]) -> BodyPartReader:
+        return BodyPartReader(self._boundary, headers, self._content)
+
+
 async def fetch(front: Front, medium: Medium, wait_ms: int) -> File:
     """`wait_ms` is how long the other server should wait for a file that is still uploading."""
     try:
@@ -66,7 +73,7 @@ async def _file_part(response: aiohttp.ClientResponse) -> BodyPartReader:
     """The second of the answer's two parts. The first is JSON that says nothing yet."""
     if response.content_type != "multipart/mixed":
         raise ValueError("The answer is not multipart")
-    parts = MultipartReader(response.headers, response.content)
+    parts = _FlatReader(response.headers, response.content)
     skipped = 0
     async for piece in _pieces(await _next_part(parts)):
         if (skipped := skipped + len(piece)) > MAX_METADATA_BYTES:

@@ -1,16 +1,28 @@
 """Making thumbnails. These functions are slow, and run in threads."""
 
 import io
+import struct
 from dataclasses import dataclass
 
-from PIL import Image, ImageOps
+from PIL import ExifTags, Image, ImageOps
 
 from cairn.protocol.errors import MatrixError, too_large
 
 FORMATS = ("PNG", "JPEG", "GIF", "WEBP")
 """Pillow reads dozens more, with decoders that have seen far less hostile input."""
 JPEG_QUALITY = 85
-_UNREADABLE = (OSError, ValueError, SyntaxError, EOFError)
+_UNREADABLE = (OSError, ValueError, SyntaxError, EOFError, TypeError, struct.error)
+_UPRIGHT = {
+    2: Image.Transpose.FLIP_LEFT_RIGHT,
+    3: Image.Transpose.ROTATE_180,
+    4: Image.Transpose.FLIP_TOP_BOTTOM,
+    5: Image.Transpose.TRANSPOSE,
+    6: Image.Transpose.ROTATE_270,
+    7: Image.Transpose.TRANSVERSE,
+    8: Image.Transpose.ROTATE_90,
+}
+"""By EXIF's orientation."""
+_DEEP_SHADES = range(1 << 16)
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,7 +69,7 @@ def make_thumbnail(data: bytes, shape: Shape, max_pixels: int) -> tuple[bytes, s
         with Image.open(io.BytesIO(data), formats=FORMATS) as image:
             if image.width * image.height > max_pixels:
                 raise Image.DecompressionBombError
-            is_photo = image.format == "JPEG"
+            is_photo = image.format in ("JPEG", "MPO")
             small = _shrunk(image, shape)
     except Image.DecompressionBombError:
         raise too_large(f"Images of over {max_pixels} pixels get no thumbnails") from None
@@ -72,11 +84,37 @@ def _shrunk(image: Image.Image, shape: Shape) -> Image.Image:
     # A JPEG can be decoded at a fraction of its size. It may yet be turned on its side.
     side = max(shape.width, shape.height)
     image.draft(None, (side, side))
-    ImageOps.exif_transpose(image, in_place=True)
+    image.load()
+    turn = _turn_for(image)
+    if image.mode == "I;16":
+        image = _in_eight_bits(image)
     image = image.convert("RGBA" if image.has_transparency_data else "RGB")
     image.info.clear()
+    if turn is not None:
+        image = image.transpose(turn)
     if shape.method == "crop":
         side = min(side, *image.size)
         return ImageOps.fit(image, (side, side), Image.Resampling.LANCZOS)
-    image.thumbnail((shape.width, shape.height), Image.Resampling.LANCZOS)
+    scale = min(1, shape.width / image.width, shape.height / image.height)
+    size = max(1, round(image.width * scale)), max(1, round(image.height * scale))
+    # Reducing first is quicker, but would leave nothing of a very thin picture.
+    gap = 2.0 if min(size) > 1 else None
+    return image.resize(size, Image.Resampling.LANCZOS, reducing_gap=gap)
+
+
+def _turn_for(image: Image.Image) -> Image.Transpose | None:
+    """A picture whose EXIF cannot be read is still a picture."""
+    try:
+        return _UPRIGHT.get(image.getexif().get(ExifTags.Base.Orientation, 1))
+    except _UNREADABLE:
+        return None
+
+
+def _in_eight_bits(grey: Image.Image) -> Image.Image:
+    """`convert` would clip the shades instead of scaling them."""
+    clear, wide = grey.info.get("transparency"), grey.convert("I")
+    wide.info.clear()
+    image = wide.point([shade >> 8 for shade in _DEEP_SHADES], "L")
+    if clear is not None:
+        image.putalpha(wide.point([255 * (shade != clear) for shade in _DEEP_SHADES], "L"))
     return image

@@ -16,6 +16,8 @@ from cairn.services.accounts.authenticator import Requester
 from cairn.services.accounts.scatter import scatter
 
 MAX_PAGE = 500
+_UNLISTED = frozenset({"room_version", "encryption", "allowed_room_ids"})
+"""A summary has these for spaces. A directory does not, and matrix-nio raises on them."""
 
 
 class DirectorySettings(Section, frozen=True):
@@ -43,7 +45,7 @@ async def list_rooms(front: Front, listing: Listing, for_peer: bool = False) -> 
     ranks = sorted(rank for _, share in shares for rank in share)[start:end]
     parts = await scatter(front, summarise_published, [room_id for _, room_id in ranks])
     found = {room.room_id: room for part in parts for room in part}
-    rooms = [found[room_id] for _, room_id in ranks if room_id in found]
+    rooms = [_listed(msgspec.to_builtins(found[r])) for _, r in ranks if r in found]
     total = sum(count for count, _ in shares)
     page: JsonObject = {"chunk": rooms, "total_room_count_estimate": total}
     if end < total:
@@ -53,7 +55,18 @@ async def list_rooms(front: Front, listing: Listing, for_peer: bool = False) -> 
     return page
 
 
+def _listed(room: JsonObject) -> JsonObject:
+    return {name: value for name, value in room.items() if name not in _UNLISTED}
+
+
 async def list_remote_rooms(front: Front, server: str, listing: Listing) -> JsonObject:
+    page = await _fetch_page(front, server, listing)
+    if isinstance(rooms := page.get("chunk"), list):
+        page["chunk"] = [_listed(room) for room in rooms if isinstance(room, dict)]
+    return page
+
+
+async def _fetch_page(front: Front, server: str, listing: Listing) -> JsonObject:
     body: JsonObject = msgspec.to_builtins(listing)
     if listing.filter is not None:
         return await remote(front).call(server, "POST", endpoint("v1/publicRooms"), dict, body)

@@ -15,7 +15,7 @@ from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden, not_found
 from cairn.protocol.identifiers import is_room_id, is_server_name
-from cairn.rooms.actions.summaries import Summary, describe_room
+from cairn.rooms.actions.summaries import Summary, read_summary
 from cairn.runtime.cache import Cache, deep_size
 from cairn.runtime.memory import MIB, MemoryClass
 
@@ -116,13 +116,13 @@ async def preview_room(front: Front, user_id: str | None, room_id: str, via: lis
 async def describe_for_peer(
     front: Front, origin: str, room_id: str, only_suggested: bool
 ) -> JsonObject:
-    room = await front.cluster.call(describe_room, room_id, origin, True)
+    room = await read_summary(front.cluster, room_id, origin, with_children=True)
     if room is None or not await _peer_may_see(front, origin, room):
         raise not_found("That room is unknown, or you may not see it")
     links = _links(room, only_suggested)
     found = await asyncio.gather(
         *[
-            front.cluster.call(describe_room, link["state_key"], origin, True)
+            read_summary(front.cluster, link["state_key"], origin, with_children=True)
             for link in links[:MAX_CHILDREN_FOR_PEER]
         ]
     )
@@ -139,7 +139,7 @@ async def describe_for_peer(
 async def _describe(
     front: Front, user_id: str, step: _Step, only_suggested: bool
 ) -> _RemoteAnswer | None:
-    if room := await front.cluster.call(describe_room, step.room_id, user_id, True):
+    if room := await read_summary(front.cluster, step.room_id, user_id, with_children=True):
         return _RemoteAnswer(room)
     if step.known is not None and step.known.room_type != "m.space":
         return _RemoteAnswer(replace(step.known, membership=None))
@@ -173,7 +173,7 @@ async def _peer_may_see(front: Front, origin: str, room: Summary) -> bool:
     if room.is_open() or room.membership:
         return True
     for room_id in room.allowed_room_ids[:MAX_CHILDREN_FOR_PEER]:
-        other = await front.cluster.call(describe_room, room_id, origin, False)
+        other = await read_summary(front.cluster, room_id, origin, with_children=False)
         if other is not None and other.membership == "join":
             return True
     return False

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from msgspec.json import encode
 from msgspec.structs import replace
 
-from cairn.accounts.memberships import PENDING, Membership
+from cairn.accounts.memberships import PENDING, Membership, as_shown
 from cairn.cluster.client import CALL_PATIENCE_S, Cluster
 from cairn.cluster.shard.eras import ANY_ERA
 from cairn.protocol.canonical import decode_json
@@ -452,7 +452,8 @@ class RoomReader:
         # Counting is the dear part, so a quiet room waits until something happens in it.
         stirred = {tail.room_id for tail in self._watcher.changed} | self._miscounted
         question.wants, is_first = [], question.since is None
-        for room_id, held in rooms.items():
+        for room_id, row in rooms.items():
+            held = as_shown(self.viewer.user_id, row, self._watcher.reader.ignored)
             view = self._scope.view_of(room_id)
             is_joined, is_unsent = held.membership == "join", room_id in fetched.whole
             is_news = held.position > known or room_id in self.token.owed

@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections.abc import Container, Mapping
 from dataclasses import dataclass, field
 
-from cairn.accounts.memberships import PENDING, Membership
+from cairn.accounts.memberships import PENDING, Membership, as_shown
 from cairn.protocol import names
 from cairn.protocol.canonical import decode_json
 from cairn.protocol.errors import too_large
@@ -53,7 +53,7 @@ def select(
         for room_id, membership in rooms.items()
         if membership.membership == "join"
         or room_id in known
-        or _is_listed(reader, membership, began_at)
+        or _is_listed(reader, as_shown(reader.user_id, membership, reader.ignored), began_at)
     }
     tails = reader.tails
     cards = {r: tails[r].card if r in tails else _card_outside(m) for r, m in held.items()}
