@@ -3,6 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
+from cairn.accounts.memberships import Membership
 from cairn.rooms.client.catch_up import Answer
 from cairn.rooms.client.news import View
 from cairn.rooms.client.updates import merge
@@ -17,7 +18,7 @@ class SlowShard:
         self.news, self.is_leased, self.may_answer = news, True, asyncio.Event()
         self.tail = Tail("!a", 0)
         self.tail.restart(5)
-        held = SimpleNamespace(membership="join", position=0, room_position=1, shown=b"")
+        held = Membership("join", "$join", "@b:here", room_position=1)
         self.reader = SimpleNamespace(
             user_id="@b:here",
             memberships={0: {"!a": held}},
