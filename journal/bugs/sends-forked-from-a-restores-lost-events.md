@@ -11,6 +11,6 @@ events with a 429 until the peers' tips are stored, for at most a minute. Leavin
 
 **Cost.** Up to a minute without sends in shared rooms, after which a room whose peers are away can still fork. A row for each room.
 
-**Not tried.** `cairn restore` does not ask whether the old server still runs under the name (the find's `--beside`).
+**Beside the running server** (the find's `--beside`), a restored one is [refused by its peers](a-restore-revived-a-retired-key.md).
 
 **Test.** `tests/backup/test_what_a_restore_lost.py`.

@@ -21,11 +21,16 @@ class Keyring:
     def add_signer(self, signer: Signer) -> None:
         self._keys[signer.server_name] = {signer.key_id: signer.public_key}
 
-    async def keys(self, server_name: str) -> PublicKeys:
-        """Empty for a server that is no part of this test."""
-        if server_name not in self._keys and server_name in self._targets:
+    async def keys(self, server_name: str, key_id: str | None = None) -> PublicKeys:
+        """Empty for a server that is no part of this test. An unknown key is asked for again."""
+
+        def is_lacking() -> bool:
+            known = self._keys.get(server_name)
+            return known is None or (key_id is not None and key_id not in known)
+
+        if is_lacking() and server_name in self._targets:
             async with self._fetching:
-                if server_name not in self._keys:
+                if is_lacking():
                     self._keys[server_name] = await _fetch(self._targets[server_name])
         return self._keys.get(server_name, {})
 

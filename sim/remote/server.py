@@ -170,7 +170,7 @@ class RemoteServer:
 
     async def _is_signed(self, request: Request) -> bool:
         fields = parse_authorization(request.authorization)
-        keys = await self._commons.keyring.keys(fields.get("origin", ""))
+        keys = await self._commons.keyring.keys(fields.get("origin", ""), fields.get("key"))
         if request_is_signed(fields, request.method, request.path, self.name, request.body, keys):
             return True
         self._commons.faults.append(f"bad signature on {request.method} {request.path}")

@@ -5,6 +5,7 @@ from urllib.parse import quote
 import aiohttp
 
 from sim.clients import Client
+from sim.matrix.signing import decode_base64, is_signed_by
 from sim.remote.federation import Federation
 from sim.target import Target
 from tests.backup.backup_rig import back_up, restored, say
@@ -85,7 +86,10 @@ async def test_nothing_from_the_lost_future_is_given_out_again(start_cairn, tmp_
             await say(ada, compacted, "after")
             await in_thread(new.run, "compact", "--room", compacted, "--keep-newest", "1")
         same, second, third = (await checkpoints(new, ada, compacted))["checkpoints"]
-        assert same == first
+        assert same | {"signatures": None} == first | {"signatures": None}
+        key = (await in_thread(new.report, "key", "list"))["keys"][-1]
+        public = {key["key_id"]: decode_base64(key["public_key"])}
+        assert is_signed_by(same, new.server_name, public)
         assert lost["number"] < second["number"] == third["number"] - 1
         assert second["previous"] == lost["previous"]
         times = second["follows_restore"]

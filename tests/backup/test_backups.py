@@ -52,7 +52,10 @@ async def test_a_backup_under_load_is_one_instant_on_any_cluster(start_cairn, tm
     assert acknowledged <= count <= taken + 1
     assert not any(present[count:])
     assert await download(new, users[0], media) == data
-    assert await in_thread(new.report, "key", "list") == keys
+    *earlier, fresh = (await in_thread(new.report, "key", "list"))["keys"]
+    first, last = keys["keys"]
+    assert earlier == [first, last | {"state": "old", "expires_ms": earlier[1]["expires_ms"]}]
+    assert fresh["state"] == "in use"
     await in_thread(new.run, "verify")
     assert not tracebacks(new)
 

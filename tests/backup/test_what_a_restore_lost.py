@@ -68,6 +68,23 @@ async def test_sends_and_new_names_wait_until_a_peer_has_answered(start_cairn, t
             assert not tracebacks(new)
 
 
+async def test_an_alias_is_not_freed_while_a_held_room_advertises_it(start_cairn, tmp_path):
+    old = start_cairn(shards=3)
+    with Federation(old.authority.issue(), Target.of(old)) as peers:
+        ada = await Client(Target.of(old)).register("ada")
+        scene = await Scene.set(ada, peers, room_alias_name="club")
+        await back_up(old, tmp_path / "backups")
+        await in_thread(old.stop)
+        ada.close()
+        templates = Templates(scene.peer)
+        templates.is_away = True
+        async with restored(old, tmp_path / "backups", tmp_path / "new"):
+            ada.on_retry = lambda *_: setattr(templates, "is_away", False)
+            await ada.call("DELETE", "directory", "room", f"#club:{old.server_name}")
+            state = "rooms", scene.room.id, "state", "m.room.canonical_alias"
+            assert await ada.call("GET", *state) == {}
+
+
 async def test_a_client_that_is_back_before_anyone_speaks_sees_the_gap(start_cairn, tmp_path):
     old = start_cairn(shards=3)
     ada = await Client(Target.of(old)).register("ada")

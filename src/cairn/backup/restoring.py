@@ -18,9 +18,11 @@ from cairn.cluster.deployment.home import FORMAT_VERSION, SetupError
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Head
 from cairn.cluster.shard.restores import Restore, restore_writes
+from cairn.federation.own_keys import after_restore, parse_rotations
 from cairn.move import custody, pairing
 from cairn.move.cutover import Handover, Refused, Swap
 from cairn.move.state import ARRIVING, carry_out, read_standing
+from cairn.protocol.signing import SigningKey
 from cairn.runtime import clock
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.log import Change
@@ -59,7 +61,7 @@ async def restore_backup(
     # The governor sets the shares aside again, if this budget holds them without a cut.
     undivide = Change(delete=[(directory.DIVIDED_KEY, directory.DIVIDED_KEY + b"\0")])
     await patiently(lambda: access.log.commit([undivide]))
-    await _activate(access, point, heads)
+    await _activate(access, point, heads, restore)
     return restore
 
 
@@ -98,12 +100,15 @@ async def _restore_shard(
     return head
 
 
-async def _activate(access: Access, point: Point, heads: list[Head]) -> None:
+async def _activate(access: Access, point: Point, heads: list[Head], restore: Restore) -> None:
     """Lift the seal. The key goes through the log, locked, so that every machine gets it."""
     home, log, target = access.home, access.log, access.charter.cluster_id
-    keys = custody.lock_key(point.signing_key, point.server_name, target, point.rotations)
+    first = SigningKey.from_text(point.server_name, point.signing_key.decode())
+    earlier = parse_rotations(point.rotations)
+    rotations = directory.encode(after_restore(first, earlier, restore.restored_ms))
+    keys = custody.lock_key(point.signing_key, point.server_name, target, rotations)
     handover = Handover(target, tuple((head.sequence, head.digest) for head in heads), keys.grant)
-    rows = [(directory.ROTATIONS_KEY, point.rotations)] if point.rotations else []
+    rows = [(directory.ROTATIONS_KEY, rotations)]
 
     async def lift_seal() -> None:
         while (arrival := (await read_standing(log)).arrival) is not None and arrival.is_sealed:

@@ -21,6 +21,7 @@ from cairn.federation.key_store import (
     stored_keys,
     valid_key,
 )
+from cairn.federation.lost_keys import LostKeys
 from cairn.federation.outside import remote
 from cairn.federation.settings import FederationSettings
 from cairn.federation.signer import Signer
@@ -85,7 +86,10 @@ class Keyring:
         self._fetch_slots = asyncio.Semaphore(MAX_FETCHES)
 
     def cached(self, server: str, key_id: str, valid_at_ms: int) -> bytes | None:
-        keys = self._own() if server == self._front.server_name else self._keys.get(server)
+        if server != self._front.server_name:
+            return valid_key(self._keys.get(server), key_id, valid_at_ms)
+        if key_id not in (keys := self._own()):
+            keys = self._front.service(LostKeys).find(key_id)
         return valid_key(keys, key_id, valid_at_ms)
 
     def is_silent(self, server: str) -> bool:
@@ -143,6 +147,9 @@ class Keyring:
         """This server's signed statement of its own keys."""
         now = now_ms()
         current = {own.key.key_id: own for own in self._signer.all_keys() if own.expires_ms > now}
+        known = self._own()
+        if any(own.follows_restore for own in self._signer.all_keys()):
+            known |= self._front.service(LostKeys).seen() | known
         document: JsonObject = {
             "server_name": self._front.server_name,
             "valid_until_ts": now + OWN_VALIDITY_MS,
@@ -152,7 +159,7 @@ class Keyring:
             },
             "old_verify_keys": {
                 key_id: {"key": encode_base64(old.key), "expired_ts": old.valid_until_ms}
-                for key_id, old in self._own().items()
+                for key_id, old in known.items()
                 if key_id not in current
             },
         }

@@ -1,7 +1,6 @@
 """Changing the signing key of a running cluster."""
 
 import asyncio
-import secrets
 
 from msgspec.structs import replace
 
@@ -10,10 +9,10 @@ from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import DEPARTURE_KEY, ROTATIONS_KEY, SEAL_KEY
 from cairn.cluster.ownership.viewing import FRONT_TIMEOUT_S
-from cairn.federation.own_keys import OwnKey, Rotation, own_keys, parse_rotations
+from cairn.federation.own_keys import OwnKey, Rotation, new_rotation, own_keys, parse_rotations
 from cairn.move.cutover import Phase
 from cairn.move.state import Standing
-from cairn.protocol.signing import KEY_PREFIX, SigningKey
+from cairn.protocol.signing import SigningKey
 from cairn.runtime.clock import now_ms
 from cairn.runtime.retrying import persist
 from cairn.storage.log import Change, read_key, read_keys
@@ -34,13 +33,12 @@ async def read_own_keys(access: Access) -> list[OwnKey]:
 
 async def rotate_key(access: Access) -> list[OwnKey]:
     """Announce a key, then take it into use. After an interruption, this finishes that key."""
-    await read_own_keys(access)
+    first = (await read_own_keys(access))[0].key
     rotations = await _rotations(access)
     if not rotations or rotations[-1].began_ms is not None:
-        if len(rotations) >= MAX_ROTATIONS:
+        if sum(not each.follows_restore for each in rotations) >= MAX_ROTATIONS:
             raise SetupError(f"The key has been rotated {MAX_ROTATIONS} times, which is the limit.")
-        announced = Rotation(KEY_PREFIX + secrets.token_hex(4), secrets.token_bytes(32))
-        await _swap(access, rotations, rotations := [*rotations, announced])
+        await _swap(access, rotations, rotations := [*rotations, new_rotation(first)])
     await _let_fronts_hear()
     await _swap(access, rotations, [*rotations[:-1], replace(rotations[-1], began_ms=now_ms())])
     await _let_fronts_hear()

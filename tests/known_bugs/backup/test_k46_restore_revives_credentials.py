@@ -1,8 +1,6 @@
-"""After a restore, revoked tokens, a replaced password and a deactivated account work again, and
-a retired key signs.
+"""After a restore, revoked tokens, a replaced password and a deactivated account work again.
 
-In the control the changes come before the backup. Only the token and the key are judged, as a
-restore can put those right with no knowledge of the lost future.
+In the control the changes come before the backup.
 """
 
 from tests.known_bugs.rigs.basics import q
@@ -16,13 +14,6 @@ def test_k46_restore_revives_credentials(world):
     old = world.blank().create()
     ada, zoe, eve = (Member(old, name) for name in ("ada", "zoe", "eve"))
     secret = (old.data / "secrets/admin.secret").read_text().strip()
-
-    def in_use(server):
-        return next(
-            key["key_id"] for key in server.json("key", "list")["keys"] if key["state"] == "in use"
-        )
-
-    retired = in_use(old)
     if not CONTROL:
         old.must("backup", "--to", world.backups)
     ada.ok("POST", "/logout", {})
@@ -39,20 +30,10 @@ def test_k46_restore_revives_credentials(world):
     assert (
         call(old.port, "POST", f"/_synapse/admin/v1/deactivate/{q(eve.id)}", {}, secret)[0] == 200
     )
-    old.must("key", "rotate")
     if CONTROL:
         old.must("backup", "--to", world.backups)
     new = world.restored(old)
-    tokens, is_back = (
-        [each.ask("GET", "/account/whoami")[0] for each in (ada, zoe, eve)],
-        in_use(new) == retired,
-    )
-    print(
-        f"The three revoked tokens: expected [401, 401, 401], got {tokens}. The retired key "
-        f"signs again: {is_back}"
-    )
-    print(
-        f"The replaced password: {sign_in(new, 'zoe', PASSWORD)[0]}. The deactivated account's: "
-        f"{sign_in(new, 'eve', PASSWORD)[0]}"
-    )
-    bug_if(200 in tokens or is_back)
+    tokens = [each.ask("GET", "/account/whoami")[0] for each in (ada, zoe, eve)]
+    passwords = [sign_in(new, name, PASSWORD)[0] for name in ("zoe", "eve")]
+    print(f"The revoked tokens: {tokens}. The replaced and the closed passwords: {passwords}")
+    bug_if(200 in tokens + passwords)

@@ -1,5 +1,7 @@
 """Local aliases. Each lives on its own name's shard, and is listed on its room's."""
 
+from http import HTTPStatus
+
 from msgspec import Struct
 
 from cairn.cluster.shard.operations import command, operation, postable
@@ -124,7 +126,7 @@ def servers_in(shard: Shard, room_id: str) -> list[str]:
 
 @command
 def unadvertise(shard: Shard, room_id: str, user_id: str, alias: str) -> None:
-    """Take a deleted alias out of the room's canonical aliases, if this user may."""
+    """Take an alias out of the room's canonical aliases, if this user may."""
     if (room := open_room(shard, room_id)) is None:
         return
     with room.writing():
@@ -138,8 +140,9 @@ def unadvertise(shard: Shard, room_id: str, user_id: str, alias: str) -> None:
         if content != event.content:
             try:
                 set_state(room, user_id, CANONICAL_ALIAS, "", content)
-            except MatrixError:
-                return
+            except MatrixError as refusal:
+                if refusal.status == HTTPStatus.TOO_MANY_REQUESTS:
+                    raise
 
 
 def _may_curate(room: Room, user_id: str) -> bool:

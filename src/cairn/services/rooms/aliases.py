@@ -52,8 +52,9 @@ async def delete_alias(front: Front, requester: Requester, alias: str) -> None:
         standing = await front.cluster.call(aliases.standing_in, found.room_id, requester.user_id)
         if standing is None or not standing.may_curate:
             raise forbidden("You may not delete this alias")
-    await front.cluster.call(aliases.swap_alias, alias, found.room_id, None)
+    # In this order, a request that stops half way can be repeated, and frees no advertised alias.
     await front.cluster.call(aliases.unadvertise, found.room_id, requester.user_id, alias)
+    await front.cluster.call(aliases.swap_alias, alias, found.room_id, None)
 
 
 async def check_canonical_aliases(front: Front, room_id: str, content: JsonObject) -> None:

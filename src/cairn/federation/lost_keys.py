@@ -1,0 +1,69 @@
+"""Keys of ours that are newer than the backup from which the server was restored.
+
+Other servers hold events that they signed. Each is learned from its ID when such an event comes
+back, and is published from then on, for servers that get those events later.
+"""
+
+from cairn.cluster.front import Front, standing
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.federation.key_store import Keys, PublicKey
+from cairn.federation.own_keys import OVERLAP_MS, public_key_in
+from cairn.federation.signer import Signer
+
+MAX_PUBLISHED = 16
+SHARE_INTERVAL_S = 2.0
+
+LOST_KEYS = Records(
+    217, "keys that a restore lost", list[str], Retention(Keep.FLOOR, "One row, of up to 16 IDs.")
+)
+
+
+@standing
+class LostKeys:
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        self._signer = front.service(Signer)
+        self._seen: list[str] = []
+        front.tasks.repeat(self._share, SHARE_INTERVAL_S)
+
+    def find(self, key_id: str) -> Keys:
+        """For an ID that is not among the server's present keys."""
+        found = self._keys([key_id])
+        if found and key_id not in self._seen and len(self._seen) < MAX_PUBLISHED:
+            self._seen.append(key_id)
+        return found
+
+    def seen(self) -> Keys:
+        return self._keys(self._seen)
+
+    def _keys(self, key_ids: list[str]) -> Keys:
+        """None was in use after the last restore, and without one, none is lost."""
+        if not (restored_ms := self._restored_ms()):
+            return {}
+        first = self._signer.all_keys()[0].key
+        named = {key_id: public_key_in(key_id, first) for key_id in key_ids}
+        return {name: PublicKey(k, restored_ms + OVERLAP_MS) for name, k in named.items() if k}
+
+    def _restored_ms(self) -> int:
+        restores = (own.began_ms or 0 for own in self._signer.all_keys() if own.follows_restore)
+        return max(restores, default=0)
+
+    async def _share(self) -> None:
+        if self._restored_ms():
+            front = self._front
+            shared = await front.cluster.call(add_lost_keys, front.server_name, list(self._seen))
+            self._seen = _joined(shared, self._seen)
+
+
+@operation
+def add_lost_keys(shard: Shard, server_name: str, key_ids: list[str]) -> list[str]:
+    known = LOST_KEYS.get(shard) or []
+    if (joined := _joined(known, key_ids)) != known:
+        LOST_KEYS.put(shard, value=joined)
+    return joined
+
+
+def _joined(earlier: list[str], later: list[str]) -> list[str]:
+    return list(dict.fromkeys([*earlier, *later]))[:MAX_PUBLISHED]
