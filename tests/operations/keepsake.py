@@ -7,7 +7,6 @@ import hashlib
 import json
 import random
 import shutil
-import sqlite3
 import tarfile
 import tempfile
 from contextlib import closing
@@ -15,6 +14,7 @@ from importlib.metadata import version
 from pathlib import Path
 from urllib.parse import quote
 
+from cairn.storage import checked_sqlite
 from sim.servers.authority import Authority
 from tests.operations.watching import ask
 from tests.rigs.cairn import running_cairn
@@ -168,7 +168,7 @@ def _forget_the_machine(data):
     for path in data.glob("nodes/*/engines/*/data/LOG*"):
         path.unlink()
     (log,) = data.glob("nodes/*/log/**/log.sqlite")
-    with closing(sqlite3.connect(log, isolation_level=None)) as database:
+    with closing(checked_sqlite.connect(log)) as database:
         for start, end in ((b"c/w/", b"c/w0"), (b"i/", b"i0")):
             database.execute("DELETE FROM log WHERE key >= ? AND key < ?", (start, end))
         database.execute("VACUUM")

@@ -2,13 +2,13 @@
 
 import json
 import shutil
-import sqlite3
 from contextlib import closing
 
 import pytest
 
 from cairn.cluster.commit import records
 from cairn.cluster.deployment import home
+from cairn.storage import checked_sqlite
 from sim.servers.cairn import Cairn
 from sim.servers.ports import free_port
 from tests.operations.keepsake import KEEPSAKES, OPTIONS, Member, observe
@@ -44,7 +44,7 @@ def test_a_directory_from_an_earlier_release_opens_whole(archive, unpack, tmp_pa
 
 def in_the_log(data, statement, *values):
     (log,) = data.glob("nodes/*/log/**/log.sqlite")
-    with closing(sqlite3.connect(log, isolation_level=None)) as database:
+    with closing(checked_sqlite.connect(log)) as database:
         return database.execute(statement, values).fetchall()
 
 

@@ -26,7 +26,7 @@ BOUNDED_OTHERWISE = {
     "rooms/store/auth_graph.py": "It lasts for one walk.",
     "rooms/resolution/lineage.py": "One entry for each pair of power levels in one conflict.",
     "api/admin/monitoring.py": "The dashboard's own files.",
-    "storage/engines/sqlite.py": "One entry, so that an extension is loaded once.",
+    "storage/checked_sqlite.py": "One entry, so that an extension is loaded once.",
     "storage/vault/coding.py": "A few hundred entries of under 1 KiB, shared among threads.",
 }
 

@@ -10,7 +10,7 @@ from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.ownership.links import LinkWatch
 from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
-from cairn.storage.logs.embedded import EmbeddedLog
+from cairn.storage.logs.embedded import DamagedLog, EmbeddedLog
 
 
 class LogPart(Protocol):
@@ -37,16 +37,24 @@ class NoPart:
 
 
 class WholeLog:
-    is_voting = True
-    state = "embedded"
-
     def __init__(self, access: Access, directory: NodeDirectory) -> None:
         has_run = access.charter.has_run or directory.has_fragments()
         if has_run and not any(directory.log.glob("*")):
             raise SetupError(
                 f"{directory.log} is gone. Mount its disk, or restore a backup into a new --dir."
             )
-        self._log = EmbeddedLog(directory.log, allowances(access.charter).log)
+        try:
+            self._log = EmbeddedLog(directory.log, allowances(access.charter).log)
+        except DamagedLog as damage:
+            raise SetupError(f"This node cannot start: {damage}.") from damage
+
+    @property
+    def is_voting(self) -> bool:
+        return self._log.damage is None
+
+    @property
+    def state(self) -> str:
+        return str(self._log.damage or "embedded")
 
     def start(self, server: Server) -> None:
         serve_log(server, self._log)

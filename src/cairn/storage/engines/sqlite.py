@@ -10,15 +10,13 @@ import asyncio
 import hashlib
 import logging
 from collections.abc import Iterable
-from contextlib import closing
-from functools import cache
 from typing import Any
 from zlib import crc32
 
 import apsw
-import apsw.sqlite_extra
 import xxhash
 
+from cairn.storage.checked_sqlite import PAGE_CHECKSUM_BYTES, connect
 from cairn.storage.engine import Row, Write
 from cairn.storage.engines.directory import EngineDirectory
 
@@ -27,23 +25,12 @@ logger = logging.getLogger(__name__)
 MAX_CACHE_BYTES = 128 << 20
 PAGE_BYTES = 8192
 """A row of over a quarter of a page takes a whole one besides, and events have about 1 kB."""
-PAGE_CHECKSUM_BYTES = 8
 VACUUM_STEP_PAGES = 64
 ROWS_PER_COMMIT = 1024
 """Bounds the pages that one commit writes, and so the stall."""
 
 _SCAN = "SELECT key, value, crc FROM rows WHERE key >= ? AND key < ? ORDER BY key {} LIMIT ?"
 _FORWARD, _BACKWARD = _SCAN.format("ASC"), _SCAN.format("DESC")
-
-
-@cache
-def _checking_vfs() -> str:
-    """SQLite's own cksumvfs. Loading it makes it the default, which other databases do not want."""
-    default = apsw.vfs_names()[0]
-    with closing(apsw.Connection(":memory:")) as loader:
-        apsw.sqlite_extra.load(loader, "cksumvfs")
-    apsw.set_default_vfs(default)
-    return "cksmvfs"
 
 
 class SqliteEngine:
@@ -60,7 +47,7 @@ class SqliteEngine:
         cache_bytes = min(max(disk_allowance_bytes // 8, 1 << 20), MAX_CACHE_BYTES)
         self._is_open = True
         self._uncommitted_rows = 0
-        self._db = apsw.Connection(str(self._file), vfs=_checking_vfs())
+        self._db = connect(self._file)
         self._cursor = self._db.cursor()
         self._query(f"PRAGMA page_size = {PAGE_BYTES}")
         self._db.reserve_bytes("main", PAGE_CHECKSUM_BYTES)

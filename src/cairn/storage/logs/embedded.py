@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -12,11 +13,13 @@ import apsw
 
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.storage.checked_sqlite import PAGE_CHECKSUM_BYTES, connect, is_damage
 from cairn.storage.engine import Row
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.files import sync_directory
 from cairn.storage.log import Change, Span
 from cairn.storage.logs.limits import ANSWER_TIMEOUT_S, measure_commit
+from cairn.storage.logs.sqlite_wal import has_damaged_commit
 
 T = TypeVar("T")
 
@@ -26,6 +29,14 @@ MAX_WAL_BYTES = 4 << 20
 MAX_WAITING_BYTES = 64 << 20
 _CALL_OVERHEAD_BYTES = 1024
 WIPE_WHEN_QUIET_S, WIPE_ANYWAY_S = 5.0, 3600.0
+
+
+class DamagedLog(Unavailable):
+    def __init__(self, directory: Path) -> None:
+        super().__init__(
+            f"the only copy of the log, in {directory}, is damaged, so its disk may be failing. "
+            "Restore a backup into a new --dir"
+        )
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,7 +50,15 @@ class EmbeddedLog:
 
     def __init__(self, directory: Path, disk_allowance_bytes: int) -> None:
         self._allowance_bytes = disk_allowance_bytes
-        self._db = _open(directory, min(disk_allowance_bytes // 8, MAX_WAL_BYTES))
+        self._directory = directory
+        self.damage: DamagedLog | None = None
+        """Once a call has met a damaged page. Only such calls fail."""
+        try:
+            self._db = _open(directory, min(disk_allowance_bytes // 8, MAX_WAL_BYTES))
+        except apsw.Error as error:
+            if is_damage(error):
+                raise DamagedLog(directory) from error
+            raise
         self._thread = ThreadPoolExecutor(1, "log")
         self._waiting: list[_Call] = []
         self._waiting_bytes = 0
@@ -92,6 +111,8 @@ class EmbeddedLog:
             try:
                 results = await loop.run_in_executor(self._thread, self._transact, calls)
             except Exception as error:
+                if is_damage(error):
+                    self.damage = DamagedLog(self._directory)
                 for call in calls:
                     if not call.reply.done():
                         call.reply.set_exception(Unavailable(f"The log failed: {error!r}"))
@@ -144,13 +165,13 @@ class EmbeddedLog:
 
 def _open(directory: Path, wal_bytes: int) -> apsw.Connection:
     directory.mkdir(parents=True, exist_ok=True)
-    db = apsw.Connection(str(directory / "log.sqlite"))
-    db.execute("PRAGMA locking_mode = EXCLUSIVE").fetchall()
-    if (version := db.execute("PRAGMA user_version").get) not in (0, FORMAT_VERSION):
-        db.close()
-        raise UnknownFormat(f"The log in {directory}", version, FORMAT_VERSION)
+    with suppress(FileNotFoundError):
+        if has_damaged_commit((directory / "log.sqlite-wal").read_bytes()):
+            raise DamagedLog(directory)
+    _give_checksums(directory / "log.sqlite")
+    db = connect(directory / "log.sqlite")
     db.execute(
-        f"""PRAGMA page_size = {PAGE_BYTES}; PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL;
+        f"""PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;
         PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA temp_store = MEMORY;
         PRAGMA secure_delete = FAST;
         PRAGMA wal_autocheckpoint = {max(wal_bytes // PAGE_BYTES, 16)};
@@ -161,3 +182,18 @@ def _open(directory: Path, wal_bytes: int) -> apsw.Connection:
     sync_directory(directory)
     sync_directory(directory.parent)
     return db
+
+
+def _give_checksums(path: Path) -> None:
+    """To a new file, or to one from before they were kept. That is one transaction."""
+    with closing(connect(path)) as db:
+        db.execute("PRAGMA locking_mode = EXCLUSIVE").fetchall()
+        if (version := db.execute("PRAGMA user_version").get) not in (0, FORMAT_VERSION):
+            raise UnknownFormat(f"The log in {path.parent}", version, FORMAT_VERSION)
+        if db.reserve_bytes("main") != PAGE_CHECKSUM_BYTES:
+            db.execute(
+                f"""PRAGMA journal_mode = DELETE; PRAGMA page_size = {PAGE_BYTES};
+                PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON; PRAGMA temp_store = MEMORY"""
+            ).fetchall()
+            db.reserve_bytes("main", PAGE_CHECKSUM_BYTES)
+            db.execute("PRAGMA auto_vacuum = FULL; VACUUM").fetchall()
