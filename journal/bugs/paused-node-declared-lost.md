@@ -11,7 +11,12 @@ The kernel does that for a paused process.
 
 **Cost.** A node that hangs must be killed first.
 
-**Still open.** A node that is cut off, or whose whole machine is suspended, looks exactly like a dead one. Only the operator can know.
+Every running node makes the same test (`node/life_signs.py`), as a node that was cut off from the command's machine alone used to pass, and have its ledger given up.
+
+**Still open.** A node that is cut off from all, or whose whole machine is suspended, looks exactly like a dead one. Only the operator can know.
+A wrong word costs data only beside a second bad disk, since any write is on two of three. The others cannot see that second fault: [dead-machine-at-start.md](dead-machine-at-start.md).
+Keeping the returning node's log aside was weighed. The cluster has by then gone on from an earlier point, and swept the blobs that the old log names, so nothing could be put back from it.
+`tests/known_bugs/storage/test_node_declared_lost_returns_with_the_only_copy.py` shows the loss.
 
 **Twins.** `replace` judged by this machine's copy of the roster, and so could look for the node at a host that it had left. See [stale-copy-of-the-roster.md](stale-copy-of-the-roster.md).
 

@@ -29,6 +29,17 @@ async def test_a_lost_upload_is_reported_and_blocks_nothing(start_cairn):
     await to_thread(server.run, "node", "remove", last.name)
 
 
+async def test_a_replacement_inherits_the_fragments_that_the_others_have_lost(start_cairn):
+    server = start_cairn(nodes=3, shards=2)
+    uploads = await Uploads().make(server, 4)
+    await healthy(server)
+    first, _, last = server.nodes()
+    server.kill(last)
+    damage_uploads(first)
+    await to_thread(server.run, "node", "replace", last.name)
+    await uploads.check(server)
+
+
 async def test_no_spare_is_promised_before_a_refill_while_another_node_is_down(start_cairn):
     server = start_cairn(nodes=5, shards=2)
     await Uploads().make(server, 12)

@@ -4,8 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import shutil
-import socket
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,23 +15,22 @@ from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.repair import count_unaudited
-from cairn.cluster.deployment.reports import gather_reports
+from cairn.cluster.deployment.reports import NodeReport, gather_reports
 from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
 from cairn.cluster.ownership.directory import commit_for_certain, decode, encode
 from cairn.move.cutover import Phase
 from cairn.move.pairing import stored_terms
 from cairn.move.state import Standing
-from cairn.net.rpc.peers import split_address
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.standing import ask_each, declare_lost
 from cairn.node.founding import check_roster
+from cairn.node.life_signs import find_living
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.storage.log import Change, read_key
 from cairn.storage.vault.placement import spares
 
 LOG_PATIENCE_S = 20.0
-CONNECT_PATIENCE_S = 1.5
 POLL_S = 0.3
 
 Progress = Callable[[str], None]
@@ -72,18 +70,19 @@ async def remove_nodes(access: Access, names: list[str], progress: Progress) -> 
 
 
 async def replace_node(access: Access, name: str, host: str | None) -> None:
-    """Give a dead node's place to an empty one."""
+    """Give a dead node's place to a new one, which inherits any fragments and ledger left there."""
     if access.charter.has_etcd or not find_node(access, name).is_storage:
         # That a majority lives also shows that this disk does not have the last copy of the log.
         await _catch_up(access)
     node, directory = find_node(access, name), NodeDirectory(access.home, name)
-    if await _shows_life(access, node):
+    if await _find_living(access, [node], await gather_reports(access)):
         raise SetupError(
             f"{name} is running, though it may be paused. Stop it, or use cairn node remove."
         )
     if node.is_storage and not access.charter.has_etcd:
         raise SetupError(f"{name} holds the only copy of the data, so nothing can replace it.")
-    shutil.rmtree(directory.path, ignore_errors=True)
+    if host in (None, node.host):
+        directory.clear_for_successor(access.charter.cluster_id)
     await _edit_nodes(access, [name], host=host or node.host, generation=node.generation + 1)
 
 
@@ -96,16 +95,14 @@ async def give_up_on(access: Access, names: list[str], progress: Progress) -> No
         raise SetupError(f"The data survives the loss of {most} of {len(nodes)} nodes, not more.")
     while True:
         health = await examine(access)
-        for node in named:
-            name = node.name
-            if health.reports.get(name):
-                raise SetupError(f"{name} is running, so it is not lost.")
-            if await _shows_life(access, node):
-                raise SetupError(
-                    f"{name} is running but does not answer, so it is not lost. It may have the "
-                    "only copy of the newest data. Wake it, or restart it. If its disk is beyond "
-                    "use, kill its processes and run this again."
-                )
+        if running := [node.name for node in named if health.reports.get(node.name)]:
+            raise SetupError(f"{running[0]} is running, so it is not lost.")
+        if living := await _find_living(access, named, health.reports):
+            raise SetupError(
+                f"{living[0]} is running but does not answer here, so it is not lost. It may have "
+                "the only copy of the newest data. Wake it, mend its link, or restart it. If its "
+                "disk is beyond use, kill its processes and run this again."
+            )
         if not any(health.reports.values()):
             raise SetupError("No node is running. Start those that are left, then run this again.")
         if health.is_ready():
@@ -196,23 +193,11 @@ def _departure_obstacles(health: Health, names: list[str]) -> list[str]:
     return health.obstacles() or health.repair_obstacles()
 
 
-async def _shows_life(access: Access, node: NodeEntry) -> bool:
-    """A paused process keeps its locks, and its ports take connections until their queues fill."""
-    tls = access.credentials.context(is_server=False, checks_host=True)
-
-    def is_listening(address: str) -> bool:
-        try:
-            with socket.create_connection(split_address(address), CONNECT_PATIENCE_S) as link:
-                with contextlib.suppress(TimeoutError):
-                    tls.wrap_socket(link, server_hostname=split_address(address)[0]).close()
-                return True
-        except OSError:
-            return False  # Nothing is there, or something that is not this node.
-
-    if NodeDirectory(access.home, node.name).run.holder():
-        return True
-    addresses = node.address(), node.log_address, node.log_peer_address, node.worker_address(0)
-    return any(await asyncio.gather(*[asyncio.to_thread(is_listening, at) for at in addresses]))
+async def _find_living(
+    access: Access, nodes: list[NodeEntry], reports: Mapping[str, NodeReport | None]
+) -> list[str]:
+    witnesses = [node for node in access.charter.roster.nodes if reports.get(node.name)]
+    return await find_living(access, nodes, witnesses)
 
 
 async def _await_quorum_without(access: Access, name: str, progress: Progress) -> None:

@@ -1,9 +1,11 @@
 """Directories that one running process holds: a node's, and that of `cairn up`."""
 
+import contextlib
 import errno
 import fcntl
 import os
 import re
+import shutil
 import time
 from pathlib import Path
 
@@ -90,6 +92,19 @@ class NodeDirectory:
                 f"{self.path} holds the data of {found}, but this is {own}. Put the right "
                 "directory there, or empty this one, which the other nodes will then refill."
             )
+
+    def clear_for_successor(self, cluster_id: str) -> None:
+        """Erase all but the fragments and the ledger, of which no other copy may be sound.
+
+        Neither is believed without its checksums, so an old or damaged one does no harm.
+        """
+        with contextlib.suppress(OSError):  # It is on another machine, or its disk is dead.
+            self.check_belonging(cluster_id)
+        kept = {self.vault, self.log, self.ledger}
+        for folder in (self.path, self.log):
+            with contextlib.suppress(OSError):
+                for path in set(folder.iterdir()) - kept:
+                    shutil.rmtree(path, ignore_errors=True) if path.is_dir() else path.unlink()
 
     def require_usable(self) -> None:
         """Refuse a disk that is dead or has turned read-only. This needs no room on it."""

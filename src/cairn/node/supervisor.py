@@ -33,6 +33,7 @@ from cairn.node.directories import NodeDirectory
 from cairn.node.disk import DiskMeter
 from cairn.node.identity import Run, require_no_twin, require_not_replaced, run_id_of
 from cairn.node.launcher import STOP_AT_ONCE, Loan
+from cairn.node.life_signs import seen_alive
 from cairn.node.log_parts import log_part
 from cairn.node.ports import Lane, bind_address, is_loopback, open_lanes
 from cairn.node.process_logs import NodeLog, start_logging
@@ -91,6 +92,7 @@ class Supervisor:
         self._server.provide(self._run, run_id_of)
         self._server.provide(home := self._access.home, roster_version)
         self._server.provide(self, node_report)
+        self._server.provide(self._access, seen_alive)
         self._server.provide(Board(), add_activity, read_activity)
         files = FragmentFiles(self._directory.vault) if self._entry.is_storage else None
         if files:
