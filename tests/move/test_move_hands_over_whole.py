@@ -4,11 +4,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+from cairn.cluster.deployment.home import Home
 from cairn.move import custody, cutover
 from cairn.move.cutover import Arrival, Prove
 from cairn.protocol.signing import SigningKey
 from tests.move.moving_rig import in_thread, move, start_pair
 from tests.node.fragments import Uploads, damage_uploads, upload_fragments
+from tests.rigs.waiting import eventually
 
 CAIRN = Path(sys.executable).parent / "cairn"
 
@@ -39,7 +41,7 @@ async def test_a_removal_on_a_standby_waits_for_the_fragments(start_cairn, tmp_p
     await uploads.check(new)
 
 
-async def test_a_decayed_copy_and_a_stray_key_are_put_right(start_cairn):
+async def test_a_decayed_copy_and_a_stray_key_are_put_right(start_cairn, tmp_path):
     old, new = await start_pair(start_cairn, {"shards": 2})
     uploads = await Uploads().make(old, 4)
     key = (old.data / "secrets/signing.key").read_bytes()
@@ -51,6 +53,12 @@ async def test_a_decayed_copy_and_a_stray_key_are_put_right(start_cairn):
     await uploads.check(new)
     assert (new.data / "secrets/signing.key").read_bytes() == key
     assert [path.read_bytes() for path in new.data.glob("secrets/stray-*")] == [stray]
+
+    home = Home(new.data)
+    await eventually(lambda: home.read_charter().key_digest)
+    home.key_file.write_bytes(stray)
+    refusal = await in_thread(new.run, "backup", "--to", tmp_path / "backups", check=False)
+    assert "signing.key is damaged" in refusal.stderr
 
 
 def test_no_proof_is_given_for_a_key_that_was_not_sent_ahead():

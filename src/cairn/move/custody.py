@@ -5,6 +5,7 @@ handover. So a cluster that was not handed the server cannot sign, whatever else
 keeps old values on disk, so there the key is locked again, by a file that retirement erases.
 """
 
+import asyncio
 import contextlib
 import logging
 import os
@@ -22,6 +23,8 @@ from cairn.protocol.signing import SigningKey
 from cairn.storage.files import sync_directory
 
 logger = logging.getLogger(__name__)
+
+GUARD_RETRY_S = 0.2
 
 
 def keys_for(home: Home, server_name: str, target: str, rotations: bytes | None) -> Keys:
@@ -48,20 +51,29 @@ def unlock(home: Home, arrival: Arrival, handover: Handover) -> bytes:
         raise Refused("The handover was not made for this cluster.") from error
 
 
-def install(home: Home, arrival: Arrival) -> None:
-    """Give this machine the server's key. Any other that it has is set aside."""
+def install(home: Home, arrival: Arrival) -> bytes | None:
+    """Give this machine the server's key, and return it. Any other that it has is set aside."""
     if not arrival.handover or home.farewell_file.exists():
-        return
+        return None
     if home.key_file.exists() and not home.pairing_file.exists():
-        return
+        return home.read_key()
     key = unlock(home, arrival, arrival.handover)
     with contextlib.suppress(FileNotFoundError):
         if (found := home.key_file.read_bytes()).split() == key.split():
-            return
+            return key
         aside = home.secrets / f"stray-{blake2b(found, digest_size=4).hexdigest()}.key"
         write_whole(aside, found)
         logger.warning("%s was not the server's key. It is now %s.", home.key_file, aside.name)
     write_whole(home.key_file, key)
+    return key
+
+
+async def guard(home: Home, key: bytes) -> None:
+    """Have `Home.read_key` refuse any other key. Serving does not wait for this."""
+    while True:
+        with contextlib.suppress(OSError):
+            return await asyncio.to_thread(home.note_key, key)
+        await asyncio.sleep(GUARD_RETRY_S)
 
 
 def retire(home: Home, farewell: Farewell) -> None:

@@ -128,8 +128,8 @@ class Usher:
             await self._match_departure(standing.departure)
 
     def _take_up_service(self, arrival: Arrival | None) -> None:
-        if arrival is not None:
-            custody.install(self._access.home, arrival)
+        if arrival is not None and (key := custody.install(self._access.home, arrival)):
+            self.tasks.spawn(custody.guard(self._access.home, key))
         self._has_started = True
         self._front.start()
         if self.stage is Stage.STANDING_BY:

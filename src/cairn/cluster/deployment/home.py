@@ -55,7 +55,7 @@ class Charter(msgspec.Struct, frozen=True, kw_only=True):
     has_run: bool = False
     """The log has started. Empty nodes are then missing disks, and no new cluster."""
     key_digest: str = ""
-    """Of the signing key. A standby has none, as it compares its key with the one handed over."""
+    """Of the signing key. A standby has none until it is handed the key."""
     founders: list[str]
     """The storage nodes at creation, which start the log together."""
     budget_bytes: int
@@ -144,6 +144,11 @@ class Home:
     def note_run(self) -> None:
         with self._lock():
             self.write_charter(msgspec.structs.replace(self.read_charter(), has_run=True))
+
+    def note_key(self, content: bytes) -> None:
+        if self.read_charter().key_digest != (digest := digest_key(content)):
+            with self._lock():
+                self.write_charter(msgspec.structs.replace(self.read_charter(), key_digest=digest))
 
     def remember(self, roster: Roster, budget_bytes: int) -> None:
         """Keep what the log says. The roster never goes back, though nodes share the file."""
