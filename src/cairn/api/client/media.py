@@ -67,7 +67,7 @@ async def put_upload(request: Request, server: str, media_id: str) -> Reply:
 async def get_download(request: Request, server: str, media_id: str, name: str = "") -> Reply:
     caller = await _caller(request)
     file = await requested_file(request, medium_named(request.front, server, media_id), caller)
-    return _response(request, file, name)
+    return await _response(request, file, name)
 
 
 @route("GET", CURRENT + "/thumbnail/{server}/{media_id}")
@@ -75,7 +75,7 @@ async def get_download(request: Request, server: str, media_id: str, name: str =
 async def get_thumbnail(request: Request, server: str, media_id: str) -> Reply:
     caller = await _caller(request)
     medium = medium_named(request.front, server, media_id)
-    return _response(request, await requested_thumbnail(request, medium, caller))
+    return await _response(request, await requested_thumbnail(request, medium, caller))
 
 
 @route("GET", CURRENT + "/preview_url")
@@ -109,13 +109,13 @@ async def _pieces(request: Request) -> AsyncIterator[bytes]:
     await request.confirm_sender()
 
 
-def _response(request: Request, file: File, name: str = "") -> Response:
+async def _response(request: Request, file: File, name: str = "") -> Response:
     headers = [*_HEADERS, ("content-disposition", disposition(file, name))]
     span = _span(request.header("range") or "", file.size)
     headers.append(("content-length", str(file.size if span is None else len(span))))
     if span is not None:
         headers.append(("content-range", f"bytes {span.start}-{span.stop - 1}/{file.size}"))
-    body = b"" if request.method == "HEAD" else read(request.front, file, span)
+    body = b"" if request.method == "HEAD" else await read(request.front, file, span)
     return Response(body, 200 if span is None else 206, file.content_type, headers)
 
 

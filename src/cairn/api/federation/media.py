@@ -16,17 +16,18 @@ from cairn.services.media.transfer import read
 async def get_download(request: Request, media_id: str) -> Reply:
     await authenticate(request)
     medium = medium_named(request.front, request.front.server_name, media_id)
-    return _multipart(request.front, await requested_file(request, medium, None))
+    return await _multipart(request.front, await requested_file(request, medium, None))
 
 
 @route("GET", "/_matrix/federation/v1/media/thumbnail/{media_id}")
 async def get_thumbnail(request: Request, media_id: str) -> Reply:
     await authenticate(request)
     medium = medium_named(request.front, request.front.server_name, media_id)
-    return _multipart(request.front, await requested_thumbnail(request, medium, None))
+    return await _multipart(request.front, await requested_thumbnail(request, medium, None))
 
 
-def _multipart(front: Front, file: File) -> Response:
+async def _multipart(front: Front, file: File) -> Response:
+    chunks = await read(front, file)
     boundary = secrets.token_hex(16)
     head = (
         f"--{boundary}\r\nContent-Type: application/json\r\n\r\n{{}}\r\n"
@@ -37,7 +38,7 @@ def _multipart(front: Front, file: File) -> Response:
 
     async def body() -> AsyncIterator[bytes]:
         yield head
-        async for chunk in read(front, file):
+        async for chunk in chunks:
             yield chunk
         yield tail
 

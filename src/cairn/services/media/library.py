@@ -71,7 +71,7 @@ class Library:
         max_pixels = self._front.settings.of(MediaSettings).max_pixels
         # Taken before the read, so that only the images being worked on are in memory.
         async with self._thumbnailers:
-            chunks = [chunk async for chunk in read(self._front, original)]
+            chunks = [chunk async for chunk in await read(self._front, original)]
             data, content_type = await _THREADS.run(
                 lambda: make_thumbnail(b"".join(chunks), shape, max_pixels)
             )

@@ -11,8 +11,9 @@ from cairn.accounts.media.writing import Draft, abandon_draft, write_chunk
 from cairn.cluster.budget.pacing import Lane, Pacing
 from cairn.cluster.front import Front
 from cairn.cluster.site import Site
-from cairn.protocol.errors import MatrixError, too_large
+from cairn.protocol.errors import MatrixError, not_found, too_large
 from cairn.services.media.names import Medium
+from cairn.storage.vault import BlobMissing
 
 CHUNK_BYTES = 2 << 20
 UNKNOWN_TYPE = "application/octet-stream"
@@ -78,12 +79,28 @@ async def once(data: bytes) -> AsyncIterator[bytes]:
 
 
 async def read(front: Front, file: File, span: range | None = None) -> AsyncIterator[bytes]:
-    """Straight from the vault, so that a download costs the shard's owner nothing."""
+    """Straight from the vault, so that a download costs the shard's owner nothing.
+
+    A file that is lost fails here, while the reply can still say so. A reply that is broken off
+    looks like a fault of the network, and would be asked for again and again.
+    """
     vault = front.service(Site).access.vault
     span = range(file.size) if span is None else span
-    offset = 0
+    parts, offset = [], 0
     for blob, size in file.chunks:
         start, stop = max(span.start - offset, 0), min(span.stop - offset, size)
         if start < stop:
-            yield await vault.read(blob, start, stop - start)
+            parts.append((blob, start, stop - start))
         offset += size
+    try:
+        ready = [await vault.read(*part) for part in parts[:1]]
+        for blob, start, _ in parts[1:]:
+            await vault.read(blob, start, 0)
+    except BlobMissing as error:
+        raise not_found("This server's copy of the file is lost") from error
+
+    async def chunks() -> AsyncIterator[bytes]:
+        for part in parts:
+            yield ready.pop() if ready else await vault.read(*part)
+
+    return chunks()
