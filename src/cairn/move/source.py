@@ -150,11 +150,9 @@ async def read_inventory(source: Source, index: int) -> Inventory:
 
 
 async def measure(cluster: Cluster) -> Size:
+    owners = [owner_address(cluster, index) for index in range(cluster.shard_count)]
     sizes = await asyncio.gather(
-        *[
-            cluster.dialer.call(owner_address(cluster, index), inspection.measure_shard, index)
-            for index in range(cluster.shard_count)
-        ]
+        *[cluster.dialer.call(at, inspection.measure_shard, i) for i, at in enumerate(owners)]
     )
     reserved = dict(sum((Counter(s.reserved) for s in sizes), Counter[str]()))
     return Size(sum(s.archived_bytes for s in sizes), sum(s.blob_bytes for s in sizes), reserved)

@@ -154,8 +154,9 @@ async def _held(target: Target, request: Request) -> Heads | None:
     if not isinstance(request, Prove):
         return None
     cluster = target.workers()
+    owners = [owner_address(cluster, index) for index in range(len(request.heads))]
     proofs = [
-        cluster.dialer.call(owner_address(cluster, index), prove_shard, index, sequence)
+        cluster.dialer.call(owners[index], prove_shard, index, sequence)
         for index, (sequence, _) in enumerate(request.heads)
     ]
     return tuple(await asyncio.gather(*proofs))

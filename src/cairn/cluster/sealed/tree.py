@@ -223,7 +223,9 @@ class Tree:
         async def fetch() -> T | None:
             try:
                 item = await decode(await self.read(part, start, end))
-            except (BlobMissing, Unavailable):
+            except (BlobMissing, Unavailable) as error:
+                if isinstance(error, BlobMissing) and not self.shard.host.has_lease():
+                    raise Unavailable("A later owner may have deleted the blob") from error
                 if self.manifest.has_blob(part.blob):
                     raise
                 return None

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, ParamSpec
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.client import RETRY, Cluster
 from cairn.cluster.shard.operations import POSTABLE, Operation, operation, shard_of
-from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.shard import PASSING_FAULTS, Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
@@ -46,7 +46,7 @@ def post(shard: Shard, target: Operation[P, Any], /, *args: P.args, **kwargs: P.
     """Have another shard run `target`. The current operation replies only once it has.
 
     Messages that a posted operation posts in turn are not waited for, as that could deadlock.
-    A posted operation runs again after a fault only if it pauses.
+    A posted operation takes effect twice after a fault only if it pauses.
     """
     if target.stored_name is None:
         raise TypeError(f"{target.name} is not declared with `postable`")
@@ -69,6 +69,8 @@ def deliver(shard: Shard, index: int, source: int, messages: list[tuple[int, Mes
                 continue
             try:
                 POSTABLE[name].function(shard, *POSTABLE[name].decode_arguments(arguments))
+            except PASSING_FAULTS as fault:  # Some are refusals too.
+                raise Unavailable(f"{name} has to wait: {fault!r}") from fault
             except MatrixError as refusal:
                 logger.info("%s refused a message: %s", name, refusal.message)
             COUNTS.put(shard, "applied", source, value=number)

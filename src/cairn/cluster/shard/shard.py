@@ -29,7 +29,7 @@ from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.scheduler import scheduler
 from cairn.runtime.tasks import Tasks
-from cairn.storage.vault import Vault
+from cairn.storage.vault import BlobMissing, Vault
 
 T = TypeVar("T")
 Ts = TypeVarTuple("Ts")
@@ -41,6 +41,8 @@ MAX_STEP_BYTES = 4 << 20
 """The most that an operation may write between two pauses."""
 MAX_QUEUED = 20_000
 MAX_IDLE_FIBERS = 64
+PASSING_FAULTS = (Unavailable, BlobMissing, OSError, MemoryError)
+"""They say nothing of the write that met them, so it is tried again in full."""
 _POSITION_KEY = b"\x01position"
 
 Outcome = Callable[[Any, BaseException | None], None]

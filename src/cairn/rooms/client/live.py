@@ -8,6 +8,7 @@ import logging
 from copy import copy
 
 from cairn.cluster.shard.restores import last_restore
+from cairn.cluster.shard.shard import PASSING_FAULTS
 from cairn.protocol import names
 from cairn.protocol.names import StateKey
 from cairn.protocol.visibility import visibility_of
@@ -30,7 +31,6 @@ from cairn.rooms.model import ACCEPTED, Entry, StateChange, StateVersion
 from cairn.rooms.relations.index import on_bundle_change
 from cairn.rooms.room import Room
 from cairn.rooms.store.ground import Ground
-from cairn.rooms.store.indexing import PASSING_FAULTS
 from cairn.rooms.store.record import DISPLACED, KEPT, PLACED, VERDICT
 from cairn.rooms.store.schema import GAPS
 from cairn.runtime.clock import now_ms

@@ -8,15 +8,10 @@ import logging
 from collections.abc import Callable
 from typing import Any, Concatenate, Generic, ParamSpec, Protocol, TypeVar
 
-from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.shard import PASSING_FAULTS, Shard
 from cairn.rooms.model import Checkpoint, Entry, StateChange
-from cairn.runtime.errors import Unavailable
-from cairn.storage.vault import BlobMissing
 
 logger = logging.getLogger(__name__)
-
-PASSING_FAULTS = (Unavailable, BlobMissing, OSError, MemoryError)
-"""They say nothing of the event, so the write is tried again in full."""
 
 
 class _OnShard(Protocol):

@@ -6,9 +6,9 @@ Only a bug gets an event here. The record is the process's own, as the shard's w
 import logging
 from collections.abc import Hashable
 
+from cairn.cluster.shard.shard import PASSING_FAULTS
 from cairn.protocol.canonical import encode_canonical
 from cairn.protocol.events import Event
-from cairn.rooms.store.indexing import PASSING_FAULTS
 from cairn.runtime.cache import FixedCache, fixed_cache
 from cairn.runtime.memory import MIB, MemoryClass
 

@@ -1,0 +1,75 @@
+"""What a failover or a stop normally causes is not logged as an error."""
+
+import asyncio
+import gc
+import os
+import warnings
+from types import SimpleNamespace
+
+import pytest
+
+from cairn.accounts.errands import Errand
+from cairn.cluster.budget.classes import WORKING
+from cairn.cluster.budget.reservations import no_room
+from cairn.cluster.client import Cluster
+from cairn.cluster.ownership.directory import Seat, View
+from cairn.cluster.sealed import settle
+from cairn.cluster.sealed.cache import BLOCKS, NEW_BLOBS
+from cairn.cluster.shard.blobs import listed_blobs
+from cairn.move import source
+from cairn.net.rpc.peers import Dialer
+from cairn.runtime.errors import Unavailable
+from cairn.runtime.tasks import Tasks
+from cairn.services.accounts.errands import Errands
+from tests.rigs.local import LocalCluster
+from tests.storage.test_sealed_tables import PLAIN
+
+
+async def test_measuring_while_a_shard_has_no_owner_leaves_no_call_unawaited():
+    cluster = Cluster("", 2, Dialer(None))
+    cluster.view, cluster.address_of = View({}, [Seat("unix:none"), Seat("")]), str
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        with pytest.raises(Unavailable):
+            await source.measure(cluster)
+        gc.collect()
+    assert [each for each in caught if "Dialer.call" in str(each.message)] == []
+
+
+async def test_a_deposed_owner_does_not_call_a_blob_missing(tmp_path, monkeypatch):
+    monkeypatch.setattr(BLOCKS.memory, "limit_bytes", 0)
+    monkeypatch.setattr(NEW_BLOBS.memory, "limit_bytes", 0)
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, lambda shard: PLAIN.put(shard, b"key", os.urandom(100)))
+        await local.on_shard(0, settle)
+        await local.vault.delete(list(await local.on_shard(0, listed_blobs)))
+
+        def read_on_waking(shard):
+            with monkeypatch.context() as patch, pytest.raises(Unavailable):
+                patch.setattr(shard, "host", SimpleNamespace(vault=local.vault, has_lease=bool))
+                PLAIN.get(shard, b"key")
+
+        await local.on_shard(0, read_on_waking)
+
+
+async def test_errands_of_one_user_may_be_cancelled_in_any_order(caplog):
+    errands, tasks = object.__new__(Errands), Tasks()
+    errands._front, errands._last = SimpleNamespace(tasks=tasks), {}
+    errands._slots, errands._run = asyncio.Semaphore(), lambda *_: asyncio.Event().wait()
+    started = []
+    for _ in range(2):
+        errands._start(Errand("kind", "@ada:cairn.test"))
+        started += errands._last.values()
+    await asyncio.sleep(0)
+    for task in reversed(started):
+        task.cancel()
+        await asyncio.wait([task])
+    assert "KeyError" not in caplog.text
+
+
+async def test_background_work_that_is_refused_for_space_only_waits(caplog):
+    async def refused():
+        raise no_room(WORKING, "b.test")
+
+    await asyncio.wait([Tasks().spawn(refused())])
+    assert "Traceback" not in caplog.text
