@@ -35,9 +35,6 @@ class Flaws(NamedTuple):
         return warnings
 
 
-NO_FLAWS = Flaws(Unverified(), DamagedRooms(0, []))
-
-
 async def find_flaws(cluster: Cluster) -> Flaws:
     """Quick, as it opens no sound room."""
     unverified, damaged = await asyncio.gather(

@@ -17,7 +17,7 @@ from cairn.cluster.front import Front
 from cairn.cluster.site import Site
 from cairn.federation.outbound.backlogs import Backlog
 from cairn.monitoring.activity import NodeActivity
-from cairn.monitoring.flaws import NO_FLAWS, Flaws, find_flaws_within
+from cairn.monitoring.flaws import Flaws, find_flaws_within
 from cairn.monitoring.survey import LISTED, PATIENCE_S, Survey, Surveyor
 from cairn.monitoring.traffic import Point, gather_activity, plot
 from cairn.move.operator import Operator, Status
@@ -36,8 +36,8 @@ class Outlook(Struct):
     """The age of the oldest event that waits for a server which has not been written off."""
     lagging: list[Backlog]
     warnings: list[str]
-    is_sound: bool
-    """No room is known to be damaged, or to have state that is unverified."""
+    is_sound: bool | None
+    """No room is damaged, or has state that is unverified. None if the shards have yet to say."""
     complete_since_ms: int | None
 
 
@@ -77,7 +77,7 @@ class Observation:
 
 class _Findings(NamedTuple):
     survey: Survey | None
-    flaws: Flaws
+    flaws: Flaws | None
 
 
 async def read_outlook(front: Front) -> Outlook:
@@ -99,7 +99,7 @@ async def observe(front: Front, with_plots: bool) -> Observation:
         server_name=front.server_name,
         time_ms=now_ms(),
         ready=health.is_ready(),
-        healthy=health.is_healthy() and outlook.is_sound,
+        healthy=health.is_healthy() and bool(outlook.is_sound),
         can_lose=health.spare_nodes(),
         unserved_shards=front.cluster.shard_count - sum(map(health.shards_on, health.reports)),
         budget_bytes=view.budget_bytes or access.charter.budget_bytes,
@@ -119,7 +119,7 @@ async def _findings(front: Front) -> _Findings:
         front.service(Surveyor).latest(), find_flaws_within(front.cluster, PATIENCE_S)
     )
     if flaws is None:
-        flaws = Flaws(survey.unverified, survey.damaged) if survey else NO_FLAWS
+        return _Findings(survey, Flaws(survey.unverified, survey.damaged) if survey else None)
     return _Findings(survey and replace(survey, **flaws._asdict()), flaws)
 
 
@@ -128,7 +128,7 @@ def _outlook(findings: _Findings, activity: dict[str, NodeActivity]) -> Outlook:
     backlogs = [backlog for node in activity.values() for backlog in node.backlogs]
     lagging = heapq.nlargest(LISTED, backlogs, key=lambda backlog: backlog.lag_ms)
     warnings = list(survey.budget.warnings) if survey else []
-    warnings += flaws.describe()
+    warnings += flaws.describe() if flaws else []
     if lagging and lagging[0].lag_ms > WORRYING_LAG_MS:
         warnings.append(
             f"Sending to {lagging[0].server} is {format_timespan(lagging[0].lag_ms // 1000)} "
@@ -136,7 +136,7 @@ def _outlook(findings: _Findings, activity: dict[str, NodeActivity]) -> Outlook:
         )
     lag_ms = lagging[0].lag_ms if lagging else 0
     since_ms = survey.complete_since_ms if survey else None
-    return Outlook(survey, lag_ms, lagging, warnings, flaws.is_sound, since_ms)
+    return Outlook(survey, lag_ms, lagging, warnings, flaws.is_sound if flaws else None, since_ms)
 
 
 def _row(health: Health, node: NodeEntry) -> NodeRow:
@@ -149,7 +149,7 @@ def _row(health: Health, node: NodeEntry) -> NodeRow:
         is_voting=report is not None and report.is_voting,
         log=report.log_state if report else "down",
         shards=health.shards_on(node.name),
-        disk=report.disk if report else {},
+        disk=health.disk_of(node.name),
         free_bytes=report.free_bytes if report else None,
     )
 

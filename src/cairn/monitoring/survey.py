@@ -69,7 +69,7 @@ class Survey(Struct):
     def complete_since_ms(self) -> int | None:
         """Nothing has been compacted or lost from this time on. None if nothing ever was."""
         restored_ms = self.restore.restored_ms if self.restore else 0
-        return max(self.budget.history_since_ms or 0, restored_ms) or None
+        return min(max(self.budget.history_since_ms or 0, restored_ms), self.time_ms) or None
 
 
 @operation

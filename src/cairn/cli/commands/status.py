@@ -33,6 +33,7 @@ from cairn.runtime.clock import wall_s
 from cairn.runtime.errors import Unavailable
 
 PATIENCE_S = 2.5
+SHARDS_PATIENCE_S = 10.0
 FRESH_S = 10.0
 """A busy cluster answers with its last survey of the rooms, however old."""
 UNKNOWN = "not known just now"
@@ -61,7 +62,9 @@ async def _status(access: Access) -> dict[str, Any]:
     # A sealed cluster holds or forwards requests.
     is_open = health.view is not None and health.view.is_served() and not health.view.seal
     outlook = await asyncio.to_thread(_outlook, access.home) if is_open else {}
-    findings = outlook or (await _ask_shards(access, health) if is_open else {})
+    findings = outlook
+    if is_open and outlook.get("is_sound") is None:
+        findings = await _ask_shards(access, health, outlook.get("warnings", []))
     budget_bytes = (health.view and health.view.budget_bytes) or charter.budget_bytes
     warnings = findings.get("warnings", []) + _move_notes(health)
     return {
@@ -98,15 +101,17 @@ def _outlook(home: Home) -> dict[str, Any]:
     return dict(reply) if status == HTTPStatus.OK else {}
 
 
-async def _ask_shards(access: Access, health: Health) -> dict[str, Any]:
+async def _ask_shards(access: Access, health: Health, warnings: list[str]) -> dict[str, Any]:
     """The part of the outlook that decides "healthy", for when no front here gives it."""
     # This imports the code for rooms, which would slow down every `cairn status`.
     from cairn.monitoring.flaws import find_flaws_within
 
     cluster = Cluster("", access.charter.shard_count, access.dialer)
     cluster.adopt(health.view or View())
-    flaws = await find_flaws_within(cluster, PATIENCE_S)
-    return {"is_sound": flaws.is_sound, "warnings": flaws.describe()} if flaws else {}
+    if flaws := await find_flaws_within(cluster, SHARDS_PATIENCE_S):
+        return {"is_sound": flaws.is_sound, "warnings": warnings + flaws.describe()}
+    silence = "A shard did not answer in time, so it is unknown whether its rooms are sound."
+    return {"is_sound": False, "warnings": [*warnings, silence]}
 
 
 def _move_notes(health: Health) -> list[str]:
@@ -146,7 +151,8 @@ def _federation(outlook: dict[str, Any]) -> dict[str, Any]:
 
 def _node(home: Home, health: Health, node: NodeEntry) -> dict[str, Any]:
     report, directory = health.reports[node.name], NodeDirectory(home, node.name)
-    disk = report.disk if report else measure_parts(directory.path)
+    is_left_here = not report and directory.path.exists()
+    disk = measure_parts(directory.path) if is_left_here else health.disk_of(node.name)
     host = node.address().rpartition(":")[0]
     return {
         "name": node.name,

@@ -9,7 +9,7 @@ from msgspec import structs
 from cairn.cluster.commit.ensembles import read_ensembles
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.repair import Demand, find_lost_blobs, gather_verdicts, make_demand
-from cairn.cluster.deployment.reports import NodeReport, gather_reports
+from cairn.cluster.deployment.reports import Disks, NodeReport, gather_reports, recorded_disks
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.cluster.ownership.directory import VIEW_SPAN, View, parse_view
 from cairn.cluster.ownership.placement import is_resizing
@@ -43,6 +43,12 @@ class Health:
     """What the shards were counted against."""
     ledgers: dict[int, set[str]] | None = None
     """By shard, the nodes whose ledgers hold its newest records. None if the log did not say."""
+    recorded_disks: Disks = field(default_factory=dict)
+
+    def disk_of(self, node: str) -> dict[str, int]:
+        """By part. A node that is down still holds what it last reported."""
+        report = self.reports[node]
+        return report.disk if report else self.recorded_disks.get(node, {})
 
     def is_ready(self) -> bool:
         """Whether every shard is served, and the nodes that are up have finished joining."""
@@ -162,6 +168,7 @@ async def examine(access: Access) -> Health:
     roster, reports = access.charter.roster, await gather_reports(access)
     has_voter = any(report and report.is_voting for report in reports.values())
     view = ledgers = None
+    disks: Disks = {}
     if has_voter:
         with contextlib.suppress(TimeoutError, Unavailable):
             view = await asyncio.wait_for(_read_view(access.log), VIEW_PATIENCE_S)
@@ -170,9 +177,13 @@ async def examine(access: Access) -> Health:
             view = view and await after_handovers(access.log, view)
             found = await read_ensembles(access.log)
             ledgers = {index: set(ensemble.members) for index, ensemble in found.items()}
+            disks = {} if all(reports.values()) else await recorded_disks(access.log)
     if access.charter.roster != roster:
         return await examine(access)
-    health = Health(roster, reports, view, is_standby=access.charter.is_standby, ledgers=ledgers)
+    is_standby = access.charter.is_standby
+    health = Health(
+        roster, reports, view, is_standby=is_standby, ledgers=ledgers, recorded_disks=disks
+    )
     if view is None:
         return health
     if health.is_standby and view.arrival is None:

@@ -7,14 +7,20 @@ import msgspec
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.roster import NodeEntry
+from cairn.cluster.ownership.directory import decode
 from cairn.net.rpc.peers import Remote, remote
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
+from cairn.storage.log import Log, read_key
 
 P = ParamSpec("P")
 R = TypeVar("R")
 
 REPORT_TIMEOUT_S = 1.5
+DISKS_KEY = b"b/disks"
+"""Each node's parts as the governor last recorded them, for when that node is down."""
+
+Disks = dict[str, dict[str, int]]
 
 
 class NodeReport(msgspec.Struct, frozen=True):
@@ -47,6 +53,11 @@ async def node_report(reporter: Reporter) -> NodeReport:
 async def gather_reports(access: Access) -> dict[str, NodeReport | None]:
     """A report from each node of the roster, or None if it did not answer."""
     return await ask_every_node(access, node_report)
+
+
+async def recorded_disks(log: Log) -> Disks:
+    stored = await read_key(log, DISKS_KEY)
+    return decode(stored, type=Disks) if stored else {}
 
 
 async def ask_every_node(

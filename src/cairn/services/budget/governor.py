@@ -39,6 +39,7 @@ class Throttle:
         """As of the last tick. Zero on a front that is not in charge."""
         self._front = front
         self._saved_bytes = 0
+        self._silent_at_save: list[str] | None = None
         front.tasks.repeat(self._tick, TICK_S)
 
     async def _tick(self) -> None:
@@ -58,9 +59,10 @@ class Throttle:
         if pace != view.pace:
             row = directory.PACE_KEY, directory.encode(pace)
             await front.service(Site).access.log.commit([Change(put=[row])])
-        if abs(gauge.data - self._saved_bytes) > NOTICEABLE_SHARE * gauge.space:
+        is_changed = abs(gauge.data - self._saved_bytes) > NOTICEABLE_SHARE * gauge.space
+        if is_changed or meter.silent_nodes() != self._silent_at_save:
             await meter.save()
-            self._saved_bytes = gauge.data
+            self._saved_bytes, self._silent_at_save = gauge.data, meter.silent_nodes()
 
 
 @standing

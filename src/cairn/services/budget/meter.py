@@ -16,7 +16,7 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, log_reserve
 from cairn.cluster.deployment.home import Charter
-from cairn.cluster.deployment.reports import gather_reports
+from cairn.cluster.deployment.reports import DISKS_KEY, Disks, gather_reports, recorded_disks
 from cairn.cluster.front import Front
 from cairn.cluster.ownership import directory
 from cairn.cluster.settings import Settings
@@ -25,7 +25,7 @@ from cairn.rooms.compaction.surveying import Ages, message_ages, stored_layers
 from cairn.runtime import clock
 from cairn.services.budget.holdings import Survey, survey
 from cairn.services.budget.policy import OUTAGE_WRITES, Gauge
-from cairn.storage.log import Change, read_key
+from cairn.storage.log import Change
 from cairn.storage.vault.placement import DISK_BLOCK_BYTES, spares
 
 HOT_COST = 3
@@ -37,10 +37,6 @@ SETTLING_BYTES_PER_S = 2_000_000_000
 WINDOW = 10
 """Engines and logs count as lasting at their smallest within this many settling times. They swell
 for a while in a burst, when shards move, and before they drop deleted rows."""
-DISKS_KEY = b"b/disks"
-"""Each node's parts, for a governor that takes over while that node is down."""
-
-Disks = dict[str, dict[str, int]]
 
 
 class SlidingMinimum:
@@ -97,8 +93,7 @@ class Meter:
         """Asks only the nodes. What the shards hold is as of the last `survey`."""
         reports = await gather_reports(self._access)
         if any(not report and name not in self._disks for name, report in reports.items()):
-            stored = await read_key(self._access.log, DISKS_KEY)
-            self._disks = (directory.decode(stored, type=Disks) if stored else {}) | self._disks
+            self._disks = await recorded_disks(self._access.log) | self._disks
         self._up = {name for name, report in reports.items() if report}
         self._disks = {
             name: report.disk if report else self._disks.get(name, {})

@@ -8,6 +8,7 @@ from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import Pressure
 from cairn.rooms.compaction.retention import RoomRule, list_rules
 from cairn.rooms.compaction.surveying import newest_cut_ms
+from cairn.runtime.clock import now_ms
 from cairn.services.budget import forecast
 from cairn.services.budget.holdings import ClassReport, class_reports
 from cairn.services.budget.meter import Meter, floor_of
@@ -56,6 +57,8 @@ async def budget_report(front: Front) -> BudgetReport:
     left = gauge.room() + layers["logs"] - floor
     uploads_left = int(front.settings.of(ShareSettings).uploads * gauge.space) - layers["uploads"]
     rules = await front.cluster.call_all(list_rules)
+    # An arrival that was stamped by a clock that ran ahead was surely before now.
+    cut_ms = min(max(await front.cluster.call_all(newest_cut_ms)), now_ms())
     report = BudgetReport(
         budget_bytes=view.budget_bytes,
         disk_bytes=disk,
@@ -70,7 +73,7 @@ async def budget_report(front: Front) -> BudgetReport:
         floor_history=samples.floor,
         upload_growth_per_day=upload_growth,
         days_until_uploads_full=forecast.days_left(uploads_left, upload_growth),
-        history_since_ms=max(await front.cluster.call_all(newest_cut_ms)) or None,
+        history_since_ms=cut_ms or None,
         refusing=("nothing", "uploads", "sends and uploads")[view.pressure],
         room_rules={room_id: rule for share in rules for room_id, rule in share.items()},
         warnings=[],
