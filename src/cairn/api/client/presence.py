@@ -7,10 +7,13 @@ import msgspec
 
 from cairn.api.client.auth import authenticate, authenticate_as
 from cairn.api.http import Reply, Request, route
+from cairn.protocol.errors import invalid_param
 from cairn.rooms.client.companions import shared_rooms
 from cairn.rooms.client.presence import (
     MAX_STATUS_CHARS,
     OFFLINE,
+    ONLINE,
+    UNAVAILABLE,
     PresenceSettings,
     presence_content,
     read_presence,
@@ -27,6 +30,13 @@ class _Status(msgspec.Struct):
     status_msg: Annotated[str, msgspec.Meta(max_length=MAX_STATUS_CHARS)] | None = None
 
 
+def checked_presence(asked: str | None) -> str:
+    """A sync's `set_presence`."""
+    if asked and asked not in (ONLINE, UNAVAILABLE, OFFLINE):
+        raise invalid_param("set_presence must be online, unavailable or offline")
+    return asked or ONLINE
+
+
 @route("GET", STATUS)
 async def get_status(request: Request, user_id: str) -> Reply:
     who, call = await authenticate(request), request.front.cluster.call
@@ -40,8 +50,10 @@ async def get_status(request: Request, user_id: str) -> Reply:
 
 @route("PUT", STATUS)
 async def put_status(request: Request, user_id: str) -> Reply:
-    await authenticate_as(request, user_id, CHANGES)
+    who = await authenticate_as(request, user_id, CHANGES)
     body = await request.json(_Status)
     if request.front.settings.of(PresenceSettings).enabled:
-        await request.front.cluster.call(set_presence, user_id, body.presence, body.status_msg)
+        await request.front.cluster.call(
+            set_presence, user_id, who.device_id, body.presence, body.status_msg
+        )
     return {}

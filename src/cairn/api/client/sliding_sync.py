@@ -2,6 +2,7 @@
 
 from cairn.api.client.auth import authenticate
 from cairn.api.client.discovery import UNSTABLE_FEATURES
+from cairn.api.client.presence import checked_presence
 from cairn.api.http import Reply, Request, route
 from cairn.services.sync.sliding.connections import SlidingRequest, SlidingSyncs
 from cairn.services.sync.sliding.request import Body
@@ -15,7 +16,8 @@ async def sliding_sync(request: Request) -> Reply:
     who = await authenticate(request)
     body = await request.json(Body, empty=b"{}")
     pos, timeout_s = request.param("pos") or None, request.count("timeout", 0) / 1000
-    asked = SlidingRequest(who.user_id, who.device_id, pos, timeout_s, body)
+    presence = checked_presence(body.set_presence or request.param("set_presence"))
+    asked = SlidingRequest(who.user_id, who.device_id, pos, timeout_s, body, presence)
     reply = await request.front.service(SlidingSyncs).sync(asked)
     await request.confirm_sender()
     return reply

@@ -1,9 +1,8 @@
 """`/sync`, and `/keys/changes`, which reads between the same tokens."""
 
 from cairn.api.client.auth import authenticate
+from cairn.api.client.presence import checked_presence
 from cairn.api.http import Reply, Request, route
-from cairn.protocol.errors import invalid_param
-from cairn.rooms.client.presence import OFFLINE, ONLINE, UNAVAILABLE
 from cairn.services.sync.device_lists import changes_between
 from cairn.services.sync.homes import Homes
 from cairn.services.sync.sessions import SyncRequest
@@ -12,9 +11,7 @@ from cairn.services.sync.tokens import parse_token
 
 @route("GET", "/_matrix/client/v3/sync")
 async def sync(request: Request) -> Reply:
-    who, presence = await authenticate(request), request.param("set_presence") or ONLINE
-    if presence not in (ONLINE, UNAVAILABLE, OFFLINE):
-        raise invalid_param("set_presence must be online, unavailable or offline")
+    who, presence = await authenticate(request), checked_presence(request.param("set_presence"))
     reply = await request.front.service(Homes).sync(
         SyncRequest(
             who.user_id,

@@ -15,7 +15,7 @@ from cairn.rooms.client.companions import device_changes, everyone_tracked
 from cairn.rooms.client.failures import contained
 from cairn.rooms.client.gists import own_gists
 from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
-from cairn.rooms.client.presence import presence_in
+from cairn.rooms.client.presence import presence_in, withdrawals_in
 from cairn.rooms.client.receipts import receipts_for
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.stretch import Stretch
@@ -232,4 +232,5 @@ def _departure(sight: Sight, question: Question, want: Want) -> News:
     stretch.add_state(full=question.full_state or is_whole)
     if question.since is not None and standing.left_position > question.since:
         news.devices = everyone_tracked(room, has_left=True)
+        news.presence = withdrawals_in(room.shard, room.room_id)
     return news

@@ -56,6 +56,8 @@ REMOTE_CHANGES = Records(
 
 on_shared: Hook[Callable[[Shard, str, str], None]] = Hook()
 """On a user's shard: the user has joined a room that tracks its members."""
+on_unshared: Hook[Callable[[Shard, str, str], None]] = Hook()
+"""And has left one, or the room tracks them no longer."""
 
 
 class _Cache:
@@ -97,6 +99,8 @@ def set_shared(shard: Shard, user_id: str, room_id: str, is_shared: bool) -> Non
             observer(shard, user_id, room_id)
     else:
         SHARED.delete(shard, user_id, room_id)
+        for observer in on_unshared.observers:
+            observer(shard, user_id, room_id)
 
 
 def _may_have_missed_a_change(shard: Shard, user_id: str, room_id: str) -> bool:

@@ -35,7 +35,7 @@ class DeviceLists:
         # The user's own shard may not have heard yet of the departure that is being reported.
         left = {
             other
-            for other, rooms in (await _shared_rooms(front, self.parted)).items()
+            for other, rooms in (await rooms_shared_by(front, self.parted)).items()
             if joined.isdisjoint(set(rooms) - self.parted[other])
         }
         # One who left a room and also changed or came back is safest reported as changed.
@@ -86,6 +86,6 @@ async def memberships_by_shard(front: Front, user_id: str) -> dict[int, dict[str
     return found
 
 
-async def _shared_rooms(front: Front, user_ids: Iterable[str]) -> dict[str, list[str]]:
+async def rooms_shared_by(front: Front, user_ids: Iterable[str]) -> dict[str, list[str]]:
     shares = await scatter(front, shared_rooms_of, user_ids)
     return {user: rooms for share in shares for user, rooms in share.items()}

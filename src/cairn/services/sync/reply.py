@@ -110,6 +110,7 @@ class Reply:
 
     def add_left(self, news: News) -> None:
         self.device_lists.add(news)
+        self.presence += news.presence
         if not self.filter.room.allows_room(news.room_id):
             return
         self.left[news.room_id] = self._timeline(news) + self._own_fields(news)

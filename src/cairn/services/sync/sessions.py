@@ -14,7 +14,7 @@ from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.sync.account import AccountStream
 from cairn.services.sync.hub import Hub
-from cairn.services.sync.presence import LINGER_S, Attendance
+from cairn.services.sync.presence import LINGER_S, Attendance, Reporter
 from cairn.services.sync.read_ahead import ReadAhead
 from cairn.services.sync.reply import Reply, Style
 from cairn.services.sync.rooms import RoomReader, Scope
@@ -110,7 +110,8 @@ class _Session(Session):
         self._style = Style(hub.front, request.user_id, wanted, request.state_name)
         self._rooms = RoomReader(self._watcher, _scope(wanted, request.state_name != "state"))
         self._account = AccountStream(self._watcher)
-        self._attendance = Attendance(hub.front, request.user_id, wanted.presence)
+        self._attendance = Attendance(hub.front, wanted.presence)
+        self._reporter = Reporter(hub.front, *self.key)
         self._read_ahead = hub.front.service(ReadAhead)
         self._limited: dict[str, str] = {}
         """The `prev_batch` of each room that has a gap in the latest reply."""
@@ -122,11 +123,11 @@ class _Session(Session):
         is_strict = not request.timeout_s or request.since is None or request.full_state
         is_known = request.since == self.next_batch and request.since and not request.full_state
         self.next_batch = None
-        self._attendance.report(request.presence)
+        wait_s = self._reporter.report(request.presence, deadline)
         if is_strict or not is_known:
             await self._start(request, is_known=bool(is_known), is_strict=is_strict)
         else:
-            await self._watcher.wait(deadline - monotonic_s())
+            await self._watcher.wait(wait_s)
         while True:
             reply = await self._read(is_strict)
             if (
@@ -139,7 +140,7 @@ class _Session(Session):
                 break
             if self._attendance.pending:
                 deadline = min(deadline, monotonic_s() + LINGER_S)
-            await self._watcher.wait(deadline - monotonic_s())
+            await self._watcher.wait(self._reporter.report(request.presence, deadline))
         if self._attendance.pending:
             reply.add_events("presence", self._attendance.take())
         self._rooms.full_state = False
@@ -197,12 +198,12 @@ class _Session(Session):
             for excerpt in harvest.joined
             if (news := excerpt.news).is_limited and news.room_id in reply.joined
         }
-        if reply.presence:
-            self._attendance.add(reply.presence, reader.ignored)
         for news in harvest.left:
             reply.add_left(news)
         for room_id, held in harvest.outside.items():
             reply.add_outside(room_id, held)
+        if reply.presence:
+            await self._attendance.add(reply.presence, reader)
         token = self._rooms.token
         # After the rooms, so that a room key is never overtaken by the message that needs it.
         if harvest.joined and not self._hub.front.feeds.is_leased(reader.home):

@@ -22,6 +22,7 @@ from cairn.services.sync.counting import Told
 from cairn.services.sync.device_lists import DeviceLists
 from cairn.services.sync.excerpts import Excerpt
 from cairn.services.sync.hub import Hub
+from cairn.services.sync.presence import Reporter
 from cairn.services.sync.rooms import GRACE_S, Harvest, RoomReader, Scope
 from cairn.services.sync.sessions import MAX_TIMEOUT_S, ROOM_BYTES, SESSION_BYTES
 from cairn.services.sync.shelf import Key, Session, Shelf
@@ -40,6 +41,7 @@ class SlidingRequest:
     pos: str | None
     timeout_s: float
     body: Body
+    presence: str
 
 
 def _unknown_pos() -> MatrixError:
@@ -80,6 +82,7 @@ class _Connection(Session):
         self._reader = self._watcher.reader
         self._rooms = RoomReader(self._watcher, Scope(self._view_of))
         self._account = AccountExtensions(self._watcher)
+        self._reporter = Reporter(hub.front, user_id, device_id)
         self._counts = Told(user_id)
         self._selection = Selection()
         self._stored: dict[str, View] = {}
@@ -92,6 +95,7 @@ class _Connection(Session):
         deadline = monotonic_s() + min(request.timeout_s, MAX_TIMEOUT_S)
         is_strict = not request.timeout_s or request.pos is None
         is_known, self._pos = request.pos is not None and request.pos == self._pos, None
+        self._reporter.report(request.presence, deadline)
         if is_strict or not is_known:
             await self._hub.front.feeds.flush([self._reader.home, *self._reader.memberships])
         if not is_known:
@@ -102,7 +106,7 @@ class _Connection(Session):
             has_news |= counts is not None and counts != self._selection.counts
             if is_strict or has_news or self._hub.is_stopping or monotonic_s() >= deadline:
                 break
-            await self._watcher.wait(deadline - monotonic_s())
+            await self._watcher.wait(self._reporter.report(request.presence, deadline))
             if self._is_superseded:
                 return {"pos": request.pos, "lists": {}, "rooms": {}, "extensions": {}}
         await self._store()

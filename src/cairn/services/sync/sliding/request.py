@@ -65,6 +65,7 @@ class Body(msgspec.Struct, frozen=True):
     lists: Annotated[dict[str, RoomList], Meta(max_length=100)] = {}
     room_subscriptions: Annotated[dict[str, Config], Meta(max_length=1000)] = {}
     extensions: Extensions = Extensions()
+    set_presence: str | None = None
 
 
 @cached(VIEWS)

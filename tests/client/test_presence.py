@@ -1,0 +1,117 @@
+"""Presence follows every device, and nobody is left shown as online."""
+
+import pytest
+
+from cairn.rooms.client import presence
+from cairn.rooms.client.presence import presence_in, read_presence, set_presence
+from cairn.runtime.clock import monotonic_s
+from sim.target import Target
+from tests.client.readers import SLIDING, Member
+from tests.client.test_push import shows
+from tests.client.test_sync import shared_room
+from tests.rigs.local import LocalCluster
+from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import ADA, new_room
+
+
+async def put(member, state, **more):
+    await member.call("PUT", "presence", member.user_id, "status", body={"presence": state, **more})
+
+
+async def state_of(member):
+    return (await member.call("GET", "presence", member.user_id, "status"))["presence"]
+
+
+def senders(reply):
+    return [event["sender"] for event in reply.get("presence", {}).get("events", ())]
+
+
+@pytest.mark.parametrize("asked", [None, "unavailable"])
+async def test_sliding_sync_counts(ada, bob, asked):
+    await shared_room(ada, bob)
+    (await ada.ask("POST", SLIDING, {}, set_presence=asked)).ok()
+    await bob.until(shows(ada, presence=asked or "online"))
+
+
+async def test_the_most_present_device_counts(cairn, bob):
+    name = bob.user_id[1:].partition(":")[0] + "-two"
+    phone = await Member(Target.of(cairn)).register(name, "a long password")
+    laptop = await Member(Target.of(cairn)).login(name, "a long password")
+    await shared_room(bob, phone)
+    await phone.sync(0, presence="online")
+    await bob.until(shows(phone, presence="online"))
+    await put(laptop, "unavailable")
+    assert await state_of(phone) == "online"
+    await put(phone, "offline")
+    assert await state_of(phone) == "unavailable"
+    phone.close()
+    laptop.close()
+
+
+@pytest.mark.parametrize("leaver", ["subject", "reader"])
+async def test_it_ends_with_the_last_shared_room(ada, bob, eve, leaver):
+    first, last = await shared_room(eve, ada, bob), await shared_room(eve, ada, bob)
+    await put(ada, "online", status_msg="at the clinic")
+    await bob.until(shows(ada, presence="online"))
+    await (ada if leaver == "subject" else bob).act(first, "leave")
+    assert not shows(ada, presence="offline")(await bob.now())
+    await (ada if leaver == "subject" else bob).act(last, "leave")
+    await bob.until(shows(ada, presence="offline"))
+    bob.since = None
+    assert ada.user_id not in senders(await bob.now())
+
+
+async def test_it_ends_when_the_room_grows_too_large(cairn, enrol, ada, bob):
+    room = await ada.create_room(preset="public_chat")
+    await bob.join(room)
+    await put(ada, "online", status_msg="at the clinic")
+    await bob.until(shows(ada, presence="online"))
+    for _ in range(15):
+        await (await enrol(cairn, "more")).join(room)
+    await bob.until(shows(ada, presence="offline"))
+    bob.since = None
+    assert ada.user_id not in senders(await bob.now())
+
+
+@pytest.fixture
+async def online(tmp_path):
+    """Ada, online in a room on another shard than her own, and a wait for what that room says."""
+    async with LocalCluster(tmp_path) as local:
+        name = next(
+            name
+            for name in "abcdefghijkl"
+            if local.cluster.shard_of(f"!{name}:cairn.test") != local.cluster.shard_of(ADA)
+        )
+        room_id = f"!{name}:cairn.test"
+        await local.on_shard(room_id, lambda shard: new_room(shard, "11", name).room_id)
+
+        async def room_says(state):
+            async def is_so():
+                found = await local.on_shard(room_id, lambda shard: presence_in(shard, room_id, 0))
+                return [each.state for each in found] == [state]
+
+            await eventually(is_so, 10)
+
+        await local.call(set_presence, ADA, "PHONE", "online", "firing the kiln")
+        await room_says("online")
+        yield local, room_id, room_says
+
+
+@pytest.mark.parametrize("both", [False, True])
+async def test_it_ends_though_the_users_shard_has_failed_over(online, monkeypatch, both):
+    local, room_id, room_says = online
+    for key in [ADA, room_id] if both else [ADA]:
+        await local.reopen(key)
+    assert (await local.call(read_presence, ADA)).state == "online"
+    monkeypatch.setattr(presence, "monotonic_s", lambda: monotonic_s() + presence.SILENCE_S + 1)
+    await local.on_shard(ADA, presence.notice_silence)
+    await room_says("offline")
+
+
+@pytest.mark.parametrize("state", ["online", "offline"])
+async def test_a_rooms_new_owner_finds_it_out(online, state):
+    local, room_id, room_says = online
+    await local.call(set_presence, ADA, "PHONE", state, None)
+    await room_says(state)
+    await local.reopen(room_id)
+    await room_says(state)
