@@ -14,28 +14,16 @@ from cairn.cluster.deployment.roster import ROSTER_KEY
 from cairn.cluster.ownership.directory import RECORD_SPAN
 from cairn.node.etcd.control import Control
 from cairn.runtime.errors import Unavailable
-from cairn.storage.log import Span, single
+from cairn.storage.log import Change, Span, single
 from cairn.storage.logs.corroboration import NOW, Reading, corroborate
 
 INTERVAL_S = 3.0
-AUDITS_TO_BE_FROZEN = 2
+PROBE_KEY = b"n/probe"
 _SPANS = (Span(b"", RECORD_SPAN.start), Span(RECORD_SPAN.end, b"\xff" * 8))
 """Records can be large, and stay for a minute. The shard's head has their digest."""
 
 _Rows = frozenset[tuple[bytes, int, bytes]]
 """Each key, the revision that last wrote it, and its value."""
-
-
-class Headway:
-    """Whether this member has stopped applying writes, though its old revisions match."""
-
-    def __init__(self) -> None:
-        self._own = self._others = self.stills = 0
-
-    def note(self, own: int, others: int) -> None:
-        """The revisions of linearizable reads. A member that is stuck ahead proves nothing."""
-        is_still = others > self._others > own == self._own
-        self._own, self._others, self.stills = own, others, self.stills + 1 if is_still else 0
 
 
 class Auditor:
@@ -46,15 +34,13 @@ class Auditor:
         self._on_damage = on_damage
         self._witness = ""
         self._last: Reading[_Rows] | None = None
+        self._last_other: Reading[_Rows] | None = None
         self._has_changed_by_itself = False
-        self._headway = Headway()
-        self._others_revision = 0
         self._turn = asyncio.Lock()
 
     def forget(self) -> None:
         """The member has a new database."""
         self._last, self._has_changed_by_itself = None, False
-        self._headway = Headway()
 
     async def require_sound(self) -> None:
         """Raises `Unavailable` unless another member agrees with this one, or no other votes."""
@@ -65,11 +51,10 @@ class Auditor:
             others = sorted({*voters, *listed} - {self._address, ""})
             others.sort(key=lambda address: (address != self._witness, address < self._address))
             poll = await corroborate(self._ask, self._address, others, operator.eq, is_audit=True)
-            self._headway.note(self._last.revision if self._last else 0, self._others_revision)
-        if self._headway.stills:
+            is_frozen = await self._is_frozen()
+        if is_frozen:
             reason = "its copy of the log takes no writes, so its disk may be failing"
-            if self._headway.stills >= AUDITS_TO_BE_FROZEN:
-                self._on_damage(reason)
+            self._on_damage(reason)
             raise Unavailable(reason)
         agreeing = {each.member for each in poll.agreeing}
         odd = {each.member for each in poll.others}
@@ -98,6 +83,24 @@ class Auditor:
             if address != self._address:
                 await control.close()
 
+    async def _is_frozen(self) -> bool:
+        """Whether this member has stopped applying writes, though its old revisions match.
+
+        It is behind another if it has, or if the other has leapt. A write tells which, and it must
+        be our own, as the workers' all fail while their guards come from this member.
+        """
+        other, self._last_other = self._last_other, None
+        if other is None or (self._last and self._last.revision >= other.revision):
+            return False
+        if (revision := await self._revision(self._address)) >= other.revision:
+            return False
+        await self._control(other.member).commit(Change(put=[(PROBE_KEY, b"")]))
+        return await self._revision(self._address) == revision
+
+    async def _revision(self, address: str) -> int:
+        reply = await self._control(address).read_spans([single(ROSTER_KEY)], NOW)
+        return int(reply.header.revision)
+
     async def _out_of_step_with(self, others: Sequence[str]) -> list[str]:
         """Members whose revisions are far apart have none in common at which to be compared.
 
@@ -105,13 +108,10 @@ class Auditor:
         """
 
         async def is_in_step(other: str) -> bool | None:
-            revisions = []
-            for address in (other, self._address, other):
-                try:
-                    reply = await self._control(address).read_spans([single(ROSTER_KEY)], NOW)
-                except Unavailable:
-                    return None
-                revisions.append(reply.header.revision)
+            try:
+                revisions = [await self._revision(each) for each in (other, self._address, other)]
+            except Unavailable:
+                return None
             return revisions == sorted(revisions)
 
         found = await asyncio.gather(*map(is_in_step, others))
@@ -131,7 +131,7 @@ class Auditor:
         if address == self._address and not revision:
             self._compare_with_last(reading)
         elif not revision:
-            self._others_revision = reading.revision
+            self._last_other = reading
         return reading
 
     def _compare_with_last(self, reading: Reading[_Rows]) -> None:
