@@ -10,7 +10,7 @@
 Each supervisor audits its member every 3 s, and the leader does before any change of members (`node/etcd/audit.py`). An outvoted member rejoins.
 
 A second tester, a model, then froze a member by a bit of its `consistent_index` (`review/frozen_log_copy_passes_audit`). It applied nothing more, yet matched the others at its old revision.
-So a member whose revision stands still for two audits, while another's moves on beyond it, rejoins too.
+So a member that [misses a write of the audit's own](a-frozen-leader-stopped-all-writes.md) rejoins too.
 The same tester made a member's revision leap ahead (`review/leaping_log_copy_passes_audit`), so that it shared none with the others. An audit with no verdict now reads a witness, itself and the witness again,
 and a member that is out of order with two rejoins. A process that heard the leap forgets it after 5 s of older answers.
 

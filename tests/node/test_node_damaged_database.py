@@ -138,6 +138,7 @@ async def test_a_member_whose_revision_freezes_or_leaps_copies_the_log_afresh(
     path.unlink()
     path.write_bytes(content)
     server.restart(*nodes)
+    await hand_lead_to(server, leader)
 
     async def has_new_seat():
         return await seat_of(server, damaged) != seat
