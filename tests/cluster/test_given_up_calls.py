@@ -2,11 +2,12 @@
 
 import asyncio
 import socket
+import time
 from types import SimpleNamespace
 
 import pytest
 
-from cairn.cluster.abandonment import abandoned_if, is_abandoned
+from cairn.cluster.abandonment import PROMPT_S, abandoned_if, is_abandoned
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.client import FederationClient
@@ -137,6 +138,32 @@ async def test_a_write_whose_client_hung_up_is_given_up_unless_it_has_begun(tmp_
         await ended.wait()
         await server.drain(1)
         assert await local.call(ledger.get_note, "a") == (b"late" if has_begun else None)
+
+
+@pytest.mark.parametrize("paused", ["before it was read", "between its calls"])
+async def test_a_paused_front_runs_no_write_whose_client_has_hung_up(tmp_path, paused):
+    async with LocalCluster(tmp_path) as local:
+        front = local.add_front()[0]
+        await front.call(ledger.balance, "a")
+
+        async def write(request):
+            if paused == "between its calls":
+                client.close()
+                time.sleep(1.1 * PROMPT_S)
+            await front.call(ledger.put_note, "a", b"late")
+            return {}
+
+        server = bare_server([("PUT", "/note", write)])
+        address = (listener := socket.create_server(("127.0.0.1", 0))).getsockname()
+        server.serve(listener, None)
+        with socket.create_connection(address) as client:
+            await eventually(lambda: server.connections)
+            client.sendall(b"PUT /note HTTP/1.1\r\ncontent-length: 0\r\n\r\n")
+            if paused == "before it was read":
+                client.close()
+            await eventually(lambda: not server.connections)
+        await server.drain(5)
+        assert await local.call(ledger.get_note, "a") is None
 
 
 async def test_nor_is_one_given_up_that_has_changed_another_server():

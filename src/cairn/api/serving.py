@@ -34,7 +34,9 @@ def http_server(owner: Front, answer: Callable[[Request], Awaitable[Answer]]) ->
     async def serve(request: FrontRequest) -> Answer:
         if request.lane is not sends:
             return await answer(request)
-        with abandoned_if(lambda: not request.connection.is_open):
+        if request.connection.has_hung_up():  # As after a pause of this process.
+            return 408, {}, b""
+        with abandoned_if(request.connection.has_hung_up):
             return await answer(request)
 
     return HttpServer(FrontRequest, serve, (sends, transactions, syncs, reads), lane_of)

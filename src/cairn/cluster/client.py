@@ -8,7 +8,7 @@ from typing import Concatenate, ParamSpec, TypeVar
 
 from msgspec import Raw
 
-from cairn.cluster.abandonment import is_abandoned, see_through
+from cairn.cluster.abandonment import is_abandoned, is_overdue_and_abandoned, see_through
 from cairn.cluster.admission_queue import HELD
 from cairn.cluster.ownership.directory import View
 from cairn.cluster.shard.operations import OPERATIONS, Operation, shard_of
@@ -110,6 +110,8 @@ class Cluster:
         now, failures = elapsed_s(), 0
         deadline = now + CALL_PATIENCE_S
         is_awaited = name in HELD or OPERATIONS[name].is_once
+        if is_overdue_and_abandoned():
+            raise Unavailable("The client has hung up")
         while True:
             try:
                 if not (address := self._addresses[index]):

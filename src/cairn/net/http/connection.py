@@ -6,6 +6,7 @@ that holds the most gives way, so nobody can keep others out by sending or readi
 
 import asyncio
 import ipaddress
+import select
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, Protocol, cast
@@ -102,6 +103,15 @@ class Connection(asyncio.Protocol):
     def close(self) -> None:
         """After whatever has been written."""
         self.transport.close()
+
+    def has_hung_up(self) -> bool:
+        """The kernel is asked, since the loop reads a request a turn before the close behind it."""
+        if not self.is_open or self.transport.is_closing():
+            return True
+        poll = select.poll()
+        if link := self.transport.get_extra_info("socket"):  # A forwarded client has none here.
+            poll.register(link.fileno(), select.POLLRDHUP)
+        return bool(poll.poll(0))
 
     def wind_up(self) -> None:
         """Close once the request under way is answered, or now if nothing would be lost."""
