@@ -42,6 +42,18 @@ def test_a_refresh_whose_reply_was_lost_can_be_repeated(cairn):
     assert refresh(cairn, first).status_code == 401
 
 
+def test_a_token_whose_refresh_was_not_heard_of_gets_a_soft_logout(cairn):
+    def is_soft():
+        return holder(cairn, first).request("GET", WHOAMI).json()["soft_logout"]
+
+    first = refreshable(cairn)
+    for _ in range(3):
+        last = refresh(cairn, first).json()
+        assert is_soft()
+    holder(cairn, last).ok("POST", "/logout", {})
+    assert not is_soft()
+
+
 def test_using_the_new_access_token_revokes_the_old_refresh_token(cairn):
     first = refreshable(cairn)
 

@@ -16,7 +16,9 @@ def refresh_session(
         if (old := device.renewal) and presented in (old.token_hash, old.earlier_hash):
             device_id, ended = parts_of(key, str)[0], device.token_hash
             device.token_hash = token_hash
-            device.renewal = Renewal(renewal.token_hash, renewal.expires_ms, presented, ended)
+            # After a repeat, the client may still hold the token from before its first try.
+            replaced = [ended] if presented == old.token_hash else [*old.replaced_hashes[:1], ended]
+            device.renewal = Renewal(renewal.token_hash, renewal.expires_ms, presented, replaced)
             DEVICES.put(shard, user_id, device_id, value=device)
             is_admin = require_account(shard, user_id).is_admin
             update = Sessions(is_admin, [device.started(device_id)], [ended])
@@ -26,7 +28,7 @@ def refresh_session(
 
 
 @operation
-def was_refreshed(shard: Shard, user_id: str, device_id: str, token_hash: bytes) -> bool:
+def was_refreshed(shard: Shard, user_id: str, token_hash: bytes) -> bool:
     """Whether a token that has ended was only replaced, and its device is still signed in."""
-    device = DEVICES.get(shard, user_id, device_id)
-    return bool(device and device.renewal and device.renewal.replaced_hash == token_hash)
+    renewals = (device.renewal for _, device in DEVICES.under(shard, user_id))
+    return any(each and token_hash in each.replaced_hashes for each in renewals)

@@ -26,8 +26,8 @@ class Renewal(msgspec.Struct, array_like=True):
     """When the access token stops working."""
     earlier_hash: bytes = b""
     """Of the refresh token before, until the client shows that it got the new ones."""
-    replaced_hash: bytes = b""
-    """Of the access token before, whose requests may still be under way."""
+    replaced_hashes: list[bytes] = []
+    """Of the access tokens before, which the client may still hold or have requests under."""
 
 
 class Device(msgspec.Struct, array_like=True):

@@ -91,6 +91,8 @@ class Authenticator:
                 self._drop(next(iter(self._users)))
             if session is not None:
                 return session
+            if await self._front.cluster.call(was_refreshed, user_id, hash_token(token)):
+                raise expired_token()  # The answer to its refresh may have been lost.
             raise refusal_of(token, self._restore)
         raise unknown_token()
 
@@ -101,7 +103,7 @@ class Authenticator:
             await self._feed.follow([who.user_id])
         user = self._users.get(who.user_id)
         is_signed_in = session.token_hash in self._sessions or await self._front.cluster.call(
-            was_refreshed, who.user_id, who.device_id, session.token_hash
+            was_refreshed, who.user_id, session.token_hash
         )
         if not is_signed_in:
             raise unknown_token()
