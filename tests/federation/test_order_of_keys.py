@@ -5,7 +5,8 @@ import asyncio
 import orjson
 
 from cairn.accounts import device_lists
-from cairn.accounts.devices import sign_in
+from cairn.accounts.device_keys import put_device_keys
+from cairn.accounts.devices import remove_devices, sign_in
 from cairn.accounts.lifecycle import create_account
 from cairn.accounts.users import Account
 from cairn.federation.outbound import catch_up
@@ -49,9 +50,17 @@ async def test_a_key_that_is_queued_during_a_catch_up_goes_before_the_tips(rig, 
     assert sent[1]["edus"] == ["last"]
 
 
-async def test_every_update_of_a_device_has_its_receiver_fetch_the_list(rig, monkeypatch):  # noqa: F811
+async def test_a_sign_out_has_the_list_fetched_unless_that_is_empty(rig, monkeypatch):  # noqa: F811
+    """Synapse then drops older updates. But it tells its clients nothing of an empty list."""
     changes = []
     monkeypatch.setattr(device_lists, "LISTENERS", [lambda _, change: changes.append(change)])
     await rig.local.call(create_account, ADA, Account(0), "Ada", device("A"))
-    await rig.local.call(sign_in, ADA, device("B"), None)
-    assert [change.edu_content["prev_id"] for change in changes] == [[], []]
+    for name in "BC":
+        await rig.local.call(sign_in, ADA, device(name), None)
+        await rig.local.on_shard(
+            ADA, lambda shard, name=name: put_device_keys(shard, ADA, name, {"a": 1})
+        )
+    await rig.local.call(remove_devices, ADA, ["A"])
+    await rig.local.call(remove_devices, ADA, ["B", "C"])
+    cited = [change.edu_content["prev_id"] for change in changes]
+    assert cited == [[], [1], [2], [3], [4], [], [6], [7]]

@@ -46,14 +46,14 @@ def publish_change(shard: Shard, change: Change) -> None:
 def device_changed(shard: Shard, user_id: str, device_id: str, details: JsonObject) -> None:
     """Note a change to a local user's device. `details` go in the update for other servers."""
     previous = version_of(shard, user_id)
+    has_predecessor = previous == VERSIONS.get(shard, user_id)
     VERSIONS.put(shard, user_id, value=previous + 1)
     tell_own_devices(shard, user_id, about=user_id)
-    update = {
+    update: JsonObject = {
         "user_id": user_id,
         "device_id": device_id,
         "stream_id": previous + 1,
-        # So that its receiver fetches the whole list. An update can come after a newer one.
-        "prev_id": [],
+        "prev_id": [previous] if has_predecessor else [],
     }
     publish_change(shard, Change(user_id, DEVICE_UPDATE, update | details))
 
