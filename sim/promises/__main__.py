@@ -141,6 +141,7 @@ def external(
         click.echo("The load has begun", err=True)
         end, heir = now() + seconds, moving_to
         while now() < end and not (until and until.exists()):
+            session.doors.lead_to_two_clusters = heir is not None
             await asyncio.sleep(1.0)
             if heir is None:
                 continue

@@ -59,6 +59,7 @@ class Doors:
         self.server_name = server_name
         self.urls = list(urls)
         """May be replaced at any time, as after a move."""
+        self.lead_to_two_clusters = False
         self.patience_seconds = PATIENCE_SECONDS
         self.retries: Counter[str] = Counter()
         self._tls = tls

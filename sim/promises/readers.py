@@ -172,23 +172,22 @@ class Reader:
     async def _take(self, room: str, section: Json, since: str | None) -> None:
         timeline = section.get("timeline", {})
         events = _real(timeline.get("events", []))
-        told = self._apply(room, (*section.get("state", {}).get("events", ()), *events))
+        self._apply(room, (*section.get("state", {}).get("events", ()), *events))
         fill = None
         if timeline.get("limited"):
             fill = await page_back(self._world, self.member, room, timeline["prev_batch"], since)
-        self._note(room, events, fill, timeline.get(COMPACTED), told)
+        self._note(room, events, fill, timeline.get(COMPACTED))
 
-    def _apply(self, room: str, events: Iterable[Json]) -> dict[str, str]:
+    def _apply(self, room: str, events: Iterable[Json]) -> None:
         told = {state_name(event): event["event_id"] for event in events if "state_key" in event}
         self.state[room].update(told)
         for name in [name for name, event_id in told.items() if event_id.startswith("$removed-")]:
             del self.state[room][name]
-        return told
 
     def _note(
-        self, room: str, events: list[Json], fill: Json | None, compacted: Json | None, told: Json
+        self, room: str, events: list[Json], fill: Json | None, compacted: Json | None
     ) -> None:
-        if events or fill or told:
+        if events or fill:
             shown = [[event["event_id"], digest(event)] for event in events]
             self._graphs[room].theirs.update(event_id for event_id, _ in shown)
             self._world.note(
@@ -197,7 +196,6 @@ class Reader:
                 room=room,
                 events=shown,
                 fill=fill,
-                state=told,
                 compacted=compacted,
             )
 
@@ -224,7 +222,7 @@ class SlidingReader(Reader):
     async def _take(self, room: str, section: Json, since: str | None) -> None:
         """`since` is the newest event that it has, as `/messages` takes no `pos`."""
         events, fill = _real(section.get("timeline", [])), None
-        told = self._apply(room, section.get("required_state", ()))
+        self._apply(room, section.get("required_state", ()))
         if section.get("limited"):
             start = section["prev_batch"]
             fill = await page_back(self._world, self.member, room, start, after=since)
@@ -232,4 +230,4 @@ class SlidingReader(Reader):
             self._newest[room] = fill["events"][-1][0]
         if events:
             self._newest[room] = events[-1]["event_id"]
-        self._note(room, events, fill, section.get(COMPACTED), told)
+        self._note(room, events, fill, section.get(COMPACTED))

@@ -68,9 +68,10 @@ async def test_one_shard_can_borrow_a_whole_class_and_gives_it_back(tmp_path):
     async with LocalCluster(tmp_path, shards=SHARDS, budget=BUDGET) as local:
         assert await fill_uploads(local, 1) == BUDGET // 5
         assert await fill_uploads(local, 2) == 0
-        await local.on_shard(1, lambda shard: release(shard, UPLOADS, "@a:x", BUDGET))
+        for user in ("@a:x", "@b:x"):
+            await local.on_shard(1, lambda shard, user=user: release(shard, UPLOADS, user, BUDGET))
         await (await local.shard(1)).local(Ledger).settle()
-        assert await fill(local, 3, UPLOADS, "@c:x", 10_000_000) > 0
+        assert await fill_uploads(local, 3) == BUDGET // 5
 
 
 async def test_reservations_and_loans_outlive_their_worker(tmp_path):

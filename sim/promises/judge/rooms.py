@@ -9,7 +9,6 @@ from sim.promises.judge.checkpoints import Checkpoints
 from sim.promises.judge.findings import Findings
 from sim.promises.judge.governor import is_governors_cut
 from sim.promises.judge.graph import Graph, by_field
-from sim.promises.judge.removed_keys import last_values
 from sim.promises.record import Record
 
 
@@ -77,17 +76,9 @@ class RoomJudge:
             if self._require("state", after is not None, "the graph has a hole", closed["room"]):
                 final[closed["room"]] = {"|".join(key): value for key, value in after.items()}
                 self._same_state("/state", closed["room"], closed["state"], final)
-        synced = by_field(self._record["synced"], "reader")
         for entry in self._record["caught_up"]:
-            replies = by_field(synced[entry["reader"]], "room")
             for room, state in entry["state"].items():
-                told = {
-                    key: event_id
-                    for key, event_id in state.items()
-                    if key in final.get(room, state)
-                    or event_id not in last_values(self._graphs[room], replies[room], key)
-                }
-                self._same_state(f"the synced state of {entry['reader']}", room, told, final)
+                self._same_state(f"the synced state of {entry['reader']}", room, state, final)
         for entry in self._record["state_at"]:
             before = self._graphs[entry["room"]].oracle.state_before.get(entry["id"])
             if before is not None:

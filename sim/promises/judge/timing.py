@@ -7,9 +7,11 @@ from sim.matrix.signing import Json
 from sim.promises.judge.graph import by_field
 from sim.promises.record import Record
 
+_NOT_SHOWN = ("kind", "at", "began", "ended")
+
 
 def time_faults(record: Record) -> list[Json]:
-    """A fault's window runs to the start of the next, so it includes the return of the nodes."""
+    """A window with no end runs to the start of the next, to include the return of the nodes."""
     began, ended = record["load_began"][0]["at"], record["load_ended"][0]["at"]
     faults = [{"name": "none", "began": began}, *sorted(record["fault"], key=lambda f: f["began"])]
     acknowledged = [
@@ -23,12 +25,12 @@ def time_faults(record: Record) -> list[Json]:
     )
     rows = []
     for fault, following in pairwise([*faults, {"began": ended}]):
-        start, end = fault["began"], following["began"]
+        start, end = fault["began"], fault.get("ended", following["began"])
         during = sorted(
             wait for _, wait in waits[bisect.bisect(waits, (start,)) : bisect.bisect(waits, (end,))]
         )
         rows.append(
-            {name: value for name, value in fault.items() if name not in ("kind", "at", "began")}
+            {name: value for name, value in fault.items() if name not in _NOT_SHOWN}
             | {
                 "at_s": round(start - began),
                 "outage_s": round(max(_longest_gap(each, start, end) for each in acknowledged), 1),
