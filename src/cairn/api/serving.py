@@ -35,7 +35,7 @@ def http_server(owner: Front, answer: Callable[[Request], Awaitable[Answer]]) ->
         if request.lane is not sends:
             return await answer(request)
         if request.connection.has_hung_up():  # As after a pause of this process.
-            return 408, {}, b""
+            return 408, (), b""
         with abandoned_if(request.connection.has_hung_up):
             return await answer(request)
 
