@@ -36,14 +36,27 @@ async def next_timeline(scene, event_id):
     return await eventually(look)
 
 
-async def test_a_child_is_not_shown_while_its_peer_has_neither_parent_nor_state(scene, peers):
+async def test_a_child_with_neither_parent_nor_state_is_shown_but_not_built_on(cairn, scene):
+    await scene.alice.sync(0)
     forgotten, child = scene.say("forgotten"), scene.say("child")
     forget(scene, forgotten, child, knows_state=False)
     assert await scene.link.send([child]) == {}
-    await eventually(lambda: peers.commons.requests["state_ids"] >= 2)
-    assert await bodies(scene.alice, scene.room.id) == []
+    timeline = await next_timeline(scene, child.id)
+    assert timeline["limited"] and timeline["events"][0]["event_id"] == child.id
+    pages = [page async for page in scene.alice.pages(scene.room.id, timeline["prev_batch"])]
+    assert [gap["reason"] for gap in pages[0]["coop.kettleworth.gaps"]] == ["missing"]
+    assert (await scene.link.read("state_ids", scene.room.id, event_id=child.id)).status == 404
+    assert child.id not in (await scene.alice_says("meanwhile")).pdu["prev_events"]
     assert await scene.link.send([forgotten]) == {}
-    assert await bodies(scene.alice, scene.room.id) == ["forgotten", "child"]
+
+    async def has_its_state():
+        return (await scene.link.read("state_ids", scene.room.id, event_id=child.id)).status == 200
+
+    await eventually(has_its_state)
+    assert child.id in (await scene.alice_says("last")).pdu["prev_events"]
+    assert await bodies(scene.alice, scene.room.id) == ["forgotten", "child", "meanwhile", "last"]
+    await compact(cairn, scene.room.id, 1)
+    await asyncio.to_thread(cairn.run, "verify", "--room", scene.room.id)
 
 
 @pytest.mark.parametrize("voucher", ["origin", "another server"])
@@ -56,13 +69,17 @@ async def test_a_room_goes_on_from_the_first_event_whose_state_is_known(scene, p
         scene.peer.refused = {"state", "state_ids"}
     link = scene.link if voucher == "origin" else peers.link(other)
     assert await scene.link.send(said[:3]) == await link.send(said[3:]) == {}
-    await scene.alice.wait_for_event(scene.room.id, said[5].id)
+
+    async def is_judged():
+        return (await link.read("state_ids", scene.room.id, event_id=said[5].id)).status == 200
+
+    await eventually(is_judged)
     assert await link.send([scene.say("later")]) == {}
+    await scene.alice.wait_for_event(scene.room.id, said[4].id)
     pages = [page async for page in scene.alice.pages(scene.room.id)]
     assert [gap["reason"] for gap in pages[0]["coop.kettleworth.gaps"]] == ["missing"]
-    assert await bodies(scene.alice, scene.room.id) == [*"5678", "later"]
+    assert await bodies(scene.alice, scene.room.id) == [*"012345678", "later"]
     assert await scene.link.send([forgotten]) == {}
-    await scene.alice.wait_for_event(scene.room.id, said[4].id)
     assert await bodies(scene.alice, scene.room.id) == ["forgotten", *"012345678", "later"]
 
 

@@ -15,6 +15,7 @@ from cairn.rooms.repair import filled_gaps
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.write import closing, current, parking
 from cairn.rooms.write.local_events import choose_parents
+from tests.oracle import graphs
 from tests.oracle.graphs import Author
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import crash_at_pause, events_of, facts, room_of, state_ids
@@ -46,6 +47,7 @@ class Story:
         self.chance, self.lies = random.Random(seed), lies
         self.fetched, self.forgotten = set(), set()
         self.gaps = self.rejoins = 0
+        self.shown, self.lost, self.strands = {}, set(), False
 
     def is_placed(self, room, name):
         return bool((record := room.events.find(name)) and record.flags & PLACED)
@@ -70,6 +72,11 @@ class Story:
                 self.gaps += 1
                 room.receive(event, self.word_for(room, [event]))
 
+    def strand(self, event, shard):
+        with (room := room_of(shard, self.graph)).writing():
+            if isinstance(room.receive(event), Missing) and room.show_stranded(event, "a.test"):
+                self.shown[event.event_id] = room.events.require(event.event_id)
+
     def scroll_back(self, shard):
         room = room_of(shard, self.graph)
         placed = [event for name, event in self.events.items() if self.is_placed(room, name)]
@@ -89,7 +96,7 @@ class Story:
         room, name = room_of(shard, self.graph), join.event_id
         placed = {each for each in self.events if self.is_placed(room, each)}
         is_unknown = {name}.isdisjoint(placed | self.oracle.rejected)
-        if is_unknown and placed <= self.behind(name):
+        if is_unknown and placed.union(self.shown) <= self.behind(name):
             with room.writing():
                 room.begin_import(name)
                 state = self.oracle.state_before[name].values()
@@ -110,6 +117,10 @@ class Story:
         is_exact = not self.lies and self.graph.version != "1"
         if is_exact or not room_of(shard, self.graph).head.gaps:
             compact_room(shard, self.graph.room_id, self.chance.choice([0, 3, 10]))
+            room = room_of(shard, self.graph)
+            for name, number in self.shown.items():
+                is_cut = room.order.is_behind_cut(room.order.cursor_of(number))
+                self.lost |= {name} if is_cut and not self.is_placed(room, name) else set()
 
     def steps(self):
         queue, chance = list(self.events.values()), self.chance
@@ -118,7 +129,10 @@ class Story:
             event = queue.pop(min(len(queue) - 1, chance.choice([0, 0, 0, 1, 2, 4, 9])))
             if event.membership == "join" and event.depth > 2:
                 yield partial(self.rejoin, event)
-            yield partial(self.push, event, chance.random() < 0.7)
+            if self.strands and event.state_key is None and chance.random() < 0.8:
+                yield partial(self.strand, event)
+            else:
+                yield partial(self.push, event, chance.random() < 0.7)
             if chance.random() < 0.2:
                 yield self.scroll_back
             if chance.random() < 0.05:
@@ -138,31 +152,47 @@ class Story:
         # As in Synapse, scrollback makes no extremity.
         pushed = {n for n in self.events.keys() - self.fetched if verdicts[n] is Verdict.ACCEPTED}
         assert tips.isdisjoint(self.behind(*tips))
-        assert pushed <= tips | self.behind(*tips)
+        # Nor can an event become one if it was compacted before it had its verdict.
+        assert pushed - self.lost <= tips | self.behind(*tips)
         assert self.lies or tips <= pushed
         assert state_ids(room) == oracle.resolve(tips)
         assert room.head.parked or {tip.event_id for tip in choose_parents(room.head)} <= tips
+        assert {name: room.events.require(name) for name in self.shown} == self.shown
+        places = {name: room.order.cursor_of(room.events.require(name)) for name in self.events}
+        for name in self.shown:
+            is_cut = room.order.is_behind_cut(places[name])
+            assert is_cut or all(places[p] < places[name] for p in self.events[name].prev_events)
         assert verify_room(shard, room.room_id, every_digest=True).problems == []
 
 
-async def run_seeds(tmp_path, version, seeds, lies):
+async def run_seeds(tmp_path, version, seeds, lies, strands=False):
     authors = {(a := contested_graph(seed, version)).graph.room_id: (a, seed) for seed in seeds}
     stories = [Story(author, seed, lies) for author, seed in authors.values()]
     async with LocalCluster(tmp_path, shards=1) as local:
         for story in stories:
+            story.strands = strands
             for step in story.steps():
                 await local.on_shard(0, step)
                 if story.chance.random() < 0.003:
                     await local.reopen(0)
             await local.on_shard(0, story.audit)
-    assert sum(story.gaps for story in stories) > 5 * len(stories)
-    assert sum(story.rejoins for story in stories)
+    assert sum(story.gaps + len(story.shown) for story in stories) > 5 * len(stories)
+    assert not strands or sum(len(story.shown) for story in stories) > len(stories)
+    assert strands or sum(story.rejoins for story in stories)
 
 
 @pytest.mark.parametrize("peer", ["honest", "lying"])
 @pytest.mark.parametrize("version", VERSIONS)
 async def test_a_room_ends_as_if_it_had_never_had_a_gap(tmp_path, version, peer):
     await run_seeds(tmp_path, version, range(12), peer == "lying")
+
+
+@pytest.mark.parametrize("peer", ["honest", "lying"])
+async def test_also_if_messages_were_shown_before_their_state_was_known(
+    tmp_path, monkeypatch, peer
+):
+    monkeypatch.setitem(graphs._ACTIONS, Author._say, 80)
+    await run_seeds(tmp_path, "10", range(48, 60), peer == "lying", strands=True)
 
 
 async def test_an_outlier_that_cited_a_misjudged_event_is_judged_again(tmp_path):

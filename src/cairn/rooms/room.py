@@ -23,7 +23,7 @@ from cairn.rooms.model import (
     StateVersion,
 )
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import expired, importing, ingest, local_events
+from cairn.rooms.write import expired, importing, ingest, local_events, stranded
 from cairn.rooms.write.settling import Writing, settle
 
 _NO_STATES: Mapping[str, StateVersion] = {}
@@ -72,6 +72,10 @@ class Room(StoredRoom):
         `unproven` events only link their children to their parents. Each stays a gap.
         """
         return ingest.backfill(self, events, parent_states, unproven)
+
+    def show_stranded(self, event: Event, origin: str) -> bool:
+        """Let members read a message that `receive` cannot judge yet. Whether they can now."""
+        return stranded.show(self, event, origin)
 
     def note_fetched(self, events: Iterable[Event]) -> None:
         """Say that these were asked for and not sent, before they come to `receive`."""

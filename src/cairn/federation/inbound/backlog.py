@@ -7,6 +7,7 @@ never how much is waiting. All of it is a hint: only judging an event says what 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from math import inf
 
 from cairn.runtime import clock
 
@@ -23,6 +24,8 @@ class Waiter:
     lacks: list[str]
     was_tried: bool = False
     """As a way past a dead end."""
+    was_offered: bool = False
+    """To be shown without a verdict."""
 
 
 @dataclass(slots=True, eq=False)
@@ -50,6 +53,8 @@ class Hole:
     """At the last try its children had other parents waiting, so none could be taken across."""
     first_heard_at: float | None = None
     """When the first request about it was made that any server answered."""
+    overdue_at: float = inf
+    """When the messages behind it are shown without it."""
     _heard_s: float = 0.0
     _heard_since: float | None = None
 
@@ -77,7 +82,8 @@ class Backlog:
     ) -> None:
         """`on_due` is called for a new hole, and for one that is no longer behind.
 
-        `on_stuck` is called when an event begins to wait while there are dead ends.
+        `on_stuck` is called when an event begins to wait while there are dead ends, or overdue
+        holes.
         """
         self.room_id = room_id
         self.waiters: dict[str, Waiter] = {}
@@ -87,6 +93,11 @@ class Backlog:
         self.links = 0
         self.dead_ends: set[Hole] = set()
         """Holes that some server has refused to fill. They may have been closed since."""
+        self.shown: dict[Waiter, None] = {}
+        """The waiters that members can read already, in the order in which they were shown."""
+        self.offered_at = -inf
+        """What waited behind an overdue hole by then has been shown, if it can be."""
+        self._overdue: set[Hole] = set()
         self._on_due = on_due
         self._on_stuck = on_stuck
 
@@ -102,7 +113,7 @@ class Backlog:
         """Say all that a waiter lacks. Gives the holes that this opens."""
         stale, waiter.lacks = waiter.lacks, list(dict.fromkeys(lacks))
         self.links += len(waiter.lacks) - len(stale)
-        if self.dead_ends and waiter.lacks:
+        if (self.dead_ends or self._overdue) and waiter.lacks:
             self._on_stuck()
         opened = []
         for event_id in waiter.lacks:
@@ -121,6 +132,7 @@ class Backlog:
             self.note(waiter, (), "")
         waiter.copies = []
         del self.waiters[waiter.event_id]
+        self.shown.pop(waiter, None)
 
     def drop(self, event_id: str, origin: str, depth: int) -> None:
         """One copy leaves with no verdict. If it was the last, its children have a hole."""
@@ -144,6 +156,19 @@ class Backlog:
                     hole.is_behind = False
                     self._on_due(hole)
         return [child for child in children if not child.lacks]
+
+    def note_overdue(self, hole: Hole) -> None:
+        self._overdue.add(hole)
+        self._on_stuck()
+
+    def overdue(self) -> list[Hole]:
+        """Oldest first."""
+        self._overdue = {hole for hole in self._overdue if self.holes.get(hole.event_id) is hole}
+        return sorted(self._overdue, key=lambda hole: hole.since)
+
+    def is_refused_by(self, origin: str) -> bool:
+        """Whether that server has itself said that it lacks an overdue hole."""
+        return any(origin in hole.refused_by for hole in self.overdue())
 
     def is_first(self, waiter: Waiter) -> bool:
         """Whether it waits for no other waiter."""

@@ -20,6 +20,7 @@ import msgspec
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Call, Shard
+from cairn.federation.inbound import stranding
 from cairn.federation.inbound.backlog import Hole
 from cairn.federation.inbound.edu_barriers import Escort, Escorted
 from cairn.federation.inbound.fetch_plans import (
@@ -97,6 +98,8 @@ class Errands:
         self._bypassing: dict[str, bool | None] = {}
         """For each room being got past its dead ends, what is due next: None for nothing, True for
         a try at every event, and False for one at the new events."""
+        self._showing: dict[str, bool] = {}
+        """For each room whose stranded messages are being shown, whether more may have come."""
         self._rechecking = asyncio.Lock()
         for room_id in [*rooms_with_left_out(shard), *rooms_to_recheck(shard)]:
             self._inbox.ask_to_verify(room_id, NO_ORIGIN)
@@ -128,6 +131,9 @@ class Errands:
             self._on_heard(*tray)
         for room_id in news.stuck:
             self._ask_to_bypass(room_id, False)
+            if room_id not in self._showing:
+                self._shard.tasks.spawn(self._show(room_id))
+            self._showing[room_id] = True
         while self._timers and self._timers[0][0] <= clock.monotonic_s():
             heapq.heappop(self._timers)[2]()
 
@@ -225,6 +231,10 @@ class Errands:
             hole.note_heard(asked_at)
         if answer is Answer.REFUSED:
             self._note_refusal(hole, server)
+        if answer is Answer.REFUSED and server == hole.origin:
+            self._set_deadline(hole, hole.since + stranding.AFTER_REFUSAL_S)
+        elif answer not in (Answer.HELPED, Answer.INTERRUPTED):
+            self._set_deadline(hole, hole.since + stranding.AFTER_SILENCE_S)
         if server != hole.origin:
             if answer is not Answer.REFUSED:  # Its own events wait until it says no.
                 again_at = clock.monotonic_s() + BETWEEN_FETCHES.delay_s(max(1, hole.failures))
@@ -289,6 +299,29 @@ class Errands:
                     await asyncio.sleep(min(FIRST_REST_S + 4 * planning_s, LONGEST_BYPASS_REST_S))
         finally:
             del self._bypassing[room_id]
+
+    # Showing what is stranded.
+
+    def _set_deadline(self, hole: Hole, when: float) -> None:
+        def on_overdue() -> None:
+            if self._inbox.is_open(hole):
+                self._inbox.backlogs[hole.room_id].note_overdue(hole)
+
+        if when < hole.overdue_at:
+            hole.overdue_at = when
+            self._at(when, on_overdue)
+
+    async def _show(self, room_id: str) -> None:
+        while self._showing[room_id]:
+            self._showing[room_id], began_s = False, clock.monotonic_s()
+            try:
+                await self._shard.run(partial(stranding.show_stranded, self._shard, room_id))
+            except Exception as error:
+                logger.warning("What waits in %s cannot be shown just now: %r", room_id, error)
+                self._showing[room_id] = room_id in self._inbox.backlogs
+            spent_s = clock.monotonic_s() - began_s
+            await asyncio.sleep(min(FIRST_REST_S + 4 * spent_s, LONGEST_BYPASS_REST_S))
+        del self._showing[room_id]
 
     # Trays whose events are not in the backlog.
 

@@ -21,6 +21,7 @@ from cairn.federation.inbound.releasing import (
     verdict_on,
 )
 from cairn.federation.inbound.restoring import Point
+from cairn.federation.inbound.stranding import was_dropped
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
@@ -184,6 +185,9 @@ def add_history(
     room = require_room(shard, room_id)
     with room.writing():
         outcomes = room.backfill(events, parent_states, unproven)
+        for event_id, outcome in outcomes.items():
+            if not isinstance(outcome, Missing) and outcome.number:
+                release_later(shard, room_id, shard.local(Inbox).settle(room_id, event_id))
     stored = [outcome for outcome in outcomes.values() if not isinstance(outcome, Missing)]
     orphans = {k: o.parents for k, o in outcomes.items() if isinstance(o, Missing) and o.parents}
     return sum(bool(new.number) and not new.is_duplicate for new in stored), orphans
@@ -209,6 +213,8 @@ def _has_highest_power(room: Room, server: str) -> bool:
 
 
 def _stays_refused(room: Room, event: Event) -> bool:
+    if was_dropped(room, event.event_id):
+        return True
     is_final = room.shard.local(Inbox).refused.get(event.event_id)
     return is_final is not None and (is_final or not is_built_on(room, [event.event_id]))
 

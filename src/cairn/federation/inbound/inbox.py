@@ -46,6 +46,7 @@ AT_HAND = MemoryClass("events in inboxes", 16 * MIB)
 """In a busy room most events wait here for a moment, behind some parent that is being fetched."""
 HEARD_EVERY_S = 30.0
 
+DEAD_END = "This server's share is full of events whose parents it does not give"
 NO_ORIGIN = ""
 """Stands for a room's left-out events, where a tray's origin is expected."""
 
@@ -69,6 +70,7 @@ class _Tray:
     key: bytes
     size: int = 0
     heard_at: float | None = None
+    grown_at: float = 0.0
 
 
 @dataclass(slots=True)
@@ -134,9 +136,17 @@ class Inbox:
         """None if there is space. Otherwise an error for the event, or a 429 for the request.
 
         Strangers share their space, so a 429 would let them hold up one another's other rooms.
+        Nor does a 429 help if the space will never be freed. Pauses.
         """
         if self.has_space(room_id, origin, size):
             return None
+        if self._stuck_rooms(origin) and self.is_full(room_id, origin, size, 1.0):
+            for stuck_id in self._stuck_rooms(origin):
+                self._drop_shown(stuck_id)
+            if self.has_space(room_id, origin, size):
+                return None
+            if self._is_stuck_for_good(origin) and self.is_full(room_id, origin, size, 1.0):
+                return DEAD_END
         is_stranger = class_for(self._shard, room_id, origin) is STRANGERS
         if is_stranger and is_full(self._shard, STRANGERS, origin, size + ROW_BYTES):
             return "The sending server is not in the room, and there is no space for its events"
@@ -238,6 +248,35 @@ class Inbox:
         news, self._news = self._news, News()
         return news
 
+    def _stuck_rooms(self, origin: str) -> list[str]:
+        return [
+            room_id
+            for room_id, trays in self._trays.items()
+            if origin in trays and self.backlogs[room_id].overdue()
+        ]
+
+    def _drop_shown(self, room_id: str) -> None:
+        """The room has their bodies. One stays, so that the oldest hole is still pursued."""
+        if (backlog := self.backlogs.get(room_id)) is None:
+            return
+        kept = {backlog.children[hole.event_id][0] for hole in backlog.overdue()[:1]}
+        for waiter in reversed(list(backlog.shown)):
+            for origin, depth in list(waiter.copies) if waiter.lacks and waiter not in kept else ():
+                backlog.drop(waiter.event_id, origin, depth)
+                self.delete(room_id, origin, depth, waiter.event_id)
+            self._shard.pause()
+
+    def _is_stuck_for_good(self, origin: str) -> bool:
+        """Most of what it has here cannot be shown, and waits for something that it has denied."""
+        trays = {r: of_room[origin] for r, of_room in self._trays.items() if origin in of_room}
+        stuck = sum(
+            tray.size
+            for room_id, tray in trays.items()
+            if (backlog := self.backlogs[room_id]).is_refused_by(origin)
+            and tray.grown_at < backlog.offered_at
+        )
+        return 2 * stuck > sum(tray.size for tray in trays.values())
+
     def _has_too_many_links(self, room_id: str, origin: str, share: float) -> bool:
         tray = self._trays.get(room_id, {}).get(origin)
         is_large = tray is not None and tray.size >= SMALL_TRAY_BYTES
@@ -293,6 +332,8 @@ class Inbox:
     def _resize(self, room_id: str, origin: str, change: int) -> None:
         tray = self._tray(room_id, origin)
         tray.size += change
+        if change > 0:
+            tray.grown_at = clock.monotonic_s()
         if tray.size:
             TRAY_BYTES.table.put(self._shard, tray.key, msgspec.msgpack.encode(tray.size))
             return

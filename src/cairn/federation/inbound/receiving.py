@@ -16,6 +16,7 @@ from cairn.federation.inbound.releasing import (
     sort_event,
     verdict_on,
 )
+from cairn.federation.inbound.stranding import was_dropped
 from cairn.federation.inbound.withdrawals import pass_on_withdrawal
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.events import Event
@@ -232,6 +233,8 @@ def hold(
 ) -> str | None:
     """Keep an event that a server has sent us, or say why not. Needs `writing()`."""
     inbox = room.shard.local(Inbox)
+    if was_dropped(room, event.event_id):
+        return None
     if not is_acknowledged and (refusal := inbox.refusal(room.room_id, origin, len(event.json))):
         return refusal
     waiter = inbox.add(origin, event)

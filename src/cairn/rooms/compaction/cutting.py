@@ -19,7 +19,7 @@ from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints, horizon, schema
 from cairn.rooms.store.head import save_head
 from cairn.rooms.store.indexing import INDEXERS
-from cairn.rooms.store.record import KEPT, KIND, MARK, PLACED, UNSETTLED
+from cairn.rooms.store.record import KEPT, KIND, MARK, UNSETTLED
 from cairn.rooms.store.schema import NUMBER_BYTES, unpack_numbers
 from cairn.rooms.store.timeline import MAX_PAGE
 from cairn.rooms.write import last_heard
@@ -133,7 +133,7 @@ def _past(cut: int) -> Cursor:
 def _can_end_at(room: Room, last: int) -> bool:
     """The newest record is rewritten if it is an outlier's, and that event then arrives in full."""
     record = room.events.record(last)
-    return record is None or bool(record.flags & PLACED) or record.flags & KIND == MARK
+    return record is None or record.has_place or record.flags & KIND == MARK
 
 
 def _slot_of_newest(room: Room, count: int) -> int:

@@ -198,7 +198,8 @@ class _Walk:
                     self._consider(found.entry, is_direct)
 
     def _consider(self, entry: Entry, is_direct: bool) -> None:
-        if entry.state_before is not None and entry.event.depth >= self._min_depth:
+        record = self._room.events.record(entry.number)
+        if record and record.flags & PLACED and entry.event.depth >= self._min_depth:
             heapq.heappush(self._next, (not is_direct, -entry.event.depth, entry.number, entry))
 
 

@@ -26,7 +26,6 @@ from cairn.rooms.store.record import (
     MARK,
     MESSAGE,
     OTHER,
-    PLACED,
     REDACTED,
     Record,
     decode_record,
@@ -269,7 +268,7 @@ class EventStore:
     def cursor(self, record: Record) -> Cursor | None:
         if record.flags & DISPLACED:
             return schema.PLACES.get(self._shard, self.key(record.number))
-        return record.number.to_bytes(NUMBER_BYTES) + LIVE if record.flags & PLACED else None
+        return record.number.to_bytes(NUMBER_BYTES) + LIVE if record.has_place else None
 
     def redacted_by(self, number: int) -> int:
         return int.from_bytes(schema.REDACTED_BY.get(self._shard, self.key(number)) or b"")
@@ -283,6 +282,9 @@ class EventStore:
 
     def last_at_time(self, received_s: int) -> int:
         return self._last_with(lambda record: record.received_s, received_s)
+
+    def first_with_state(self) -> int:
+        return self._last_with(lambda record: record.current, 0) + 1
 
     def current_at(self, number: int) -> StateVersion | None:
         if number <= self._head.horizon:

@@ -55,7 +55,16 @@ class Record(Struct, gc=False):
 
     @property
     def states(self) -> tuple[StateVersion | None, StateVersion | None]:
-        return (self.before, self.after) if self.flags & PLACED else (None, None)
+        return (self.before, self.after) if self.flags & PLACED or self.before else (None, None)
+
+    @property
+    def is_stranded(self) -> bool:
+        """It is shown, with states that serve only its readers. See `write.stranded`."""
+        return self.before != 0 and not self.flags & PLACED
+
+    @property
+    def has_place(self) -> bool:
+        return self.before != 0 or bool(self.flags & PLACED)
 
     def encode(self) -> bytes:
         return _LAYOUT.pack(

@@ -203,10 +203,10 @@ class Timeline:
         numbers = pack_numbers(tip.number for tip in self._head.tips)
         PAST_TIPS.put(self._shard, self._events.key(slot), numbers)
 
-    def place(self, record: Record, cursor: Cursor) -> None:
+    def place(self, record: Record, cursor: Cursor, is_displaced: bool = False) -> None:
         """The caller saves the record."""
         value = b""
-        if cursor != record.number.to_bytes(NUMBER_BYTES) + LIVE:
+        if is_displaced or cursor != record.number.to_bytes(NUMBER_BYTES) + LIVE:
             value = record.number.to_bytes(NUMBER_BYTES)
             record.flags |= DISPLACED
             self.insertions += 1
@@ -224,6 +224,7 @@ class Timeline:
             fingerprint = self._events.fingerprint(event_id)
             children = self.waiting_children(fingerprint)
             self._head.gaps += not children
+            children = [child for child in children if child != number]
             WANTED.put(self._shard, self._prefix + fingerprint, pack_numbers([*children, number]))
         if not self.is_behind_cut(cursor):
             GAPS.put(self._shard, self._prefix + cursor, msgspec.msgpack.encode(missing))

@@ -10,7 +10,7 @@ from cairn.protocol.identifiers import server_of
 from cairn.protocol.signing import decode_base64
 from cairn.protocol.versions import RoomVersion
 from cairn.rooms.model import EMPTY_STATE
-from cairn.rooms.store.record import KEPT, PLACED, REDACTED, Record
+from cairn.rooms.store.record import KEPT, REDACTED, Record
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.arrival import Arrival, identify
 from cairn.rooms.write.provisional import GIVEN, Word
@@ -46,7 +46,7 @@ def keep_the_better(room: StoredRoom, arrival: Arrival) -> None:
         return
     if not is_blank(held.event, room.version):
         arrival.event = held.event
-    elif record.flags & (KEPT | PLACED) and not is_blank(event, room.version):
+    elif (record.flags & KEPT or record.has_place) and not is_blank(event, room.version):
         if record.flags & KEPT and _may_be_redacted(room, record, event):
             return
         room.shard.atomically(_replace, room, record, event)

@@ -70,7 +70,7 @@ def _ancestors(room: StoredRoom, number: int, given: Given) -> Iterator[Record]:
     while pending:
         room.shard.pause()
         record = room.events.find(pending.pop())
-        if record is not None and (room.events.cursor(record) or b"") >= slot:
+        if record and record.flags & PLACED and (room.events.cursor(record) or b"") >= slot:
             yield record
             entry = room.entry(record.number)
             pending += (new := set(entry.event.prev_events) - seen if entry else set())

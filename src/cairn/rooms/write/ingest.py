@@ -21,7 +21,7 @@ from cairn.rooms.model import (
 )
 from cairn.rooms.resolution.lag import Lag
 from cairn.rooms.store.indexing import INDEXERS
-from cairn.rooms.store.record import PLACED
+from cairn.rooms.store.record import PLACED, Record
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import blank_copies, expired, failures, latecomers, precautions, restating
@@ -60,6 +60,8 @@ def receive(
     arrival = _judge(room, event, supplied, is_own)
     if not isinstance(arrival, Arrival):
         return arrival
+    if arrival.record is not None and arrival.record.is_stranded:
+        return _admit_shown(room, arrival, arrival.record, True)
     if room.head.horizon:
         origin = delivery.origin if delivery else None
         if expired.is_history(room, arrival, origin) and _has_expired(room, arrival):
@@ -84,12 +86,19 @@ def receive(
         # They would leave a gap, and a reader's backfill would then show what had been refused.
         arrival.absent_parents = _without(arrival.absent_parents, delivery.hidden_parents)
     if arrival.children:
-        _take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
+        take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
     record = admit(room, arrival, True, is_own)
     if room.head.precautions and arrival.verdict is ACCEPTED:
         precautions.note_accepted(room, event)
     if arrival.children:
         note_passed_over(room, record, arrival.children)
+    return Received(arrival.verdict, record.number, arrival.reason)
+
+
+def _admit_shown(room: StoredRoom, arrival: Arrival, record: Record, is_pushed: bool) -> Received:
+    """A stranded message keeps its place. The current state allowed it when it was shown."""
+    arrival.cursor = cursor = room.order.cursor_of(record.number)
+    admit(room, arrival, is_pushed and not room.order.is_behind_cut(cursor))
     return Received(arrival.verdict, record.number, arrival.reason)
 
 
@@ -119,10 +128,13 @@ def backfill(
             _pass_over(room, event, states)
         elif isinstance(arrival := _judge(room, event, states), Arrival):
             depth = depths[event.event_id] = latecomers.true_depth(room, arrival, depths)
+            if arrival.record is not None and arrival.record.is_stranded:
+                results[event.event_id] = _admit_shown(room, arrival, arrival.record, False)
+                continue
             if not (room.head.horizon and _has_expired(room, arrival)):
                 _check_latecomer(room, arrival, places[event.event_id], depth)
                 moves = room.head.moves
-                _take_place(room, arrival, filler, places[event.event_id])
+                take_place(room, arrival, filler, places[event.event_id])
                 if room.head.moves != moves and arrival.cursor is not None:
                     latecomers.pardon_moved(room, arrival.cursor, moves)
             record = admit(room, arrival, moves_tips=False)
@@ -271,7 +283,7 @@ def _has_expired(room: StoredRoom, arrival: Arrival) -> bool:
     return place is not None
 
 
-def _take_place(
+def take_place(
     room: StoredRoom, arrival: Arrival, filler: GapFiller, planned: Cursor | None
 ) -> None:
     child = min(map(room.order.cursor_of, arrival.children), default=None)
@@ -305,7 +317,8 @@ def _plan_places(room: StoredRoom, ordered: list[Event], filler: GapFiller) -> d
             [*map(room.order.cursor_of, waiting), *ceilings.get(event_id, ())], default=None
         )
         if child is not None and not room.order.is_behind_cut(child):
-            places[event_id] = filler.reserve(floors[event_id], child)
+            own = record and room.events.cursor(record)
+            places[event_id] = min(own, child) if own else filler.reserve(floors[event_id], child)
             for parent in event.prev_events:
                 ceilings.setdefault(parent, []).append(places[event_id])
     return places

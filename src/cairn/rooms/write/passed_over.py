@@ -17,7 +17,7 @@ def note_passed_over(room: StoredRoom, parent: Record, children: Sequence[int]) 
     """A child with no other parent should have had just the state after this one. Pauses."""
     for number in children if parent.verdict is not REJECTED else ():
         child, entry = room.events.record(number), room.entry(number)
-        if child is None or entry is None or entry.cursor is None:
+        if child is None or child.is_stranded or entry is None or entry.cursor is None:
             continue
         if not child.flags & DISPLACED or len(entry.event.prev_events) > 1:
             continue

@@ -4,12 +4,14 @@ Working that out may pause, and leaves nothing behind but an outlier and unused 
 Most events need no resolver, since they follow the only extremity or all forks merely lag.
 """
 
+from collections.abc import Callable
+
 from cairn.rooms.model import ACCEPTED, REJECTED
 from cairn.rooms.store.record import Record
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import current, failures, parking, provisional
 from cairn.rooms.write.arrival import Arrival
-from cairn.rooms.write.storing import Outcome, commit, commit_outlier
+from cairn.rooms.write.storing import Outcome, commit, commit_outlier, commit_stranded
 from cairn.runtime.errors import Unavailable
 
 
@@ -37,24 +39,30 @@ def admit(
         outcome.sets_state, outcome.only_lags = event.state_key is not None, True
     else:
         _resolve(room, arrival, outcome)
-    try:
-        return room.shard.atomically(commit, room, arrival, outcome)
-    except Unavailable as failure:
-        failures.note(failures.write_of(event), failure)
-        raise
+    return _write(commit, room, arrival, outcome)
 
 
 def admit_outlier(room: StoredRoom, arrival: Arrival) -> Record:
+    return _write(commit_outlier, room, arrival)
+
+
+def admit_stranded(room: StoredRoom, arrival: Arrival) -> Record:
+    return _write(commit_stranded, room, arrival)
+
+
+def _write(
+    step: Callable[..., Record], room: StoredRoom, arrival: Arrival, *outcome: Outcome
+) -> Record:
     try:
-        return room.shard.atomically(commit_outlier, room, arrival)
+        return room.shard.atomically(step, room, arrival, *outcome)
     except Unavailable as failure:
         failures.note(failures.write_of(arrival.event), failure)
         raise
 
 
 def _has_heir(room: StoredRoom, arrival: Arrival) -> bool:
-    event_id = arrival.event.event_id
-    return any(provisional.awaiting(room, child, event_id).counts for child in arrival.children)
+    event_id, children = arrival.event.event_id, provisional.judged(room, arrival.children)
+    return any(provisional.awaiting(room, child, event_id).counts for child in children)
 
 
 def _only_lags(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> bool:

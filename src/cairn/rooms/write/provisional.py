@@ -84,6 +84,12 @@ def awaiting(room: StoredRoom, number: int, parent_id: str) -> Given:
     return given
 
 
+def judged(room: StoredRoom, children: Iterable[int]) -> list[int]:
+    """All but the stranded ones, which rest on nobody's word."""
+    records = ((number, room.events.record(number)) for number in children)
+    return [number for number, record in records if record is None or not record.is_stranded]
+
+
 def covered_by(room: StoredRoom, parents: Iterable[Record]) -> set[int]:
     """These events, and all that they have listed."""
     covered, pending = set(), []

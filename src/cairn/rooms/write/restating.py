@@ -152,7 +152,8 @@ def _entries_from(room: StoredRoom, start: Cursor) -> Iterator[Entry]:
     while rows := room.order.rows(start, END, MAX_PAGE, backwards=False):
         for cursor, number in rows:
             room.shard.pause()
-            if number and (entry := room.entry(number)) and entry.cursor == cursor:
+            entry = room.entry(number) if number else None
+            if entry and entry.cursor == cursor and room.events.kept_record(number).flags & PLACED:
                 yield entry
         start = rows[-1][0] + b"\0"
 

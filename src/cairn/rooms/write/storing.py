@@ -74,8 +74,11 @@ class Outcome(Struct, gc=False):
 def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
     """Store an event, give it its place, and index it."""
     head, events, is_shown = room.head, room.events, arrival.verdict is ACCEPTED
+    was_stranded = arrival.record is not None and arrival.record.is_stranded
     if arrival.cursor is None:
         is_news = is_shown or bool(arrival.absent_parents)
+    elif was_stranded:
+        is_news = False
     else:  # Unlike backfill, this reaches no reader who has already paged past its gap.
         is_news = outcome.is_pushed and not room.order.is_behind_cut(arrival.cursor)
     if is_news or outcome.sets_state or outcome.changes or outcome.target is not None:
@@ -94,7 +97,7 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
     if arrival.absent_parents or arrival.children or outcome.is_import:
         _note_gaps(room, arrival, record.number, outcome)
     slot = record
-    if record.number != head.last or record.number <= head.cut:
+    if record.number != head.last or record.number <= head.cut or was_stranded:
         slot = events.new_record(MARK)
     slot.current, slot.position = head.current, head.position
     if outcome.target is not None:
@@ -112,7 +115,9 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
         events.save(slot)
     if changes:
         INDEXERS.state_changed.run(room, changes)
-    if is_shown:
+    if was_stranded:
+        _revise(room, record, cursor, outcome)
+    elif is_shown:
         _index(room, arrival, record, cursor)
     if is_news and not (is_shown and arrival.cursor is None):
         INDEXERS.gap_hidden.run(room)
@@ -127,12 +132,44 @@ def commit_outlier(room: StoredRoom, arrival: Arrival) -> Record:
     return record
 
 
+def commit_stranded(room: StoredRoom, arrival: Arrival) -> Record:
+    """Give it a place and index it, but leave it out of the graph. It closes no gap."""
+    order, cursor = room.order, arrival.cursor
+    room.head.position = room.shard.next_position()
+    record = store(room, arrival)
+    record.before = record.after = arrival.before
+    if cursor is None:
+        cursor = order.append(record, record.number)
+    else:
+        order.place(record, cursor)
+        order.note_tips(record.number)
+        order.vacate(record.number)
+    if arrival.absent_parents:
+        order.open_gap(record.number, arrival.event.depth, cursor, arrival.absent_parents)
+    room.events.save(record)
+    _index(room, arrival, record, cursor)
+    if arrival.cursor is not None:
+        INDEXERS.gap_hidden.run(room)
+    room.save_head()
+    return record
+
+
+def _revise(room: StoredRoom, record: Record, cursor: Cursor, outcome: Outcome) -> None:
+    """For an event that was shown before it had its verdict."""
+    if not outcome.is_tip:  # Only then do its children read what it has listed.
+        room.order.place(record, cursor, is_displaced=True)
+        room.events.save(record)
+    room.order.insertions += 1  # Cached pages hold the old states.
+    if record.verdict is not ACCEPTED and (entry := room.entry(record.number)) is not None:
+        INDEXERS.redacted.run(room, entry, entry)
+
+
 def store(room: StoredRoom, arrival: Arrival, is_counted: bool = False) -> Record:
     """Store the body, with an outlier's record that the caller saves."""
     event, events, old = arrival.event, room.events, arrival.record
     redacted_by = 0
     if old is not None:
-        if old.flags & KEPT:
+        if old.flags & KEPT or old.is_stranded:
             return old
         # A message needs a number as new as its place, or a cut could take its body too soon.
         redacted_by = events.redacted_by(old.number)
@@ -181,12 +218,13 @@ def _note_gaps(room: StoredRoom, arrival: Arrival, number: int, outcome: Outcome
     if outcome.is_tip:
         provisional.note_heir(room, number, number)
     provisional.save(room, number, Given(arrival.event.prev_events, states, outcome.is_tip, word))
-    for child in arrival.children:
+    children = provisional.judged(room, arrival.children)
+    for child in children:
         given = provisional.awaiting(room, child, event_id)
         if outcome.is_pushed and not outcome.is_tip:
             given.pushed.append(event_id)
         provisional.save(room, child, given)
-    room.head.closing += arrival.children
+    room.head.closing += children
 
 
 def _move_tips(
