@@ -81,6 +81,6 @@ transactions got 429s, for all its rooms.
 | Drop the child (reasoned) | It was acknowledged |
 | **Take a sender's word for the state at a later event** | The events that are passed over stay unseen, behind a marked gap |
 
-The last trusts nobody further than crossing any gap does. A tray that stays full still gives 429s. We tried errors
+The messages that wait [are now shown](bugs/acknowledged-messages-never-shown.md). The last option trusts nobody further than crossing any gap does. A tray that stays full still gives 429s. We tried errors
 for single events after ten minutes (5bde8b4), to free the origin's other rooms, and took that back: a sender never repeats such an event,
 and ten minutes can be a passing fault of our own, such as lost DNS.
