@@ -14,6 +14,7 @@ async def test_stranded_state_event(cairn, peers, new_user):  # noqa: F811
     scene = await Scene.set(await new_user(cairn), peers)
     forgotten, event = scene.say("forgotten"), scene.say(1) if CONTROL else scene.join("carol")
     forget(scene, forgotten, event, knows_state=False)
-    assert await scene.link.send([event, last := scene.say("last")]) == {}
+    last = scene.say("last")
+    assert await scene.link.send([event, last]) == {}
     await scene.alice.wait_for_event(scene.room.id, last.id)
     bug_unless(event.id in [each["event_id"] for each in await scene.alice.history(scene.room.id)])
