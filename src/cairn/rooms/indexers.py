@@ -24,7 +24,7 @@ from cairn.rooms.client import (
 )
 from cairn.rooms.compaction import lapsing
 from cairn.rooms.relations import index as relations
-from cairn.rooms.remote import publishing
+from cairn.rooms.remote import publishing, undelivered
 from cairn.rooms.room import Room
 from cairn.rooms.store.indexing import INDEXERS, Indexers
 
@@ -49,6 +49,7 @@ _indexers.event_added.indexers[:0] = [
     read_marks.note_speech,
     live.publish_event,
     live.publish_late_redaction,
+    undelivered.follow_redaction,
     publishing.publish_own_event,
 ]
 _indexers.gap_filled.indexers[:0] = [
@@ -56,6 +57,7 @@ _indexers.gap_filled.indexers[:0] = [
     relations.adopt_edits,
     spans.forget_span,
     live.publish_late_redaction,
+    undelivered.follow_redaction,
 ]
 _indexers.moved.indexers[:0] = [
     relations.follow_move,

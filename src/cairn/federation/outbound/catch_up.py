@@ -1,7 +1,8 @@
 """Writing off what a server has not taken, and sending what it is owed when it returns."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from itertools import islice
 
 from msgspec import Struct
 
@@ -17,10 +18,12 @@ from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.model import Found
 from cairn.rooms.registry import open_room
-from cairn.rooms.remote.debts import essentials_for, owe, settle
+from cairn.rooms.remote import undelivered
+from cairn.rooms.remote.debts import essentials_for, owe, pay, settle
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu, SentRow
 from cairn.rooms.remote.reading import Viewer
 from cairn.rooms.remote.servers import readable_up_to
+from cairn.rooms.room import Room
 
 TIP_PIN_S = 3600
 
@@ -36,19 +39,25 @@ class Missed(Struct, array_like=True):
 
 @operation
 def missed_events(shard: Shard, room_id: str, server: str, after: int) -> Missed:
-    """The redactions and removals that the server has missed, and then the newest extremities.
+    """What the server has missed and could not pull, and then the newest extremities.
 
     Those descend from all that we owe, and the server pulls the rest.
     """
     if (room := open_room(shard, room_id)) is None:
         return Missed([])
     viewer, version, pdus = Viewer(room, server), room.version.identifier, []
-    for number, essential in essentials_for(shard, room_id, server, after):
-        is_for_it = essential.server or number <= readable_up_to(room, server)
-        if is_for_it and (entry := room.entry(number)):
-            pdus.append(Pdu(entry.event if essential.server else viewer.show(entry), version))
-            if len(pdus) == MAX_PDUS:
-                return Missed(pdus, number)
+    essentials = dict(islice(_readable_essentials(room, server, after), MAX_PDUS))
+    copies = {
+        entry.number: entry
+        for entry in islice(undelivered.owed_to(shard, room_id, server, after), MAX_PDUS)
+        if entry.number <= readable_up_to(room, server)
+    }
+    numbers = sorted({*essentials, *copies})[:MAX_PDUS]
+    for number in numbers:
+        if entry := room.entry(number) or copies.get(number):
+            pdus.append(Pdu(entry.event if essentials.get(number) else viewer.show(entry), version))
+    if len(numbers) == MAX_PDUS:
+        return Missed(pdus, numbers[-1])
     listed = [pdu.event.event_id for pdu in pdus]
     tips = room.extremities[-MAX_CITED_PARENTS:] if server in room.joined_servers else []
     found = (room.lookup(tip) for tip in tips if tip not in listed)
@@ -56,6 +65,13 @@ def missed_events(shard: Shard, room_id: str, server: str, after: int) -> Missed
     with room.writing():
         room.pin([*listed, *tips], TIP_PIN_S)
     return Missed(pdus)
+
+
+def _readable_essentials(room: Room, server: str, after: int) -> Iterator[tuple[int, bool]]:
+    """Each with whether it removes one of the server's users."""
+    for number, essential in essentials_for(room.shard, room.room_id, server, after):
+        if essential.server or number <= readable_up_to(room, server):
+            yield number, bool(essential.server)
 
 
 async def write_off_rows(
@@ -108,6 +124,8 @@ async def catch_up(
             return False
         forget()
         unread = {room_id: page.more_after for room_id, page in pages.items() if page.more_after}
+        paid = unread.keys() - unsettled
+        await asyncio.gather(*[cluster.call(pay, room, server, unread[room]) for room in paid])
         edus, pdus = [], []
     settled = owed.rooms.keys() - unsettled
     await asyncio.gather(*[cluster.call(settle, room_id, server) for room_id in settled])

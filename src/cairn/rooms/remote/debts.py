@@ -3,6 +3,7 @@
 On its return such a server gets the room's newest events, and fetches what it wants of the rest.
 That would not bring it a redaction of something that it holds, or the news that it was put out.
 So a room lists those two kinds, and keeps them through cuts while any server may be owed them.
+Nor could it fetch what has been compacted since, for which see `undelivered`.
 """
 
 from collections.abc import Iterator
@@ -43,6 +44,13 @@ def owe(shard: Shard, index: int, server: str, first_missed: dict[str, int]) -> 
     for room_id, number in first_missed.items():
         if (known := DEBTS.get(shard, room_id, server)) is None or number < known:
             DEBTS.put(shard, room_id, server, value=number)
+
+
+@operation
+def pay(shard: Shard, room_id: str, server: str, through: int) -> None:
+    """So that a long catch-up which fails need not start again."""
+    if (first_missed := DEBTS.get(shard, room_id, server)) is not None and first_missed <= through:
+        DEBTS.put(shard, room_id, server, value=through + 1)
 
 
 @postable("rooms.debts.settle")

@@ -9,6 +9,7 @@ from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.rooms.compaction import pins
 from cairn.rooms.compaction.descent import Descents
 from cairn.rooms.model import Entry, StateChange
+from cairn.rooms.remote import undelivered
 from cairn.rooms.remote.debts import ESSENTIALS, Essential, essentials_owed
 from cairn.rooms.remote.intents import is_being_joined_by
 from cairn.rooms.remote.outbound_log import OutboundLog
@@ -73,6 +74,7 @@ def _kept_for_peers(room: StoredRoom, cut: int) -> Iterator[int]:
     """What a cut must leave, for peers to accept the events that are yet to reach them."""
     log, descents = room.shard.local(OutboundLog), Descents(room)
     log.copy_bodies(room.room_id, cut)
+    undelivered.keep_through(room, cut)
     yield from _parents_owed(room, cut)
     for number in essentials_owed(room.shard, room.room_id, cut, log.oldest_event(room.room_id)):
         if descent := descents.of(number):

@@ -1,8 +1,7 @@
-"""If our link is down past `federation.patience` and the room is cut meanwhile, a healthy server
-never gets our acknowledged messages.
+"""A server that is written off never gets those of our compacted messages for which
+`shares.outbound` has no room.
 
-Our link is down for longer than `federation.patience`, and the room is cut meanwhile. The peer
-never gets those messages. In the control: within the patience.
+In the control: the usual share.
 """
 
 import time
@@ -13,9 +12,11 @@ from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
 
 
 @known_bug("cut-before-delivery", strict=False)
-def test_k6_cut_during_outage_never_delivered(world):
+def test_cut_outgrows_the_outbound_share(world):
     home = world.cairn(
-        settings={"federation.patience": "10min" if CONTROL else "5s"}, shards=2, budget="1GB"
+        settings={"federation.patience": "5s", "shares.outbound": "0.03" if CONTROL else "0.0001"},
+        shards=2,
+        budget="1GB",
     ).start()
     remote, alice = Federation(world, home), Local(home)
     peer = remote.peer()

@@ -1,0 +1,120 @@
+"""A server that was written off is sent the events of ours that were compacted meanwhile."""
+
+import orjson
+import pytest
+
+from cairn.cluster.budget.classes import OUTBOUND
+from cairn.cluster.budget.reservations import held, most_for_one
+from cairn.federation.outbound import absences
+from cairn.federation.outbound.transmitter import Transmitter
+from cairn.rooms.compaction.operations import compact_room, expire_anchors
+from cairn.rooms.registry import require_room
+from cairn.rooms.remote import undelivered
+from cairn.rooms.remote.debts import owe
+from cairn.rooms.remote.outbound_log import OutboundLog
+from tests.federation.test_own_outages import rig  # noqa: F401
+from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
+
+PEER = "b.test"
+
+
+@pytest.fixture
+def heard(monkeypatch):
+    """The contents that the peer takes. It fails every other transaction."""
+
+    async def attempt(self, transaction):
+        attempts.append(pdus := orjson.loads(transaction.body)["pdus"])
+        if len(attempts) % 2 == 0:
+            return 0
+        contents.extend(pdu["content"] for pdu in pdus)
+        return 200
+
+    attempts, contents = [], []
+    monkeypatch.setattr(Transmitter, "_attempt", attempt)
+    monkeypatch.setattr(absences, "FIRST_REST_MS", 1)
+    return contents
+
+
+async def missed(local, bodies, name="a", is_written_off=True):
+    """As a sender leaves it: the events are out of the log, and the room has a debt."""
+
+    def talk(shard):
+        room = new_room(shard, name=name)
+        receive(room, Branch(room).member(f"@bob:{PEER}"))
+        entries = []
+        with pytest.MonkeyPatch.context() as patch:
+            if is_written_off:
+                patch.setattr(OutboundLog, "add_pdu", lambda *_: True)
+            for body in bodies:
+                entries.append(say(room, body))
+            with room.writing():
+                room.send(ADA, "m.room.topic", {"topic": "last"}, "")
+        return entries
+
+    entries = await local.on_shard(0, talk)
+    room_id = entries[0].event.room_id
+    if is_written_off:
+        await write_off(local, entries[0])
+    assert (await local.call(compact_room, room_id)).checkpoint
+    return room_id, entries
+
+
+async def write_off(local, first):
+    await local.call(owe, 0, PEER, {first.event.room_id: first.number})
+    await local.call(absences.write_off, PEER, {first.event.room_id: None}, [])
+
+
+def copies(local, room_id):
+    return local.on_shard(0, lambda shard: list(undelivered.owed_to(shard, room_id, PEER, 0)))
+
+
+async def test_they_arrive_in_order_though_transactions_fail_and_are_then_freed(rig, heard):  # noqa: F811
+    bodies = [str(number) for number in range(120)]
+    room_id, _ = await missed(rig.local, bodies)
+    await rig.local.reopen(0)
+    rig.start()
+    await eventually(lambda: {"topic": "last"} in heard)
+    assert [content["body"] for content in heard if "body" in content] == bodies
+
+    def is_freed(shard):
+        undelivered.drop_delivered(shard)
+        return not held(shard, OUTBOUND, room_id)
+
+    await eventually(lambda: rig.local.on_shard(0, is_freed))
+
+
+async def test_a_cut_may_come_before_the_write_off(rig):  # noqa: F811
+    room_id, entries = await missed(rig.local, ["a"] * 20, is_written_off=False)
+    await rig.local.on_shard(0, undelivered.drop_delivered)
+    await write_off(rig.local, entries[0])
+    assert len(await copies(rig.local, room_id)) == 21
+
+
+@pytest.mark.parametrize("has_anchor", [True, False])
+async def test_a_copy_is_redacted_with_its_event(rig, has_anchor):  # noqa: F811
+    room_id, entries = await missed(rig.local, ["secret", *"abcdefghij"])
+    if not has_anchor:
+        assert await rig.local.call(expire_anchors, room_id, 2**50)
+
+    def redact(shard):
+        with (room := require_room(shard, room_id)).writing():
+            room.send(ADA, "m.room.redaction", {"redacts": entries[0].event.event_id})
+
+    await rig.local.on_shard(0, redact)
+    first, second, *_ = await copies(rig.local, room_id)
+    assert (first.event.content, second.event.content["body"]) == ({}, "a")
+
+
+async def test_a_busy_room_stays_in_the_share_and_takes_nothing_from_a_quiet_one(rig, caplog):  # noqa: F811
+    quiet, _ = await missed(rig.local, ["hello"] * 10, "quiet")
+    busy, entries = await missed(rig.local, ["x" * 5000] * 100, "busy")
+    assert len(await copies(rig.local, quiet)) == 11
+    assert (await copies(rig.local, busy))[-2].number == entries[-1].number
+    assert await rig.local.on_shard(
+        0,
+        lambda s: (
+            held(s, OUTBOUND, busy) + held(s, OUTBOUND, quiet) <= most_for_one(s, OUTBOUND) / 2
+        ),
+    )
+    assert "shares.outbound" in caplog.text
