@@ -5,6 +5,7 @@ from functools import partial
 from cairn.api.http import Request
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.runtime.clock import wall_s
+from cairn.services.accounts.allowance import Allowances
 from cairn.services.accounts.authenticator import (
     SEEN_INTERVAL_S,
     Authenticator,
@@ -14,7 +15,7 @@ from cairn.services.accounts.authenticator import (
 )
 from cairn.services.accounts.limits import Rate, limit_rate
 
-__all__ = ["Requester", "access_token", "authenticate", "authenticate_as"]
+__all__ = ["Requester", "access_token", "authenticate", "authenticate_as", "authenticate_writer"]
 
 
 def access_token(request: Request) -> str | None:
@@ -44,6 +45,21 @@ async def authenticate(
     if rate is not None:
         limit_rate(request.front, rate, session.requester.user_id)
     return session.requester
+
+
+async def authenticate_writer(
+    request: Request, rate: Rate, events: int = 1, is_remedy: bool = False
+) -> Requester:
+    """For a request that makes events. Its body, once read, counts against the user's allowance."""
+    requester, reserve = await authenticate(request, rate), request.on_body
+
+    async def spend(size: int) -> None:
+        await request.front.service(Allowances).spend(requester.user_id, size, events, is_remedy)
+        if reserve is not None:
+            await reserve(size)
+
+    request.on_body = spend
+    return requester
 
 
 async def authenticate_as(request: Request, user_id: str, rate: Rate | None = None) -> Requester:

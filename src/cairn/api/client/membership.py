@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from cairn.api.client.auth import authenticate
+from cairn.api.client.auth import authenticate_writer
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.identifiers import is_server_name
@@ -39,7 +39,7 @@ async def locate_room(request: Request, room_or_alias: str) -> tuple[str, list[s
 @route("POST", _ROOM + "/join")
 @route("POST", "/_matrix/client/v3/join/{room_id}")
 async def join(request: Request, room_id: str) -> Reply:
-    user_id = (await authenticate(request, JOIN)).user_id
+    user_id = (await authenticate_writer(request, JOIN)).user_id
     content = decode_object(await request.body() or b"{}")
     content.pop("third_party_signed", None)
     room_id, via = await locate_room(request, room_id)
@@ -49,7 +49,7 @@ async def join(request: Request, room_id: str) -> Reply:
 
 @route("POST", "/_matrix/client/v3/knock/{room_id}")
 async def knock(request: Request, room_id: str) -> Reply:
-    user_id = (await authenticate(request, JOIN)).user_id
+    user_id = (await authenticate_writer(request, JOIN)).user_id
     content = (await request.json(_Reason, empty=b"{}")).content()
     room_id, via = await locate_room(request, room_id)
     await change_membership(request.front, user_id, room_id, user_id, "knock", content, via)
@@ -58,7 +58,7 @@ async def knock(request: Request, room_id: str) -> Reply:
 
 @route("POST", _ROOM + "/leave")
 async def leave(request: Request, room_id: str) -> Reply:
-    user_id = (await authenticate(request, SEND)).user_id
+    user_id = (await authenticate_writer(request, SEND, is_remedy=True)).user_id
     content = (await request.json(_Reason, empty=b"{}")).content()
     await change_membership(request.front, user_id, room_id, user_id, "leave", content)
     return {}
@@ -87,7 +87,7 @@ async def unban(request: Request, room_id: str) -> Reply:
 async def _change_other(
     request: Request, room_id: str, membership: str, rate: Rate, only_from: Sequence[str] = ()
 ) -> Reply:
-    sender = (await authenticate(request, rate)).user_id
+    sender = (await authenticate_writer(request, rate, is_remedy=membership != "invite")).user_id
     target = await request.json(_Target)
     await change_membership(
         request.front, sender, room_id, target.user_id, membership, target.content(), (), only_from

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from cairn.api.client.auth import authenticate
+from cairn.api.client.auth import authenticate_writer
 from cairn.api.http import Reply, Request, route
 from cairn.protocol import names
 from cairn.protocol.canonical import decode_object, encode_checked
@@ -19,6 +19,7 @@ from cairn.services.rooms.upgrade import upgrade_room
 
 MAX_CONTENT_BYTES = 6 * MAX_EVENT_BYTES
 """A client may escape every character, and the event's limit applies to the canonical form."""
+FOUNDING_EVENTS = 8
 _ROOM = "/_matrix/client/v3/rooms/{room_id}"
 
 
@@ -29,14 +30,14 @@ class _Upgrade(Struct):
 
 @route("POST", "/_matrix/client/v3/createRoom")
 async def create(request: Request) -> Reply:
-    requester = await authenticate(request, CREATE_ROOM)
+    requester = await authenticate_writer(request, CREATE_ROOM, FOUNDING_EVENTS)
     wish = await request.json(NewRoom, empty=b"{}")
     return {"room_id": await create_room(request.front, requester.user_id, wish)}
 
 
 @route("POST", _ROOM + "/upgrade")
 async def upgrade(request: Request, room_id: str) -> Reply:
-    requester = await authenticate(request, CREATE_ROOM)
+    requester = await authenticate_writer(request, CREATE_ROOM, FOUNDING_EVENTS)
     wish = await request.json(_Upgrade)
     version = room_version(wish.new_version)
     new_id = await upgrade_room(
@@ -47,7 +48,7 @@ async def upgrade(request: Request, room_id: str) -> Reply:
 
 @route("PUT", _ROOM + "/send/{type}/{txn_id}")
 async def send(request: Request, room_id: str, type: str, txn_id: str) -> Reply:
-    who = await authenticate(request, SEND)
+    who = await authenticate_writer(request, SEND, is_remedy=type == names.REDACTION)
     content = await request.body(MAX_CONTENT_BYTES)
     sending = room_id, who.user_id, who.device_id, f"send/{type}", txn_id
     if type == names.REDACTION:
@@ -57,7 +58,7 @@ async def send(request: Request, room_id: str, type: str, txn_id: str) -> Reply:
 
 @route("PUT", _ROOM + "/redact/{event_id}/{txn_id}")
 async def redact(request: Request, room_id: str, event_id: str, txn_id: str) -> Reply:
-    who = await authenticate(request, SEND)
+    who = await authenticate_writer(request, SEND, is_remedy=True)
     fields = decode_object(await request.body(MAX_CONTENT_BYTES) or b"{}")
     content = encode_checked(fields | {"redacts": event_id}, strict=False)
     sending = room_id, who.user_id, who.device_id, f"redact/{event_id}", txn_id
@@ -67,7 +68,7 @@ async def redact(request: Request, room_id: str, event_id: str, txn_id: str) -> 
 @route("PUT", _ROOM + "/state/{type}")
 @route("PUT", _ROOM + "/state/{type}/{state_key}")
 async def put_state(request: Request, room_id: str, type: str, state_key: str = "") -> Reply:
-    front, sender = request.front, (await authenticate(request, SEND)).user_id
+    front, sender = request.front, (await authenticate_writer(request, SEND)).user_id
     body = await request.body(MAX_CONTENT_BYTES)
     if type == names.MEMBER:
         content = decode_object(body)

@@ -3,6 +3,7 @@
 import re
 from typing import Any
 
+from cairn.accounts.memberships import rooms_of
 from cairn.accounts.profiles import MEMBER_FIELDS, read_profile, set_profile_field
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
@@ -10,6 +11,7 @@ from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject, decode_object, encode_checked
 from cairn.protocol.errors import MatrixError, invalid_param, not_found
 from cairn.protocol.identifiers import fits_identifier, is_user_id, server_of
+from cairn.services.accounts.allowance import Allowances
 
 MAX_LENGTHS = {"displayname": 256, "avatar_url": 1000, "m.tz": 64}
 """The fields that must be text."""
@@ -52,6 +54,9 @@ async def change_profile(
             raise invalid_param(f"{field} must be text of at most {MAX_LENGTHS[field]} characters")
         value = value or None
     encoded = None if value is None else encode_checked(value, strict=False)
+    if field in MEMBER_FIELDS and not by_admin and (allowances := front.service(Allowances)).is_on:
+        events = len(await front.cluster.call(rooms_of, user_id))
+        await allowances.spend(user_id, events * len(encoded or b""), events)
     await front.cluster.call(set_profile_field, user_id, field, encoded, by_admin)
 
 

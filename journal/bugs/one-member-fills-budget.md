@@ -1,0 +1,26 @@
+# One member's messages cost everyone else their history
+
+`known/k45_one_member_cuts_all_history`, `known/k45_remote_member_fills_the_floor` and K45, shown by an independent tester of the known bugs, a model. **Fixed for our own members.**
+
+**How it showed.** Within the rate limits, one member's 60 kB messages filled a budget of 30 MB in a minute. Another's private room kept 3 of its 45 messages.
+
+**Cause.** The limits counted requests and not bytes, and the governor cuts the oldest messages, whoever caused the excess.
+
+**Fix.** Each member has an allowance of bytes (`services/accounts/allowance.py`): a twentieth of the budget, regained over 30 days, and at least 1 MB a day. Every request that makes events
+counts, and a change of name counts once for each room. Redactions, leaves, kicks and bans may overdraw it. It is a rate limit, so `limits.rate = false` lifts it.
+
+**Cost.** One table, and a call to the member's shard for each 16 kB. A bot that sends more than that gets a 429. Each front can let 16 kB through uncounted.
+
+**Option that lost.** Cutting the heaviest sender's rooms first. It ends "oldest first", and her messages are the ones that are too young to cut.
+
+**What stays open: a remote member.** No fix was built, as each that we found breaks a promise or does nothing:
+
+| Option | Why not |
+|---|---|
+| A 429 for the origin | One member of a large, honest server would stop all of that server's traffic, in every room |
+| An error for each of that member's events | The next event by anyone cites them. Each member event cites the one before in its auth chain, so we must fetch them all or differ from the room |
+| Keeping only the redacted form of replaced member events | Auth events are promised whole, and resolution can bring one back. Small events would still grow the floor without bound |
+
+Valid state cannot be refused by a server that stays in the room. The remedy is a ban, or leaving. `tests/known_bugs/known/test_k45_remote_member_fills_the_floor.py` shows it.
+
+**Test.** `tests/budget/test_allowances.py`. Its first case fails without the fix.

@@ -1,0 +1,74 @@
+"""How many bytes of events one member may add, so that no one member displaces all history.
+
+The count is on the member's shard, so it is the same on every front and outlasts a restart. A front
+reports in lumps, and so most sends cost no call.
+"""
+
+from cairn.cluster.budget.classes import DAY_MS
+from cairn.cluster.front import Front
+from cairn.cluster.shard.ages import aged_ms
+from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.protocol.errors import retry_later
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
+from cairn.services.accounts.limits import LimitSettings
+
+SHARE, RENEWAL_DAYS = 0.05, 30
+"""A member may write this part of the budget at once, and regains it over so many days."""
+LEAST_DAILY_BYTES = 1_000_000
+"""A day's talk, however small the budget."""
+EVENT_BYTES = 300
+"""About what an event costs beside its content, once packed."""
+LUMP_BYTES = 16_000
+
+SPENT = Records(208, "members' allowances", tuple[int, int], Retention(Keep.FLOOR, "A row a user."))
+"""The bytes that were not yet regained, and the time then."""
+UNREPORTED = MemoryClass("unreported allowances", 8 * MIB)
+
+
+class Allowances:
+    def __init__(self, front: Front) -> None:
+        self._front = front
+        self.is_on = front.settings.of(LimitSettings).rate
+        self._unreported: Cache[str, int] = Cache(UNREPORTED, lambda user, _: 130 + len(user))
+        self._refused: Cache[tuple[str, bool], bool] = Cache(
+            UNREPORTED, lambda key, _: 200 + len(key[0])
+        )
+
+    async def spend(self, user_id: str, size: int, events: int, is_remedy: bool = False) -> None:
+        """Count `events` with `size` bytes of content in all, or raise `M_LIMIT_EXCEEDED`.
+
+        A remedy, such as a redaction or a ban, may overdraw by as much again.
+        """
+        if not self.is_on:
+            return
+        size, earlier = size + events * EVENT_BYTES, self._unreported.get(user_id, 0)
+        if earlier + size < LUMP_BYTES and not self._refused.get((user_id, is_remedy)):
+            self._unreported[user_id] = earlier + size
+            return
+        self._unreported[user_id] = 0
+        wait_ms = await self._front.cluster.call(spend_bytes, user_id, earlier, size, is_remedy)
+        self._refused[user_id, is_remedy] = wait_ms > 0
+        if wait_ms:
+            raise retry_later(
+                "You have sent as much as one member may for now. Wait, or send less at once",
+                wait_ms,
+            )
+
+
+@operation
+def spend_bytes(shard: Shard, user_id: str, earlier: int, size: int, is_remedy: bool) -> int:
+    """Gives 0, or how long `size` must wait. `earlier` has been written, so it always counts."""
+    if not shard.host.budget_bytes:
+        return 0
+    share, now_ms = SHARE * shard.host.budget_bytes, aged_ms(shard)
+    most = max(share, LEAST_DAILY_BYTES) * (2 if is_remedy else 1)
+    per_ms = max(share / RENEWAL_DAYS, LEAST_DAILY_BYTES) / DAY_MS
+    spent, at_ms = SPENT.get(shard, user_id) or (0, now_ms)
+    spent = max(0, spent - int(max(0, now_ms - at_ms) * per_ms)) + earlier
+    excess = spent + min(size, most) - most
+    if excess <= 0 or earlier:
+        SPENT.put(shard, user_id, value=(spent + (size if excess <= 0 else 0), now_ms))
+    return 0 if excess <= 0 else int(excess / per_ms) + 1

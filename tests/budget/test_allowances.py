@@ -1,0 +1,54 @@
+"""No one member's events take more than a small part of the budget."""
+
+from urllib.parse import quote
+
+import orjson
+
+from cairn.cluster.budget.classes import DAY_MS
+from cairn.services.accounts import allowance
+from cairn.services.accounts.allowance import spend_bytes
+from sim.clients import Client
+from sim.target import Target
+from tests.rigs.local import LocalCluster
+
+MB = 1_000_000
+
+
+async def test_a_member_is_refused_early_in_every_way_and_the_others_are_not(start_cairn):
+    server = start_cairn(budget="20MB", settings={"limits.rate": "true"})
+    ada, eve = [await Client(Target.of(server)).register(name) for name in ("ada", "eve")]
+    room, large = await eve.create_room(), {"body": "x" * 50_000, "msgtype": "m.text"}
+    await ada.join(room)
+    path, sent = f"/rooms/{quote(room)}", []
+    http, bearer = Target.of(server).connect(0), f"Bearer {eve.access_token}"
+
+    async def ask(method, ending, body=large):
+        return await http.request(method, "/_matrix/client/v3" + ending, orjson.dumps(body), bearer)
+
+    while (reply := await ask("PUT", f"{path}/send/m.room.message/{len(sent)}")).status == 200:
+        sent.append(reply.json()["event_id"])
+    assert (reply.status, "one member may" in reply.json()["error"]) == (429, True)
+    assert len(sent) == 19
+    for method, ending in (
+        ("PUT", f"{path}/state/x"),
+        ("POST", "/createRoom"),
+        ("POST", f"{path}/join"),
+    ):
+        assert "one member may" in (await ask(method, ending)).json()["error"]
+    assert (await ask("PUT", f"{path}/redact/{quote(sent[0])}/1")).status == 200
+    await ada.send(room, large)
+
+
+async def test_the_count_outlasts_a_failover_and_falls_with_time(tmp_path, monkeypatch):
+    def spend(size, earlier=0):
+        return local.call(spend_bytes, "@eve:cairn.test", earlier, size, False)
+
+    now_ms = 0
+    monkeypatch.setattr(allowance, "aged_ms", lambda _: now_ms)
+    async with LocalCluster(tmp_path, shards=1, budget=6000 * MB) as local:
+        assert await spend(200 * MB, earlier=100 * MB) == 0
+        await local.reopen(0)
+        now_ms = await spend(10 * MB)
+        assert round(now_ms / DAY_MS, 3) == 1
+        assert await spend(10 * MB) == 0
+        assert await spend(MB) > 0
