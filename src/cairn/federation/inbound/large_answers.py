@@ -19,6 +19,7 @@ from cairn.cluster.deployment.scratch import Scratch
 from cairn.cluster.front import Front
 from cairn.federation.client import Body
 from cairn.federation.errors import Unreachable
+from cairn.federation.inbound.reserving import reserve_for
 from cairn.federation.inbound.verifier import Verifier
 from cairn.federation.outside import remote
 from cairn.protocol.events import Event
@@ -30,7 +31,8 @@ from cairn.protocol.versions import RoomVersion
 MAX_ANSWER_BYTES = 2 << 30
 IN_MEMORY_BYTES = 8 << 20
 SILENCE_S = 300.0
-PAGE_EVENTS, PAGE_BYTES = 500, 2 << 20
+PAGE_EVENTS, PAGE_BYTES = 500, 256 << 10
+"""The disk budget sees a page only once it is stored, so it must be small beside any budget."""
 MAX_SIGNERS = 20_000
 COMMONEST_SIGNERS = 20
 SLICE_EVENTS = 1000
@@ -93,7 +95,12 @@ def commonest_signers(answer: StateAnswer) -> list[str]:
 
 
 async def store_state(
-    answer: StateAnswer, room_id: str, version: RoomVersion, verifier: Verifier, store: Store
+    front: Front,
+    answer: StateAnswer,
+    room_id: str,
+    version: RoomVersion,
+    verifier: Verifier,
+    store: Store,
 ) -> list[Unstored]:
     """Verify the events and store them, each after those it cites. Forgeries are left out.
 
@@ -110,6 +117,7 @@ async def store_state(
         for page in _pages(order, sources):
             # An event that is in both lists is checked once.
             places = {bytes(sources[index]): index for index in reversed(page)}
+            await reserve_for(front, room_id, (sources[index] for index in places.values()))
             events = await verifier.examine(places, room_id, version)
             examined = list(zip(events, places.values(), strict=True))
             sound = [(event, index) for event, index in examined if isinstance(event, Event)]

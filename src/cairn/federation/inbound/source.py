@@ -21,6 +21,7 @@ from cairn.federation.inbound.gaps import (
 from cairn.federation.inbound.large_answers import PAGE_EVENTS, fetch_state, store_state
 from cairn.federation.inbound.left_out import keep_unstored
 from cairn.federation.inbound.left_out_store import not_yet_kept
+from cairn.federation.inbound.reserving import reserve_for
 from cairn.federation.inbound.verifier import Verifier
 from cairn.federation.inbound.witnesses import Provenance
 from cairn.federation.outside import remote
@@ -101,6 +102,7 @@ class Source:
         """The sound events, and what those say for which no key was found."""
         uri = endpoint("v1/backfill/{}", self._room_id, query={"v": start, "limit": limit})
         bodies = (await self._list("GET", uri, None))[:MAX_LISTED_EVENTS]
+        await reserve_for(self._front, self._room_id, bodies)
         found = await self._verifier.examine(bodies, self._room_id, self._version)
         sound = [event for event in found if isinstance(event, Event)]
         return sound, [event.claim for event in found if isinstance(event, UnverifiedEvent)]
@@ -211,7 +213,9 @@ class Source:
             if refusal.is_passing:
                 raise
             return False
-        unstored = await store_state(answer, self._room_id, self._version, self._verifier, store)
+        unstored = await store_state(
+            self._front, answer, self._room_id, self._version, self._verifier, store
+        )
         self._unstored += [body for body, _ in unstored]
         return True
 
@@ -233,6 +237,7 @@ class Source:
         return found[0] if found else None
 
     async def _sound(self, sources: list[Raw]) -> list[Event]:
+        await reserve_for(self._front, self._room_id, sources)
         events = await self._verifier.sound_events(sources, self._room_id, self._version)
         return [event for event in events if event is not None]
 

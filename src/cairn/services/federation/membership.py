@@ -25,6 +25,7 @@ from cairn.federation.inbound.large_answers import (
     store_state,
 )
 from cairn.federation.inbound.left_out import keep_unstored, keyless_beneath
+from cairn.federation.inbound.reserving import NoSpace
 from cairn.federation.inbound.unverified_report import note_refused_join
 from cairn.federation.inbound.verifier import Verifier
 from cairn.federation.inbound.witnesses import Provenance
@@ -143,6 +144,8 @@ class _Handshake:
         for server in self._candidates_found:
             try:
                 return await attempt(server)
+            except NoSpace:
+                raise
             except Refused as refusal:
                 if refusal.remote_status in (400, 403) and refusal.errcode not in _TRY_ANOTHER:
                     raise
@@ -271,10 +274,12 @@ class _Handshake:
         unstored = []
         try:
             await self._call(joining.begin_import, room_id, name, join.event_id)
-            unstored = await store_state(answer, room_id, version, verifier, store)
+            unstored = await store_state(self._front, answer, room_id, version, verifier, store)
             await keep_unstored(self._front, room_id, version, unstored, verifier, server)
             ancestors = await ancestors_of(self._front, server, join, version)
             await self._call(joining.finish_import, room_id, name, join, ancestors)
+        except NoSpace:
+            raise
         except MatrixError as error:
             if error.status == HTTPStatus.FORBIDDEN:
                 await self._blame_keys(await keyless_beneath(join, unstored, version, verifier))
