@@ -84,7 +84,9 @@ async def test_a_server_over_its_budget_shrinks_while_it_serves_and_keeps_what_f
     await until(lambda: server.disk_bytes() < 60 * MB)
     await until(lambda: is_at_rest(server))
     await asyncio.sleep(10)  # A further, needless cut would come in this time.
-    assert server.report("budget", "show")["layers"]["messages"] > 20 * MB
+    report = server.report("budget", "show")
+    assert report["layers"]["messages"] > 20 * MB
+    assert report["refusing"] == "nothing"
     assert (await fetch(client, spared, treasured[0])).status == 200
 
 
@@ -143,9 +145,12 @@ async def test_a_member_recomputes_a_checkpoint_and_an_outsider_cannot(start_cai
     client, (room,) = await member_of(server, 1)
     (sent,) = await chatter(client, [room], 2000, size=100)
     assert server.report("compact")["events"] == 0
-    planned = server.report("compact", "--keep-newest", "5", "--dry-run")["events"]
+    # Members may have yet to fetch what has only just arrived.
+    assert server.report("compact", "--older-than", "0s")["events"] == 0
+    assert "--at-once" in server.run("compact", "--keep-newest", "5").stderr
+    planned = server.report("compact", "--at-once", "--keep-newest", "5", "--dry-run")["events"]
     assert (await fetch(client, room, sent[0])).status == 200
-    assert server.report("compact", "--keep-newest", "5")["events"] == planned > 0
+    assert server.report("compact", "--at-once", "--keep-newest", "5")["events"] == planned > 0
     assert [(await fetch(client, room, sent[n])).status for n in (0, -5)] == [404, 200]
 
     async def get(who, suffix):

@@ -4,6 +4,7 @@ from itertools import zip_longest
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import asdict
 
 from cairn.api.admin.auth import require_admin
 from cairn.api.http import Reply, Request, route
@@ -42,6 +43,7 @@ class _Compaction(Struct, forbid_unknown_fields=True):
     keep_newest: Count | None = None
     older_than_ms: Count | None = None
     unless_exempt: bool = False
+    at_once: bool = False
     dry_run: bool = False
 
 
@@ -104,14 +106,18 @@ async def compact(request: Request, room_id: str) -> Reply:
     """With no limit given, it keeps what is younger than `history.min_age`."""
     await require_admin(request)
     front, wish = request.front, await request.json(_Compaction, empty=b"{}")
-    age_ms = wish.older_than_ms
+    age_ms, settings = wish.older_than_ms, front.settings.of(HistorySettings)
     if age_ms is None and wish.keep_newest is None:
-        age_ms = int(front.settings.of(HistorySettings).min_age * 1000)
+        age_ms = int(settings.min_age * 1000)
+    grace_ms = 0 if wish.at_once else settings.delivery_grace_ms()
+    if is_spared := grace_ms > (age_ms or 0):
+        age_ms = grace_ms
     before_ms = max(1000, await time_ago(front, age_ms)) if age_ms else None
     request.is_dispensable = True
-    return await front.service(ByHand).compact(
+    done = await front.service(ByHand).compact(
         room_id, wish.keep_newest, before_ms, wish.dry_run, wish.unless_exempt
     )
+    return asdict(done) | ({"spared_ms": grace_ms} if is_spared else {})
 
 
 @route("POST", ADMIN + "/reclaim")

@@ -17,6 +17,7 @@ from cairn.cli.quantities import duration_ms
 @click.option("--room", metavar="ID", help="Only this room, even if it is exempt.")
 @click.option("--keep-newest", type=click.IntRange(0), metavar="N", help="Keep N events a room.")
 @click.option("--older-than", type=duration_ms, metavar="AGE", help="Keep what is newer than AGE.")
+@click.option("--at-once", is_flag=True, help="Take even what members may have yet to fetch.")
 @click.option("--dry-run", is_flag=True, help="Say what would go, and change nothing.")
 @options.directory_option
 @options.json_option
@@ -25,6 +26,7 @@ def command(
     room: str | None,
     keep_newest: int | None,
     older_than: int | None,
+    at_once: bool,
     dry_run: bool,
     directory: Path,
     as_json: bool,
@@ -35,11 +37,13 @@ def command(
         raise click.UsageError("Give --keep-newest or --older-than, not both.")
     client = AdminClient(directory)
     rooms = [room] if room else _rooms_not_exempt(client)
+    spared_ms: set[int] = set()
 
     def compact(label: str, dry_run: bool) -> list[dict[str, Any]]:
         wish = {"keep_newest": keep_newest, "older_than_ms": older_than, "dry_run": dry_run}
-        wish["unless_exempt"] = room is None
+        wish |= {"unless_exempt": room is None, "at_once": at_once}
         results = post_all(client, label, [room_path(r, "compact") for r in rooms], wish)
+        spared_ms.update(result["spared_ms"] for result in results if "spared_ms" in result)
         return [result for result in results if result["events"]]
 
     def describe() -> str | None:
@@ -56,6 +60,12 @@ def command(
         options.print_json({"dry_run": dry_run, "events": events, "rooms": cut})
     else:
         click.echo(f"{'Would compact' if dry_run else 'Compacted'} {_summary(cut)}.")
+    if spared_ms:
+        click.echo(
+            f"What arrived in the last {format_timespan(max(spared_ms) / 1000)} stays, as members "
+            "may have yet to fetch it. --at-once takes that too.",
+            err=True,
+        )
 
 
 def _summary(cut: list[dict[str, Any]]) -> str:

@@ -7,6 +7,7 @@ from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.compaction.operations import Compaction, compact_room
+from cairn.rooms.compaction.settings import HistorySettings
 from cairn.rooms.registry import open_room, require_room
 from cairn.runtime.clock import now_ms
 
@@ -52,9 +53,11 @@ def compact_unless_exempt(
 @job(10.0)
 def apply_rules(shard: Shard) -> None:
     """Checkpoints are kept for ever, so a room gets one a day, or one per age limit if less."""
+    grace_ms = shard.settings.of(HistorySettings).delivery_grace_ms()
     for room_id, rule in list_rules(shard, shard.index).items():
         if rule.max_age_ms is not None and (room := open_room(shard, room_id)):
             last = room.checkpoint
             if last is None or now_ms() > last.created_ts + min(DAY_MS, rule.max_age_ms):
-                compact_room(shard, room_id, before_ms=aged_ms(shard) - rule.max_age_ms)
+                age_ms = max(rule.max_age_ms, grace_ms)
+                compact_room(shard, room_id, before_ms=aged_ms(shard) - age_ms)
         shard.pause()

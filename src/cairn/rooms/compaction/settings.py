@@ -2,6 +2,9 @@
 
 from cairn.cluster.settings import Age, Section
 
+DELIVERY_GRACE_S = 30 * 60
+"""Half of it at least is time in service, as a shard's clock does not count a long stop."""
+
 
 class HistorySettings(Section, frozen=True):
     table = "history"
@@ -10,3 +13,7 @@ class HistorySettings(Section, frozen=True):
     """The budget governor leaves messages younger than this alone."""
     anchor_min_age: Age = Age(90 * 24 * 3600)
     """And anchors younger than this."""
+
+    def delivery_grace_ms(self) -> int:
+        """No cut takes younger messages unless it is forced: members may have yet to fetch them."""
+        return int(min(self.min_age, DELIVERY_GRACE_S) * 1000)
