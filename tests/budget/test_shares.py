@@ -78,7 +78,7 @@ async def test_uploads_are_refused_at_their_share_and_cost_no_message(start_cair
     async def is_taken():
         return (await upload(server, stored[0], 5 * MB)).status == 200
 
-    await eventually(is_taken, 120)
+    await eventually(is_taken, 60)
 
 
 async def test_uploads_expire_by_age_only_if_asked_and_an_avatar_stays(start_cairn):
@@ -95,7 +95,7 @@ async def test_uploads_expire_by_age_only_if_asked_and_an_avatar_stays(start_cai
     async def has_expired():
         return not await is_served(server, ada, photo)
 
-    await eventually(has_expired, 120)
+    await eventually(has_expired, 60)
     assert await is_served(server, ada, avatar)
 
 
@@ -134,7 +134,7 @@ async def test_a_standby_stops_at_its_budget_and_takes_over_only_once_it_is_rais
 
     with sampling(new.disk_bytes, 0.1) as samples:
         sent = [await ada.send(room, junk()) for _ in range(800)]
-        await eventually(is_waiting, 120)
+        await eventually(is_waiting, 60)
     assert max(samples) <= 30 * MB
     assert "would drop messages" in await refusal(old, "cutover", "--force")
     await in_thread(new.run, "budget", "set", "1GB")

@@ -292,6 +292,16 @@ def fill_the_share_with_nothing(record):
     record["uploads_full"].append({"capacity": 1000, "offered": 500})
 
 
+def understate_the_share(record):
+    record["uploads_full"].append({"capacity": 1000, "offered": 1000})
+
+
+def cut_with_room_to_spare_under_pressure(record):
+    first(record, "load_began")["press"] = True
+    first(record, "canary")["missing"] = ["$oldest"]
+    record["governed"].append({"cuts": 1})
+
+
 DOCTORINGS = {
     "saved": [
         cut_deeply(),
@@ -355,12 +365,18 @@ DOCTORINGS = {
     "one_time_keys": [hand_out_a_key_again],
     "delivery": [starve_a_peer, withhold_from("host"), altered("outage", lacks=["a ban"])],
     "push": [withhold_from("gateway")],
-    "answers": [refuse_with_no_time_to_retry, outlast_a_limit, fill_the_share_with_nothing],
+    "answers": [
+        refuse_with_no_time_to_retry,
+        outlast_a_limit,
+        fill_the_share_with_nothing,
+        understate_the_share,
+    ],
     "bounded": [overspend, press_without_a_cut],
     "isolated": [
         altered("flood", taken=10**9),
         hide_an_invite("isolated"),
         altered("canary", missing=["$oldest"]),
+        cut_with_room_to_spare_under_pressure,
     ],
     "everyday": [
         everyday_with(correct=False),

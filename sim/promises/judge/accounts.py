@@ -8,6 +8,10 @@ from sim.promises.judge.graph import by_field
 from sim.promises.record import Record
 from sim.promises.upload_share import FULL
 
+_LEAST_FOR_UPLOADS = 0.25 * 0.2 / 2
+"""Of the budget, by the manual and not by the server's word. Logs leave at least a quarter,
+uploads have a fifth of that, and parity less than doubles them."""
+
 
 def judge_accounts(record: Record, findings: Findings) -> None:
     _registers(record, findings)
@@ -19,8 +23,9 @@ def judge_accounts(record: Record, findings: Findings) -> None:
         findings.require(
             "saved", stored[entry["name"]] == entry["digest"], "lost or changed", entry
         )
+    least = _LEAST_FOR_UPLOADS * min((entry["budget"] for entry in record["disk"]), default=0)
     for entry in record["uploads_full"]:
-        has_cause = entry["offered"] >= FULL * entry["capacity"]
+        has_cause = entry["offered"] >= FULL * max(entry["capacity"], least)
         findings.require("answers", has_cause, "too little was sent to fill the share", entry)
     for entry in record["joined"]:
         findings.require("fresh", entry["is_shown"], "a sync lacks a join", entry)

@@ -18,7 +18,6 @@ def judge_governor(record: Record, findings: Findings) -> None:
     if record["load_began"][0].get("press"):
         governed = sum(entry["cuts"] for entry in record["governed"])
         findings.require("bounded", governed, "the governor cut nothing, so nothing is shown")
-        return
     for look in record["canary"]:
         has_cause = look["lasting"] > _ROOMY * look["room_bytes"]
         is_lawful = has_cause or not look["missing"]
