@@ -269,13 +269,8 @@ class Probes:
 
 
 def reveals(sync: Json, room: str, secrets: Iterable[str]) -> bool:
-    """Whether a banned user's sync has them joined, or gives away any of these.
-
-    Their history may end at a later cut, whose signed checkpoint must name its extremities.
-    """
+    """Whether a banned user's sync has them joined, or gives away any of these."""
     rooms = sync.get("rooms", {})
-    timeline = rooms.get("leave", {}).get(room, {}).get("timeline", {})
-    timeline.get(COMPACTED, {}).get("checkpoint", {}).pop("extremities", None)
     text = canonical(sync).decode()
     return room in rooms.get("join", {}) or any(secret in text for secret in secrets)
 

@@ -12,14 +12,15 @@ from sim.promises.upload_share import UploadShare
 @pytest.mark.parametrize(
     ("section", "timeline", "is_leak"),
     [
-        ("leave", {COMPACTED: {"checkpoint": {"extremities": ["$secret"]}}}, False),
+        ("leave", {COMPACTED: {"checkpoint": {"extremities": ["$secret"]}}}, True),
+        ("leave", {COMPACTED: {"checkpoint_ref": {"number": 1}}}, False),
         ("leave", {COMPACTED: {"event_id": "$secret"}}, True),
         ("leave", {"events": [{"event_id": "$secret"}]}, True),
         ("leave", {"events": [{"content": {"body": "its text"}}]}, True),
         ("join", {}, True),
     ],
 )
-def test_only_a_checkpoint_may_name_a_later_event(section, timeline, is_leak):
+def test_not_even_a_checkpoint_may_name_a_later_event(section, timeline, is_leak):
     sync = {"rooms": {section: {"!room": {"timeline": timeline}}}}
     assert reveals(sync, "!room", ["$secret", "its text"]) == is_leak
 

@@ -10,8 +10,11 @@ from cairn.cluster.deployment.home import Home
 from cairn.cluster.ownership import directory
 from cairn.rooms.compaction.operations import expire_anchors
 from cairn.rooms.write.expired import NOT_SHOWN
+from sim.matrix.signing import is_signed_by
 from sim.remote import hosting
 from sim.remote.room import Room
+from sim.scenarios.notices import Notary
+from sim.target import Target
 from tests.federation.scenes import COMPACTED, Scene, bodies, text
 from tests.rigs.waiting import eventually
 
@@ -152,3 +155,18 @@ async def test_its_ancestors_are_not_shown_again(cairn, peers, new_user):
     assert await bodies(alice, room.id) == ["new", "late"]
     assert await story.status_of(story.old[4]) == "compacted"
     await asyncio.to_thread(cairn.run, "verify", "--room", room.id)
+
+
+async def test_a_request_that_names_no_room_gets_the_shared_rooms_checkpoints(
+    cairn, peers, new_user
+):
+    story = await expired_story(cairn, peers, new_user)
+    path = f"/v1/event/{quote(story.old[0].id)}"
+    answer = (await story.link.request("GET", path)).json()[COMPACTED]
+    [checkpoint] = answer["checkpoints"]
+    assert (answer["status"], answer["limited"]) == ("unknown_or_expired", False)
+    assert checkpoint["room_id"] == story.room.id
+    keys = (await Notary.of(Target.of(cairn))).keys
+    assert all(is_signed_by(each, cairn.server_name, keys) for each in (answer, checkpoint))
+    outsider = peers.link(await peers.add_server())
+    assert (await outsider.request("GET", path)).json()[COMPACTED]["checkpoints"] == []

@@ -8,7 +8,7 @@ from cairn.protocol.canonical import encode_canonical
 from sim.remote.federation import Federation
 from sim.target import Target
 from sim.wire.client import Response
-from tests.federation.scenes import Scene, crash, outbound_log_is_trimmed, text
+from tests.federation.scenes import COMPACTED, Scene, crash, outbound_log_is_trimmed, text
 from tests.rigs.waiting import eventually
 
 
@@ -193,3 +193,12 @@ async def test_a_server_that_was_put_out_may_read_up_to_that_event_and_no_furthe
 
     assert await statuses(before.id) == [200, 200, 200]
     assert await statuses(after) == await statuses("$unknown") == [404, 403, 403]
+
+
+async def test_nor_does_a_checkpoint_tell_it_of_later_events(cairn, scene):
+    said, room_id = [await scene.alice_says(number) for number in range(8)], scene.room.id
+    await scene.alice.call("POST", "rooms", room_id, "ban", body={"user_id": scene.bob})
+    await scene.alice.send(room_id, text("after"))
+    await asyncio.to_thread(cairn.run, "compact", "--room", room_id, "--keep-newest", "0")
+    answer = (await scene.link.read("event", said[0].id)).json()[COMPACTED]
+    assert ("checkpoint" in answer, answer["checkpoint_ref"]["number"]) == (False, 1)

@@ -77,6 +77,21 @@ def test_a_search_reads_no_more_of_a_longer_queue_and_a_cut_drops_the_index(on_s
     on_shard(work)
 
 
+def test_a_late_event_does_not_hide_that_a_date_is_compacted(on_shard):
+    def work(shard):
+        room = new_room(shard)
+        away, now_ms = Branch(room), room.head.received_s * 1000
+        receive(room, *late_queue(Branch(room), range(now_ms + 60_000, now_ms + 70_000, 1000)))
+        compact_room(shard, room.room_id, keep_newest=3)
+        receive(room, *late_queue(away, [LONG_AGO_MS]))
+        for ahead_ms, is_marked in (62_000, True), (68_500, False):
+            for backwards in (True, False):
+                nearest = nearest_event(room, now_ms + ahead_ms, backwards, lambda _: True)
+                assert (nearest.cut is not None) == is_marked
+
+    on_shard(work)
+
+
 def test_an_event_that_fills_a_gap_is_found_in_a_span_that_had_ended(on_shard):
     def work(shard):
         room, branch = founded_long_ago(shard)

@@ -3,8 +3,10 @@
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.signing import SigningKey, sign_json
 from cairn.rooms.model import Checkpoint, Compacted, Unknown
+from cairn.rooms.store.checkpoints import hash_of
 
 COMPACTED_KEY = "coop.kettleworth.compacted"
+MAX_CANDIDATES = 32
 
 
 def compacted_answer(
@@ -25,7 +27,11 @@ def compacted_answer(
         return None
     statement: JsonObject = {"version": 1, "status": status}
     if checkpoint is not None:
-        room_id, statement["checkpoint"] = checkpoint.room_id, checkpoint.body()
+        room_id = checkpoint.room_id
+        if checkpoint.is_withheld:
+            statement["checkpoint_ref"] = {"number": checkpoint.number, "hash": hash_of(checkpoint)}
+        else:
+            statement["checkpoint"] = checkpoint.body()
     if room_id is not None:
         statement["room_id"] = room_id
     if event_id is not None:
@@ -33,8 +39,22 @@ def compacted_answer(
     return statement
 
 
+def roomless_answer(event_id: str, candidates: list[Checkpoint]) -> JsonObject:
+    """For an unknown ID in a request that names no room, with the checkpoints that may cover it."""
+    return {
+        "version": 1,
+        "status": "unknown_or_expired",
+        "event_id": event_id,
+        "checkpoints": [each.body() for each in candidates[:MAX_CANDIDATES]],
+        "limited": len(candidates) > MAX_CANDIDATES,
+    }
+
+
 def sign_answer(statement: JsonObject, key: SigningKey) -> JsonObject:
-    """The checkpoint is signed by itself too, so that it can be passed on alone."""
+    """A checkpoint is signed by itself too, so that it can be passed on alone."""
     if "checkpoint" in statement:
         statement = {**statement, "checkpoint": sign_json(statement["checkpoint"], key)}
+    if "checkpoints" in statement:
+        signed = [sign_json(each, key) for each in statement["checkpoints"]]
+        statement = {**statement, "checkpoints": signed}
     return sign_json(statement, key)

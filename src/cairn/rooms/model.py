@@ -108,6 +108,8 @@ class Checkpoint(Struct, frozen=True):
     """The hash of the checkpoint before."""
     restore: Restore | None = None
     """Set in the first one after a restore, which may have lost others that were signed."""
+    is_withheld: bool = False
+    """Set in the copy for a reader who left before its cut, and gets only its number and hash."""
 
     def body(self) -> JsonObject:
         body: JsonObject = {

@@ -16,6 +16,7 @@ from cairn.rooms.client.sight import look_into
 from cairn.rooms.client.spans import SPAN_SLOTS, Span, span_at
 from cairn.rooms.model import START, Checkpoint, Cursor, Entry, Gap, Page
 from cairn.rooms.room import Room
+from cairn.rooms.write.last_heard import compacted_until_ms
 
 OVERSHOOT = 100
 """How many events on the far side of the time end a search."""
@@ -34,7 +35,9 @@ class Nearest(msgspec.Struct, array_like=True):
 @operation
 def find_by_date(shard: Shard, room_id: str, user_id: str, ts: int, backwards: bool) -> Nearest:
     sight, _ = look_into(shard, room_id, Viewer(user_id))
-    return nearest_event(sight.room, ts, backwards, sight.sees)
+    nearest = nearest_event(sight.room, ts, backwards, sight.sees)
+    nearest.cut = sight.checkpoint(nearest.cut)
+    return nearest
 
 
 def nearest_event(room: Room, ts: int, backwards: bool, sees: Callable[[Entry], bool]) -> Nearest:
@@ -50,13 +53,18 @@ def nearest_event(room: Room, ts: int, backwards: bool, sees: Callable[[Entry], 
         max(earlier.after if earlier else START, room.cut), later.after if later else room.end, 1
     )
     nearest.gap = next(iter(gaps), None)
-    nearest.cut = None if earlier else search.cut
+    if last := room.checkpoint:
+        until_ms = compacted_until_ms(room, last)
+        if backwards:
+            is_reached = earlier is None or _order(earlier)[0] < min(ts, until_ms)
+        else:
+            is_reached = earlier is None or ts <= until_ms
+        nearest.cut = last if is_reached else None
     return nearest
 
 
 class _Search:
     def __init__(self, room: Room, ts: int) -> None:
-        self.cut: Checkpoint | None = None
         self._room = room
         self._ts = ts
         self._entries: list[Entry] = []
@@ -109,7 +117,6 @@ class _Search:
         page = self._room.timeline(start, limit, backwards=backwards, stop=stop)
         self._entries += page.entries
         self._pages_left -= 1
-        self.cut = self.cut or page.cut
         return page
 
 

@@ -182,8 +182,8 @@ def find_visible(sight: Sight, event_id: str) -> Entry | Absent:
     if isinstance(found, Found):
         return found.entry if sight.sees(found.entry) else Unknown()
     if isinstance(found, Compacted):
-        return found if sight.could_have_seen(found) else Unknown()
-    return found if sight.readable_state() is not None else Unknown()
+        return sight.absent(found) if sight.could_have_seen(found) else Unknown()
+    return sight.absent(found) if sight.readable_state() is not None else Unknown()
 
 
 def _end_for(sight: Sight) -> Cursor:
@@ -232,7 +232,7 @@ def _walk(
         batch = min(max(walk.limit - len(shown), scanned, 1), LEAF_SLOTS)
         items, page = _page(sight, at, batch, stop, walk)
         gap = _first_gap(page.gaps, start, walk.backwards)
-        chunk.cut = chunk.cut or (None if walk.backwards else page.cut)
+        chunk.cut = chunk.cut or (None if walk.backwards else sight.checkpoint(page.cut))
         for item in items:
             cursor = item.cursor or START
             if gap and (cursor < gap.cursor) == walk.backwards:
@@ -253,7 +253,7 @@ def _walk(
             chunk.gap = chunk.gap or gap
             return _finish(chunk, shown, gap.cursor), shown
         if page.next is None:
-            chunk.cut = chunk.cut or page.cut
+            chunk.cut = chunk.cut or sight.checkpoint(page.cut)
             _finish(chunk, shown, at)
             # Clients page on until there is no end, and the cut must be marked only once.
             if not shown or (walk.backwards and (page.cut or walk.stop)):

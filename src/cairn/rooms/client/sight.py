@@ -26,9 +26,10 @@ from cairn.rooms.client.rendering import (
 from cairn.rooms.client.standing import standing_of
 from cairn.rooms.client.sync_rules import is_wanted
 from cairn.rooms.hooks import Hook
-from cairn.rooms.model import Compacted, Entry, StateVersion, Verdict
+from cairn.rooms.model import Checkpoint, Compacted, Entry, StateVersion, Unknown, Verdict
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
+from cairn.rooms.store import checkpoints
 from cairn.rooms.write.past_states import PastState
 from cairn.rooms.write.precautions import visibility_in
 from cairn.rooms.write.redactions import has_effect
@@ -110,6 +111,13 @@ class Sight:
         later = self.is_joined or self._left_after(gone)
         return visible(setting, membership, joined_later=later)
 
+    def checkpoint(self, checkpoint: Checkpoint | None) -> Checkpoint | None:
+        """What to tell the viewer when a list of theirs ends at the room's latest."""
+        return checkpoint and checkpoints.for_reader(self.room, checkpoint, self._last_readable())
+
+    def absent(self, absent: Compacted | Unknown) -> Compacted | Unknown:
+        return checkpoints.absent_for_reader(self.room, absent, self._last_readable())
+
     def wants(self, entry: Entry, wanted: EventFilter) -> bool:
         """Whether an event passes a filter and the ignore list, and may be seen."""
         event = entry.event
@@ -156,6 +164,13 @@ class Sight:
             setting = "joined" if membership == "join" else visibility_in(self.room, state)
             self._circumstances[state] = (setting, membership)
         return self._circumstances[state]
+
+    def _last_readable(self) -> int:
+        room, standing = self.room, self.standing
+        if self.is_joined or visible(*self._at(PastState(room.current)), joined_later=False):
+            return room.last_number
+        key = (names.MEMBER, self.viewer.user_id)
+        return room.state_number(key, standing.left_state) if standing.left_position else 0
 
     def _left_after(self, gone: Compacted) -> bool:
         """An event came before a departure if the state around it has an earlier member event."""

@@ -74,7 +74,7 @@ def read_state(
         raise not_in_room()
     state, after = resume or (_state_at(sight, readable, selection.at), None)
     if state is None:
-        return StatePage(cut=room.checkpoint)
+        return StatePage(cut=sight.checkpoint(room.checkpoint))
     page = StatePage()
     for numbers, last in _listing(room, state.version, selection, after):
         page.numbers += numbers

@@ -148,7 +148,7 @@ class Stretch:
                     found.append(entry)
                     size += len(entry.event.json)
             if page.gaps or page.next is None:
-                news.cut = None if page.gaps else page.cut
+                news.cut = None if page.gaps else self._sight.checkpoint(page.cut)
                 news.is_limited = bool(page.gaps or page.cut or has_lost)
                 return found
             start, scanned = page.next, scanned + batch

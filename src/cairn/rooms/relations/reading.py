@@ -68,7 +68,7 @@ def read_relations(
         found = (c for c in _descendants(room, event_id, query.backwards) if low <= c[0] < high)
     else:
         found = (c for c in _children(room, event_id, low, high, query.backwards))
-    listed, size = Listed([], None, cut), 0
+    listed, size = Listed([], None, sight.checkpoint(cut)), 0
     for cursor, number, child in found:
         shard.pause()
         if query.rel_type not in (None, child.rel_type) or query.type not in (None, child.type):
@@ -98,7 +98,7 @@ def read_threads(
                 return Listed(events, cursor_token(cursor + b"\0"), None)
             events.append(root)
             size += len(root.thread if isinstance(root, LostRoot) else root)
-    return Listed(events, None, room.checkpoint)
+    return Listed(events, None, sight.checkpoint(room.checkpoint))
 
 
 def check_relation(room: Room, sender: str, type: str, content: JsonObject) -> None:

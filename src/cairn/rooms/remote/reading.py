@@ -19,11 +19,21 @@ from cairn.protocol.names import AUTH_TYPES, HISTORY_VISIBILITY, MEMBER, SERVER_
 from cairn.protocol.visibility import server_may_see
 from cairn.rooms.answers import compacted_answer
 from cairn.rooms.client.dates import nearest_event
-from cairn.rooms.model import REJECTED, Compacted, Entry, Found, Lookup, StateVersion, Unknown
+from cairn.rooms.model import (
+    REJECTED,
+    Checkpoint,
+    Compacted,
+    Entry,
+    Found,
+    Lookup,
+    StateVersion,
+    Unknown,
+)
 from cairn.rooms.registry import find_event, require_room
-from cairn.rooms.remote.servers import is_allowed, may_ask_about, shared_room
+from cairn.rooms.remote.servers import is_allowed, may_ask_about, readable_up_to, shared_room
 from cairn.rooms.remote.state_reads import WholeState, whole_state_before
 from cairn.rooms.room import Room
+from cairn.rooms.store import checkpoints
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.write.past_states import PastState
 from cairn.rooms.write.precautions import visibility_in
@@ -83,9 +93,14 @@ class Viewer:
         room_id = self._room.room_id
         if isinstance(lookup, Found):
             return None
+        lookup = checkpoints.absent_for_reader(self._room, lookup, self._last_readable())
         if isinstance(lookup, Compacted) and not self.may_see(lookup):
             return compacted_answer(room_id, None, lookup.checkpoint)
         return compacted_answer(room_id, event_id, lookup)
+
+    def cut_notice(self, last: Checkpoint) -> JsonObject | None:
+        told = checkpoints.for_reader(self._room, last, self._last_readable())
+        return compacted_answer(self._room.room_id, None, told)
 
     def may_see(self, event: Entry | Compacted) -> bool:
         before, after = event.state_before, event.state_after
@@ -93,6 +108,9 @@ class Viewer:
             return self._is_history_shared()
         states = (PastState.at_event(self._room, each, event.number) for each in (before, after))
         return any(map(self._sees, states))
+
+    def _last_readable(self) -> int:
+        return int(min(readable_up_to(self._room, self._server), self._room.last_number))
 
     def _sees_outlier(self, entry: Entry) -> bool:
         """With no state known around it, it is whole only for what a server needs it for.
@@ -257,7 +275,7 @@ def read_state_version(shard: Shard, room_id: str, origin: str, event_id: str) -
             reading.state = whole_state_before(room, record)
     is_expired = reading.state is None and reading.notice is None and room.head.horizon
     if is_expired and (checkpoint := room.checkpoint):
-        reading.notice = compacted_answer(room_id, None, checkpoint)
+        reading.notice = viewer.cut_notice(checkpoint)
     return reading
 
 

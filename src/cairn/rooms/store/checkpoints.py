@@ -11,7 +11,7 @@ from cairn.cluster.shard.restores import last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import encode_canonical
 from cairn.protocol.signing import encode_base64
-from cairn.rooms.model import Checkpoint
+from cairn.rooms.model import Checkpoint, Compacted, Unknown
 from cairn.rooms.store.event_store import EventStore, MissingEventError
 from cairn.rooms.store.head import Head
 from cairn.rooms.store.schema import CHECKPOINTS
@@ -68,6 +68,24 @@ def covering(room: _Room, number: int) -> Checkpoint:
     if not rows:
         raise MissingEventError(f"{room.room_id} lacks event {number}, and no cut explains it")
     return _decode(rows[0][1])
+
+
+def for_reader(room: _Room, checkpoint: Checkpoint, last_readable: int) -> Checkpoint:
+    """For one who left at that event. A later cut would tell them what the room did afterwards."""
+    if checkpoint.cut <= last_readable:
+        return checkpoint
+    first = covering(room, last_readable)
+    return first if first.cut == last_readable else replace(first, is_withheld=True)
+
+
+def absent_for_reader(
+    room: _Room, absent: Compacted | Unknown, last_readable: int
+) -> Compacted | Unknown:
+    if absent.checkpoint is None or absent.checkpoint.cut <= last_readable:
+        return absent
+    if isinstance(absent, Compacted):
+        return replace(absent, checkpoint=replace(absent.checkpoint, is_withheld=True))
+    return replace(absent, checkpoint=for_reader(room, absent.checkpoint, last_readable))
 
 
 def chain(room: _Room) -> Iterator[Checkpoint]:

@@ -15,9 +15,11 @@ import msgspec
 from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
+from cairn.rooms.model import Checkpoint
 from cairn.rooms.store import checkpoints
 from cairn.rooms.store.schema import MESSAGES
 from cairn.rooms.stored_room import StoredRoom
+from cairn.rooms.write import authorship
 
 CLOCK_ERROR_MS = 3_600_000
 """How far ahead of ours a sender's clock may be without that being noted."""
@@ -53,6 +55,9 @@ _RETENTION = Retention(Keep.FLOOR, "A row for each server that has had a room's 
 HEARD = Records(176, "reach of all compacted messages", Heard, _RETENTION)
 LAST_HEARD = Records(68, "reach of compacted messages", Reach, _RETENTION)
 """As format 4 left it."""
+NEWEST_DATES = Records(
+    207, "newest dates of compacted messages", int, Retention(Keep.FLOOR, "A row a room.")
+)
 
 _decode_message = msgspec.json.Decoder(_Message).decode
 
@@ -83,21 +88,35 @@ def may_be_dated_ahead(room: StoredRoom, event: Event) -> bool:
 
 
 def note_cut(room: StoredRoom, cut: int) -> None:
-    """Before the cut is made. It reads every message that the cut drops. Pauses."""
+    """Before the cut is made. It reads every message that the cut drops, so it also notes what
+    else must outlast them. Pauses."""
     shard, guessed = room.shard, Heard(Reach(0, _last_cut_before_format_5(room)))
     HEARD.put(shard, room.room_id, _EARLIER_CUTS, value=guessed)
     found: dict[str, Heard] = {}
-    for message, is_ahead in _messages(room, cut):
+    newest_ms = NEWEST_DATES.get(shard, room.room_id) or 0
+    for event_id, message, is_ahead in _messages(room, cut):
         server, reach = server_of(message.sender), Reach(message.depth, message.origin_server_ts)
         if (heard := found.get(server)) is None:
             heard = found[server] = HEARD.get(shard, room.room_id, server) or Heard(reach)
         heard.reach = reach.joined(heard.reach)
         if is_ahead:
             heard.ahead = reach.joined(heard.ahead)
+        else:
+            newest_ms = max(newest_ms, message.origin_server_ts)
+        if server == shard.server_name:
+            authorship.note(room, message.sender, event_id.decode())
+    NEWEST_DATES.put(shard, room.room_id, value=newest_ms)
     found.pop(_EARLIER_CUTS, None)
     for server, heard in found.items():
         HEARD.put(shard, room.room_id, server, value=heard)
         shard.pause()
+
+
+def compacted_until_ms(room: StoredRoom, last: Checkpoint) -> int:
+    """The latest date of what lies behind the cut, but for any that was dated far ahead."""
+    record = room.events.record(last.cut) or room.events.record(last.cut + 1)
+    arrived_ms = min(record.received_s * 1000, last.created_ts) if record else last.created_ts
+    return max(arrived_ms, NEWEST_DATES.get(room.shard, room.room_id) or 0)
 
 
 def _last_cut_before_format_5(room: StoredRoom) -> int:
@@ -107,8 +126,8 @@ def _last_cut_before_format_5(room: StoredRoom) -> int:
     return last.created_ts if last else 0
 
 
-def _messages(room: StoredRoom, cut: int) -> Iterator[tuple[_Message, bool]]:
-    """Each with whether it was dated well after it arrived. Pauses.
+def _messages(room: StoredRoom, cut: int) -> Iterator[tuple[bytes, _Message, bool]]:
+    """Each with its ID, and whether it was dated well after it arrived. Pauses.
 
     Rejected state events are left out: they are never hidden, and a third-party invite can name
     any sender.
@@ -122,5 +141,5 @@ def _messages(room: StoredRoom, cut: int) -> Iterator[tuple[_Message, bool]]:
                 if message.origin_server_ts > latest_ms:
                     record = room.events.kept_record(int.from_bytes(key[-8:]))
                     latest_ms = record.received_s * 1000 + CLOCK_ERROR_MS
-                yield message, message.origin_server_ts > latest_ms
+                yield body[2 : 2 + body[1]], message, message.origin_server_ts > latest_ms
         room.shard.pause()

@@ -11,7 +11,7 @@ from cairn.protocol.local_checks import check_local_event
 from cairn.protocol.names import ALIASES, CREATE_KEY, SERVER_ACL_KEY
 from cairn.rooms.store.record import KEPT
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import after_restore
+from cairn.rooms.write import after_restore, authorship
 
 
 def check(room: StoredRoom, event: Event, content: JsonObject) -> None:
@@ -37,7 +37,8 @@ def _check_redaction(room: StoredRoom, sender: str, target_id: str) -> None:
     if target and target.flags & KEPT and room.graph.node(target.number).key == SERVER_ACL_KEY:
         # Even an old one, which state resolution can bring back.
         raise forbidden("A redacted server ACL would shut out every server. Send a new one instead")
-    if not room.power_levels().may(sender, "redact") and room.sender_of(target_id) != sender:
+    is_moderator = room.power_levels().may(sender, "redact")
+    if not is_moderator and not authorship.has_sent(room, sender, target_id):
         raise forbidden(
             "You may redact only events that this server knows to be your own. "
             "Ask a moderator to redact it"

@@ -13,9 +13,9 @@ from cairn.protocol.errors import MatrixError, not_found
 from cairn.protocol.events import Event, load_event
 from cairn.protocol.signing import SigningKey
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
-from cairn.rooms.answers import compacted_answer
-from cairn.rooms.model import Unknown
+from cairn.rooms.answers import MAX_CANDIDATES, roomless_answer
 from cairn.rooms.remote import reading
+from cairn.rooms.remote.expired_rooms import latest_checkpoints
 from cairn.rooms.remote.reading import PAGE_EVENTS, Body, Reading
 from cairn.rooms.remote.state_reads import IN_CHAIN, IN_STATE, WholeState
 from cairn.runtime.cache import Cache
@@ -67,7 +67,7 @@ class History:
                         for index in range(self._front.cluster.shard_count)
                         if index != likely
                     ]
-                return await self._first_to_know(asked, event_id)
+                return await self._first_to_know(asked, origin, event_id)
             finally:
                 for question in asked:
                     if not question.cancel():
@@ -197,7 +197,7 @@ class History:
         return fragments
 
     async def _first_to_know(
-        self, asked: list[asyncio.Task[tuple[Reading, bool]]], event_id: str
+        self, asked: list[asyncio.Task[tuple[Reading, bool]]], origin: str, event_id: str
     ) -> JsonObject:
         may_have_expired = False
         for question in asyncio.as_completed(asked):
@@ -207,9 +207,11 @@ class History:
             if found.notice:
                 raise self._absent(found)
             may_have_expired |= has_dropped_anchors
-        raise self._absent(
-            Reading(notice=compacted_answer(None, event_id, Unknown(may_have_expired)))
-        )
+        if not may_have_expired:
+            raise self._absent(Reading())
+        shards = await self._front.cluster.call_all(latest_checkpoints, origin, MAX_CANDIDATES + 1)
+        candidates = [each for shard in shards for each in shard]
+        raise self._absent(Reading(notice=roomless_answer(event_id, candidates)))
 
     async def _join_bodies(self, bodies: list[Body], version: RoomVersion) -> bytes:
         parts, signed = [], 0

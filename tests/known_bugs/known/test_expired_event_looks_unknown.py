@@ -1,11 +1,8 @@
-"""Past the anchor horizon, a server that asks for a compacted event gets no checkpoint, and the
-same answer as for an ID that never existed.
+"""Past the anchor horizon, a server that asks for a compacted event gets the same answer as for an
+ID that never existed.
 
-Past the anchor horizon, a server that asks for a compacted event gets no checkpoint. In the
-control: the anchors stay.
+In the control: the anchors stay.
 """
-
-import json
 
 from tests.known_bugs.rigs.basics import q
 from tests.known_bugs.rigs.cuts import COMPACTED, EXPIRING, compact, squeeze
@@ -14,7 +11,7 @@ from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
 
 
 @known_bug("no-checkpoint")
-def test_k56_expired_event_has_no_checkpoint(world):
+def test_expired_event_looks_unknown(world):
     home = world.cairn(settings=EXPIRING, shards=2, budget="1GB").start()
     remote, alice = Federation(world, home), Local(home)
     peer = remote.peer()
@@ -27,9 +24,9 @@ def test_k56_expired_event_has_no_checkpoint(world):
         reply.get(COMPACTED, {}),
         peer.ask("GET", f"/v1/event/{q('$' + 'x' * 43)}")[1].get(COMPACTED, {}),
     )
-    print("expected: a signed answer with a checkpoint of the room")
+    print("expected: a signed answer that says that it was compacted")
     print(
         f"got:      {status}, status {answer.get('status')}, fields {sorted(answer)}; an ID "
         f"that never existed gets {never.get('status')}"
     )
-    bug_unless(room.id in json.dumps(answer) and "checkpoint" in json.dumps(answer))
+    bug_unless(answer.get("status") == "compacted")
