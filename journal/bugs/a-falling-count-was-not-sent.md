@@ -8,9 +8,9 @@
 
 **Fix.** A room is sent if its count has fallen since this session last gave it, or if it has the user's own receipt.
 
-**Cost.** A session keeps two numbers a room.
+**Twin.** A second tester, a model, found that ignoring or muting lowers a count too (`clients/count_stays_after_ignoring`). The first fix for that needed the device's session.
+Now a token has a hash of the push rules and ignored users by which its counts were made. If that differs, every room that may have had a count is counted and sent again.
 
-**What remains.** A change of push rules or of the ignore list counts a session's unread rooms again, since a second tester found that twin
-(`clients/count_stays_after_ignoring`). A device that had no session then gets a room's new count with its next news.
+**Cost.** A session keeps two numbers a room, and a token is ten characters longer. After a change of rules, a device with no session gets an empty entry for each of its rooms.
 
-**Test.** `tests/client/test_unread_counts.py`.
+**Test.** `tests/client/test_unread_counts.py`. The twin's case with no session was seen to fail without its fix.

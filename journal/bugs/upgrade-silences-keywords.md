@@ -8,6 +8,8 @@
 
 **Fix.** They are doubled, to 8,000 characters and 400 wildcards, and a rule may always be shortened.
 
-**What remains.** A stored set past 8,000 characters still has rules that match nothing. The changelog says so.
+That left a stored set past 8,000 characters with rules that matched nothing. So the limit on work now applies to each event, where it applied to the set: a pattern whose
+longest plain part is not in the text costs one character. The worst case is the same as before. Only an event that holds the plain parts of over 8,000 characters of such a set's
+patterns, and matches none of those, can miss a later rule. Without that bound, one old set could [stall a cluster](keyword-rules-stall-cluster.md) again.
 
-**Test.** `tests/protocol/test_bounded_patterns.py`.
+**Test.** `tests/protocol/test_bounded_patterns.py`. Its case of a larger set was seen to fail without the fix.

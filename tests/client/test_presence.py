@@ -50,8 +50,8 @@ async def test_the_most_present_device_counts(cairn, bob):
 
 @pytest.mark.parametrize("leaver", ["subject", "reader"])
 async def test_it_ends_with_the_last_shared_room(ada, bob, eve, leaver):
-    first, last = await shared_room(eve, ada, bob), await shared_room(eve, ada, bob)
     await put(ada, "online", status_msg="at the clinic")
+    first, last = await shared_room(eve, ada, bob), await shared_room(eve, ada, bob)
     await bob.until(shows(ada, presence="online"))
     await (ada if leaver == "subject" else bob).act(first, "leave")
     assert not shows(ada, presence="offline")(await bob.now())

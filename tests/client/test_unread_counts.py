@@ -111,3 +111,26 @@ async def test_ignoring_a_sender_clears_their_mentions_at_once(ada, bob, room):
     await bob.call("PUT", "user", bob.user_id, "account_data", "m.ignored_user_list", body=ignored)
     assert (await connection.next())["rooms"][room]["highlight_count"] == 0
     assert await counts(bob, room) == (0, 0)
+
+
+@pytest.mark.parametrize("change", ["ignoring", "muting"])
+async def test_a_count_that_fell_by_a_setting_reaches_a_device_with_no_session(
+    ada, bob, room, change
+):
+    await ada.say(room, "hello")
+    connection = Connection(bob, lists=window(1))
+    assert (await connection.next())["rooms"][room]["notification_count"] == 1
+    assert await counts(bob, room) == (1, 0)
+    since, pos = bob.since, connection.pos
+    if change == "ignoring":
+        path = "user", bob.user_id, "account_data", "m.ignored_user_list"
+        await bob.call("PUT", *path, body={"ignored_users": {ada.user_id: {}}})
+    else:
+        await bob.call("PUT", "pushrules", "global", "room", room, body={"actions": []})
+    # Another filter ends the session, and the same token again is as after a lost reply.
+    for limit in (7, 7, 8):
+        bob.since, connection.pos = since, pos
+        told = section(await bob.now(room_filter(timeline={"limit": limit})), room)
+        assert told["unread_notifications"]["notification_count"] == 0
+        assert (await connection.next())["rooms"][room]["notification_count"] == 0
+    assert not section(await bob.now(), room)

@@ -95,3 +95,10 @@ def test_acls_full_of_wildcards_cost_little():
             assert ServerAcl({"allow": ["*"], "deny": deny}).allows("a" * 50 + ".test")
 
     assert processor_s(check) < 1
+
+
+def test_every_keyword_of_a_set_from_before_the_limit_matches():
+    words = [f"{number:0100}" for number in range(200)]
+    rules = with_keywords(*words)
+    assert all(has_keyword(rules, f"Look at {word}!") for word in words)
+    assert not has_keyword(rules, "Nothing to see")

@@ -53,10 +53,14 @@ class Glob:
         self.is_search = by_word or self._longest_literal != self._pattern
         """If so, it costs its length times a small part of the text's."""
 
+    def may_match(self, text: Text) -> bool:
+        """A quick test, which costs one character of a search."""
+        return self._longest_literal in text.folded
+
     def matches(self, text: Text) -> bool:
         if not self.is_search:
             return text.folded == self._pattern
-        if self._longest_literal not in text.folded:
+        if not self.may_match(text):
             return False
         end = 1 << len(text.folded)
         outside = text.places_outside_words() if self._by_word else 0

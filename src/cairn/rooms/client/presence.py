@@ -264,8 +264,11 @@ def presence_in(shard: Shard, room_id: str, since: int | None) -> list[Presence]
             memory.is_fetching = True
             shard.tasks.spawn(_fetch_all(shard, memory))
     if since is None:
-        return list(filter(_is_telling, copies.members.values()))
-    return [presence for presence in copies.members.values() if presence.position > since]
+        found = list(filter(_is_telling, copies.members.values()))
+    else:
+        found = [presence for presence in copies.members.values() if presence.position > since]
+    # A reader who is new to the room must not get a copy whose withdrawal is still on its way.
+    return found if since else [each for each in found if _carries(shard, room_id, each.user_id)]
 
 
 def withdrawals_in(shard: Shard, room_id: str) -> list[Presence]:

@@ -2,7 +2,7 @@
 
 import operator
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -16,7 +16,10 @@ SILENT, NOTIFY, HIGHLIGHT = 0, 1, 2
 Actions = list[str | JsonObject]
 
 MAX_SEARCH_CHARACTERS = 8000
-"""In all of an account's patterns that search a text, which bounds the work for one event."""
+"""In all of an account's patterns that search a text, which bounds the work for one event.
+
+A larger set from before this limit may search as much for each event, and a pattern whose plain
+part is not in the text costs next to nothing."""
 LIST_SEARCH_CHARACTERS = 100
 """What looking through a list counts as."""
 
@@ -34,12 +37,22 @@ class Occasion:
     member_count: int
     may_call_room: bool
     texts: dict[str, Text] = field(default_factory=dict)
+    left: int = 0
+    """Characters that the user's own rules may still search for."""
 
-    def matches(self, glob: Glob, value: object) -> bool:
+    def affords(self, cost: int) -> bool:
+        if cost > self.left:
+            return False
+        self.left -= cost
+        return True
+
+    def matches(self, glob: Glob, value: object, cost: int) -> bool:
         if not isinstance(value, str):
             return False
         if (text := self.texts.get(value)) is None:
             text = self.texts[value] = Text(value)
+        if cost and not (self.affords(1) and glob.may_match(text) and self.affords(cost - 1)):
+            return False
         return glob.matches(text)
 
 
@@ -49,8 +62,10 @@ Condition = Callable[[Occasion], bool]
 class Rules:
     def __init__(self, rules: RuleSet) -> None:
         self._rules = [
-            ([_compile(c) for c in _conditions(kind, rule)], rule["actions"], _room_of(kind, rule))
-            for kind, rule in _affordable(rules)
+            (_compile_all(kind, rule), rule["actions"], _room_of(kind, rule))
+            for kind in KINDS
+            for rule in rules[kind]
+            if rule["enabled"]
         ]
         changed = [(kind, rule) for kind in KINDS for rule in rules[kind] if _is_changed(rule)]
         self._changed_rooms = {_room_of(kind, rule) for kind, rule in changed}
@@ -60,7 +75,7 @@ class Rules:
         return None not in self._changed_rooms and room_id not in self._changed_rooms
 
     def actions(self, occasion: Occasion) -> Actions:
-        room_id = occasion.event["room_id"]
+        room_id, occasion.left = occasion.event["room_id"], MAX_SEARCH_CHARACTERS
         for conditions, actions, only_in in self._rules:
             if only_in in (None, room_id) and all(holds(occasion) for holds in conditions):
                 found: Actions = actions
@@ -103,23 +118,13 @@ _STOCK = {
 
 
 def search_characters(kind: str, rule: JsonObject) -> int:
-    total = 0
-    for condition in [] if rule["default"] else _conditions(kind, rule):
-        if (glob := _glob_of(condition)) and glob.is_search:
-            total += len(condition["pattern"]) or 1
-        elif condition["kind"] == "event_property_contains":
-            total += LIST_SEARCH_CHARACTERS
-    return total
+    return 0 if rule["default"] else sum(map(_cost_of, _conditions(kind, rule)))
 
 
-def _affordable(rules: RuleSet) -> Iterator[tuple[str, JsonObject]]:
-    """The enabled rules. Of a set that was stored before the limit, those that fit it."""
-    left = MAX_SEARCH_CHARACTERS
-    for kind in KINDS:
-        for rule in rules[kind]:
-            if rule["enabled"] and (cost := search_characters(kind, rule)) <= left:
-                left -= cost
-                yield kind, rule
+def _cost_of(condition: JsonObject) -> int:
+    if (glob := _glob_of(condition)) and glob.is_search:
+        return len(condition["pattern"]) or 1
+    return LIST_SEARCH_CHARACTERS if condition["kind"] == "event_property_contains" else 0
 
 
 def _is_changed(rule: JsonObject) -> bool:
@@ -148,7 +153,11 @@ def _conditions(kind: str, rule: JsonObject) -> list[JsonObject]:
     return [] if kind == "room" else rule["conditions"]
 
 
-def _compile(condition: JsonObject) -> Condition:
+def _compile_all(kind: str, rule: JsonObject) -> list[Condition]:
+    return [_compile(c, 0 if rule["default"] else _cost_of(c)) for c in _conditions(kind, rule)]
+
+
+def _compile(condition: JsonObject, cost: int) -> Condition:
     """A condition that is unknown or malformed matches nothing."""
     kind, key = condition["kind"], condition.get("key")
     if kind == "room_member_count" and (test := _MEMBER_COUNT.fullmatch(str(condition.get("is")))):
@@ -158,9 +167,15 @@ def _compile(condition: JsonObject) -> Condition:
         return lambda occasion: key == "room" and occasion.may_call_room
     path = [re.sub(r"\\([.\\])", r"\1", part) for part in _PATH_PART.findall(str(key))]
     if (glob := _glob_of(condition)) is not None:
-        return lambda occasion: occasion.matches(glob, _property(occasion.event, path))
-    holds = _test_of(condition)
-    return lambda occasion: holds(_property(occasion.event, path))
+        return lambda occasion: occasion.matches(glob, _property(occasion.event, path), cost)
+    test_value = _test_of(condition)
+
+    def holds(occasion: Occasion) -> bool:
+        value = _property(occasion.event, path)
+        is_affordable = not isinstance(value, list) or occasion.affords(min(cost, len(value)))
+        return is_affordable and test_value(value)
+
+    return holds
 
 
 def _glob_of(condition: JsonObject) -> Glob | None:

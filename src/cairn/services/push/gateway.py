@@ -72,6 +72,7 @@ class Round:
     """By event ID."""
     tries: Counter[object] = field(default_factory=Counter)
     refusals: Counter[object] = field(default_factory=Counter)
+    taken: int = 0
 
 
 async def deliver(
@@ -95,6 +96,7 @@ async def deliver(
         past.refusals[name] += status in REFUSALS and bool(past.settled)
         if status // 100 == 2:
             past.settled.add(name)
+            past.taken += 1
         elif past.refusals[name] == MOST_REFUSALS:
             logger.warning("A push gateway always answers %d to %s", status, name)
             past.settled.add(name)

@@ -1,13 +1,15 @@
 """Sending notifications. For each pusher, one front syncs on its user's behalf.
 
 So a room's shard does nothing for push, and a slow gateway holds up no other pusher. The token is
-stored after each round of sending, which makes delivery at least once. After any failure the
-pusher starts again from that token, and so sends only what is still unread, as it is by then.
+stored after each round of sending, which makes delivery at least once. After a failure the pusher
+goes on with new notifications but stores nothing. When the retry is due it starts again from the
+stored token, and so sends only what is still unread, as it is by then.
 """
 
 import asyncio
 import logging
 from dataclasses import dataclass, field
+from math import inf
 
 from cairn.accounts.memberships import Membership, read_memberships
 from cairn.cluster.front import Front, standing
@@ -26,8 +28,8 @@ from cairn.services.push import gateway
 from cairn.services.push.pushers import (
     PUSHED_USERS,
     PusherId,
+    begin_sending,
     read_progress,
-    read_pusher,
     save_progress,
 )
 from cairn.services.sync.counting import count_rooms
@@ -105,10 +107,9 @@ class Notifier:
                 await sender.run()
             except (Unavailable, MatrixError) as error:
                 logger.info("Notifications for %s are delayed: %s", user_id, error)
+                await asyncio.sleep(REST_S)
             finally:
                 sender.close()
-            memory.failures += 1
-            await (RETRY.wait(memory.failures) if memory.round.tries else asyncio.sleep(REST_S))
 
 
 @dataclass(slots=True)
@@ -132,59 +133,91 @@ class _Sender:
         self._sent: dict[str, int] = {}
         """A shard's notifications can run ahead of the token, and must not be sent again."""
         self._memory = memory
+        self._retry_at = inf
+        """Set once something is owed."""
+        self._is_badge_due = False
+        """The count may have fallen, and has yet to be compared with the phone's."""
+        self._has_badge_failed = False
 
     async def start(self) -> None:
-        progress = await self._call(read_progress, self._user_id, self._pusher_id)
+        progress, badge = await self._call(read_progress, self._user_id, self._pusher_id)
+        if not self._memory.failures:
+            self._memory.badge = badge
         await self._hub.prepare(self._watcher.reader)
         shard_count = self._watcher.hub.front.cluster.shard_count
         token = parse_token(progress, shard_count) if progress else None
         self._rooms.resume(token, full_state=False)
+        self._is_badge_due = self._memory.failures > 0
 
     async def run(self) -> None:
-        saved_at = monotonic_s()
-        while not self._hub.is_stopping:
+        """Until a retry is due."""
+        memory, saved_at = self._memory, monotonic_s()
+        while not self._hub.is_stopping and monotonic_s() < self._retry_at:
             await self._hub.prepare(self._watcher.reader)
             before = dict(self._rooms.token.shards)
-            harvest = await self._rooms.harvest(is_strict=False)
-            if await self._notify(harvest, before) or monotonic_s() > saved_at + SAVE_INTERVAL_S:
-                progress = self._rooms.token.text()
-                await self._call(save_progress, self._user_id, self._pusher_id, progress)
-                saved_at = monotonic_s()
-            self._memory.round, self._memory.failures = gateway.Round(), 0
+            has_sent = await self._notify(await self._rooms.harvest(is_strict=False), before)
+            if self._retry_at == inf:
+                is_late = monotonic_s() > saved_at + SAVE_INTERVAL_S
+                if has_sent or is_late:
+                    where = self._user_id, self._pusher_id, self._rooms.token.text()
+                    await self._call(save_progress, *where, memory.badge)
+                    saved_at = monotonic_s()
+                memory.round, memory.failures = gateway.Round(), 0
             await asyncio.sleep(REST_S)
-            await self._watcher.wait(SAVE_INTERVAL_S)
+            if not self._is_badge_due:
+                await self._watcher.wait(min(SAVE_INTERVAL_S, self._retry_at - monotonic_s()))
 
     def close(self) -> None:
         self._rooms.stop()
         self._watcher.close()
 
     async def _notify(self, harvest: Harvest, before: dict[int, int]) -> bool:
+        memory = self._memory
         messages = [self._invite(room_id, held) for room_id, held in harvest.outside.items()]
         for excerpt in harvest.joined:
             messages += await self._from_room(excerpt.news.room_id, before)
-        due = [message for message in messages if message is not None]
-        if due or self._unread() < self._memory.badge:
+        if due := [message for message in messages if message is not None]:
             await self._count_quiet_rooms()
-        badge = self._unread()
-        if badge < self._memory.badge and not due:
-            due.append(gateway.Message({}, []))
-        if due and (pusher := await self._call(read_pusher, self._user_id, self._pusher_id)):
-            self._memory.badge = max(self._memory.badge, badge)  # It may take only some.
-            await gateway.deliver(
-                self._hub.front, self._user_id, pusher, due, badge, self._memory.round
-            )
-        self._memory.badge = badge
+            await self._deliver(due)
+        self._is_badge_due |= bool(harvest.joined or harvest.left)
+        if self._is_badge_due and self._unread() < memory.badge:
+            if not await self._count_quiet_rooms():
+                return bool(due)
+            if self._unread() < memory.badge and not self._has_badge_failed:
+                await self._deliver(due := [gateway.Message({}, [])])
+                self._has_badge_failed = None not in memory.round.settled
+                memory.round.settled.discard(None)
+        self._is_badge_due = False
         return bool(due)
+
+    async def _deliver(self, due: list[gateway.Message]) -> None:
+        memory, badge, front = self._memory, self._unread(), self._hub.front
+        pusher = await self._call(begin_sending, self._user_id, self._pusher_id, badge)
+        if pusher is None:
+            return
+        # A request that fails may have reached the phone all the same.
+        memory.badge, taken = max(memory.badge, badge), memory.round.taken
+        try:
+            await gateway.deliver(front, self._user_id, pusher, due, badge, memory.round)
+        except Unavailable as error:
+            logger.info("Notifications for %s are delayed: %s", self._user_id, error)
+            if self._retry_at == inf:
+                memory.failures += 1
+                self._retry_at = monotonic_s() + RETRY.delay_s(memory.failures)
+        if memory.round.taken > taken:
+            memory.badge = badge
 
     def _unread(self) -> int:
         hub, reader, counts = self._hub, self._watcher.reader, self._rooms.unread
         return sum(count.totals()[0] for room, count in counts.items() if hub.is_in(reader, room))
 
-    async def _count_quiet_rooms(self) -> None:
-        """A sync counts only the rooms that have had news since it began, or its rules changed."""
-        rooms = self._rooms
+    async def _count_quiet_rooms(self) -> bool:
+        """A sync counts only the rooms that have had news. False if a shard has not answered."""
+        rooms, cluster = self._rooms, self._hub.front.cluster
         uncounted = list(self._watcher.reader.joined_rooms() - rooms.unread.keys())
-        rooms.unread |= await count_rooms(self._hub.front.cluster, rooms.viewer, uncounted)
+        counts, is_whole = await count_rooms(cluster, rooms.viewer, uncounted)
+        rooms.unread |= counts
+        return is_whole
 
     async def _from_room(self, room_id: str, before: dict[int, int]) -> list[gateway.Message]:
         shard, unread = self._hub.front.cluster.shard_of(room_id), self._rooms.unread.get(room_id)

@@ -39,6 +39,8 @@ PROGRESS = Records(82, "push progress", str, _RETENTION)
 """By user, app and push key: the sync token up to which notifications have been sent.
 
 Before format 4 a user had one row for all pushers. It stands in for a pusher that has none."""
+BADGES = Records(224, "badges", int, _RETENTION)
+"""By user, app and push key: the highest unread count that the phone may be showing."""
 OWNERS = Records(83, "push keys", list[str], _RETENTION)
 """On the shard of the push key: the users who have a pusher with it."""
 
@@ -107,20 +109,32 @@ def release_pushkey(shard: Shard, pushkey: str, app_id: str, user_id: str) -> No
         OWNERS.delete(shard, pushkey, app_id)
 
 
-@operation
 def read_pusher(shard: Shard, user_id: str, pusher_id: PusherId) -> Pusher | None:
     return next((p for p in read_pushers(shard, user_id) if p.id == pusher_id), None)
 
 
 @operation
-def read_progress(shard: Shard, user_id: str, pusher_id: PusherId) -> str | None:
-    return PROGRESS.get(shard, user_id, *pusher_id) or PROGRESS.get(shard, user_id)
+def begin_sending(shard: Shard, user_id: str, pusher_id: PusherId, badge: int) -> Pusher | None:
+    pusher = read_pusher(shard, user_id, pusher_id)
+    if pusher and badge > (BADGES.get(shard, user_id, *pusher_id) or 0):
+        BADGES.put(shard, user_id, *pusher_id, value=badge)
+    return pusher
 
 
 @operation
-def save_progress(shard: Shard, user_id: str, pusher_id: PusherId, progress: str) -> None:
+def read_progress(shard: Shard, user_id: str, pusher_id: PusherId) -> tuple[str | None, int]:
+    """With the badge."""
+    progress = PROGRESS.get(shard, user_id, *pusher_id) or PROGRESS.get(shard, user_id)
+    return progress, BADGES.get(shard, user_id, *pusher_id) or 0
+
+
+@operation
+def save_progress(
+    shard: Shard, user_id: str, pusher_id: PusherId, progress: str, badge: int
+) -> None:
     if read_pusher(shard, user_id, pusher_id):
         PROGRESS.put(shard, user_id, *pusher_id, value=progress)
+        BADGES.put(shard, user_id, *pusher_id, value=badge)
 
 
 def _store(shard: Shard, user_id: str, pushers: list[Pusher]) -> None:
@@ -128,6 +142,7 @@ def _store(shard: Shard, user_id: str, pushers: list[Pusher]) -> None:
     for old in read_pushers(shard, user_id):
         if old.id not in kept:
             PROGRESS.delete(shard, user_id, *old.id)
+            BADGES.delete(shard, user_id, *old.id)
             post(shard, release_pushkey, old.pushkey, old.app_id, user_id)
     if pushers:
         PUSHERS.put(shard, user_id, value=pushers)

@@ -3,6 +3,10 @@
 import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
+from sys import maxsize
+
+from msgspec import json
+from xxhash import xxh32_intdigest
 
 from cairn.cluster.client import Cluster
 from cairn.protocol.errors import MatrixError
@@ -25,6 +29,14 @@ class Told:
         self._user_id = user_id
         self._totals: dict[str, tuple[int, int]] = {}
 
+    def forget(self) -> None:
+        self._totals.clear()
+
+    def doubt(self, room_ids: set[str]) -> None:
+        """These have been counted by other rules, so send any whose old count is not known."""
+        for room_id in room_ids:
+            self._totals.setdefault(room_id, (maxsize, maxsize))
+
     def may_have_fallen(self, news: News, unread: Unread | None) -> bool:
         """The device may have had its counts from another front, so its own receipt is enough."""
         if unread is None:
@@ -35,20 +47,25 @@ class Told:
         return has_read or now[0] < was[0] or now[1] < was[1]
 
 
-async def count_rooms(cluster: Cluster, viewer: Viewer, room_ids: list[str]) -> dict[str, Unread]:
-    """Without the rooms of a shard that does not answer soon."""
-    counts: dict[str, Unread] = {}
-    by_shard: dict[int, list[str]] = {}
-    for room_id in room_ids:
-        by_shard.setdefault(cluster.shard_of(room_id), []).append(room_id)
+def mark_of_preferences(viewer: Viewer) -> int:
+    return xxh32_intdigest(viewer.rules + json.encode(sorted(viewer.ignored)))
 
-    async def ask(shard: int) -> None:
+
+async def count_rooms(
+    cluster: Cluster, viewer: Viewer, room_ids: list[str]
+) -> tuple[dict[str, Unread], bool]:
+    """Without the rooms of a shard that does not answer soon, and whether every shard has."""
+    counts: dict[str, Unread] = {}
+
+    async def ask(shard: int, rooms: list[str]) -> bool:
         with suppress(TimeoutError, Unavailable, MatrixError):
             async with asyncio.timeout(PATIENCE_S):
-                counts.update(await cluster.call(count_unread, shard, viewer, by_shard[shard]))
+                counts.update(await cluster.call(count_unread, shard, viewer, rooms))
+                return True
+        return False
 
-    await asyncio.gather(*map(ask, by_shard))
-    return counts
+    answered = await asyncio.gather(*[ask(*each) for each in cluster.by_shard(room_ids).items()])
+    return counts, all(answered)
 
 
 def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer, known: Excerpt) -> bool:

@@ -22,11 +22,11 @@ from cairn.rooms.client.cursors import position_token
 from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
-from cairn.services.sync.counting import catch_up_count
+from cairn.services.sync.counting import catch_up_count, mark_of_preferences
 from cairn.services.sync.excerpts import Excerpt
 from cairn.services.sync.recent import has_seen_all
 from cairn.services.sync.tail import Tail
-from cairn.services.sync.tokens import Token
+from cairn.services.sync.tokens import COUNTED_BY, Token
 from cairn.services.sync.watcher import Watcher
 
 logger = logging.getLogger(__name__)
@@ -63,6 +63,7 @@ class Harvest:
     A room is in `left` too, if an invite or knock follows a departure that had not been sent."""
     asked: list[str] = field(default_factory=list)
     """Joined rooms whose shard has answered. One that is out of view has news only in its tail."""
+    recounted: set[str] = field(default_factory=set)
 
 
 @dataclass(slots=True)
@@ -122,7 +123,10 @@ class RoomReader:
         self.viewer = Viewer(watcher.reader.user_id, watcher.device_id)
         self._asking: dict[int, asyncio.Task[_Fetched]] = {}
         self._miscounted: set[str] = set()
-        """Rooms that had unread events by rules which have since changed."""
+        """Rooms whose counts the device may have by rules which have since changed."""
+        self._mark = mark_of_preferences(self.viewer)
+        self._counted_by: int | None = None
+        """The mark by which the device has, or is being sent, its counts."""
         self._late: set[int] = set()
         """Shards that were asked for an earlier harvest, and so perhaps an earlier request."""
         self._patient_until = 0.0
@@ -137,6 +141,10 @@ class RoomReader:
         watcher.changed.clear()
         watcher.moved.clear()
         self.unsent.clear()
+        self._miscounted.clear()
+        if (counted_by := self.token.streams.get(COUNTED_BY)) != self._counted_by:
+            self._counted_by = counted_by
+            self.unread.clear()
         for shard, rooms in reader.memberships.items():
             known, since = self._known_in(shard), self.token.shards.get(shard, 0)
             for room_id, membership in rooms.items():
@@ -162,9 +170,10 @@ class RoomReader:
         """Take all that is ready, and move the token. A strict one waits for every shard."""
         viewer, reader = self.viewer, self._watcher.reader
         if viewer.ignored is not reader.ignored or viewer.rules is not reader.rules:
-            if (viewer.ignored, viewer.rules) != (reader.ignored, reader.rules):
-                self._recount_all()
             self.viewer = Viewer(viewer.user_id, viewer.device_id, reader.ignored, reader.rules)
+            self._mark = mark_of_preferences(self.viewer)
+        if self._counted_by != self._mark:
+            self._recount_all()
         if is_strict:
             self._doubt_unleased()
         self._is_strict, self._late = is_strict, set(self._asking)
@@ -181,10 +190,13 @@ class RoomReader:
 
     def _recount_all(self) -> None:
         watcher = self._watcher
-        self._miscounted.update(room_id for room_id, count in self.unread.items() if count.counts)
+        if self._counted_by is not None:
+            all_read = {room_id for room_id, count in self.unread.items() if not count.counts}
+            self._miscounted |= watcher.reader.joined_rooms() - all_read
+            watcher.moved.update(map(watcher.hub.front.cluster.shard_of, self._miscounted))
+        self._counted_by = self._mark
         self.unread.clear()
-        tails = filter(None, map(watcher.reader.tails.get, self._miscounted))
-        watcher.moved.update(self._asking, (tail.shard for tail in tails))
+        watcher.moved.update(self._asking)
         self.stop()
 
     def _drop_outdated(self) -> bool:
@@ -298,6 +310,10 @@ class RoomReader:
                 eras[tail.shard] = tail.lineage.current
         if self._asking or self.token.behind or watcher.reader.position > self.token.memberships:
             self._take_answers(harvest)
+        if self._miscounted:
+            self._miscounted &= watcher.reader.joined_rooms()
+        if not self._miscounted:
+            self.token.streams[COUNTED_BY] = self._mark
         self.is_first = False
         self._patient_until = min(self._patient_until, monotonic_s() + GRACE_S)
         return harvest
@@ -317,6 +333,7 @@ class RoomReader:
             harvest.joined += map(Excerpt, fetched.answer.joined)
             if recounted := self._miscounted & {tail.room_id for tail in fetched.tails}:
                 self._miscounted -= recounted
+                harvest.recounted |= recounted
                 recounted -= {news.room_id for news in fetched.answer.joined}
                 harvest.joined += [Excerpt(News(room_id)) for room_id in recounted]
             harvest.left += fetched.answer.left

@@ -175,6 +175,7 @@ class _Session(Session):
 
     def _resume(self, token: Token | None, full_state: bool) -> None:
         self._style.sent_members.clear()
+        self._style.counts.forget()
         self._rooms.resume(token, full_state)
         self._rooms.token.streams[ISSUER] = mark_of(self._hub.front.name)
 
@@ -192,6 +193,7 @@ class _Session(Session):
         if self._rooms.token.eras.get(reader.home) != reader.lineage.current:
             await self._check_era()
         harvest = await self._rooms.harvest(is_strict=is_strict)
+        self._style.counts.doubt(harvest.recounted)
         reply.add_joined(harvest.joined, self._rooms.unread)
         self._limited = {
             news.room_id: news.prev_batch

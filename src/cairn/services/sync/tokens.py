@@ -22,6 +22,8 @@ BEGINNING = "b"
 """In sliding sync's `pos`: how far the user's memberships had come when the connection began."""
 ISSUER = "f"
 """Kept among the streams, though it names the front that gave the token out."""
+COUNTED_BY = "c"
+"""And this is a hash of the push rules and ignored users behind the device's unread counts."""
 
 Position = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 

@@ -152,6 +152,7 @@ class _Connection(Session):
         self._stored = {room_id: window.views[index] for room_id, index in window.rooms.items()}
         self._selection, self._shape = Selection(views=dict(self._stored)), None
         self._rooms.resume(token, full_state=False)
+        self._counts.forget()
         known = self._reader.position if token is None else token.memberships
         self._rooms.token.streams.setdefault(BEGINNING, known)
 
@@ -261,6 +262,7 @@ class _Connection(Session):
         views, unsent, front = self._selection.views, self._rooms.unsent, self._hub.front
         told: dict[str, bytes] = {}
         new_rooms, is_live = [], request.pos is not None
+        self._counts.doubt(harvest.recounted)
         for excerpt in [*harvest.joined, *map(Excerpt, harvest.left)]:
             lists.add(news := excerpt.news)
             if (view := views.get(news.room_id)) and news.room_id not in unsent:
