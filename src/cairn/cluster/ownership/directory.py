@@ -10,8 +10,11 @@ from cairn.storage.engine import Row, prefix_end
 from cairn.storage.errors import UnknownFormat
 from cairn.storage.log import Change, Log, Span, read_key
 
-FORMAT_VERSION = 2
-"""Of every value named here. 2 adds ensembles, which a node of format 1 would overlook."""
+FORMAT_VERSION = 3
+"""Of every value named here, and of the calls between workers.
+
+Workers reach the log directly, so only this stops an older one from taking shards.
+"""
 MAX_SHARDS = 250
 RETRY_S = 0.05
 
@@ -86,6 +89,8 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     """Those fronts' recent requests, by `Lane`. One with none is left out."""
     wall_ms: int = 0
     """By its machine's clock."""
+    shut_in: list[str] = []
+    """Those of its fronts that reach no other server."""
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):
@@ -161,6 +166,11 @@ class View(msgspec.Struct, frozen=True):
 
     def fronts(self) -> list[str]:
         return sorted({front for worker in self.workers.values() for front in worker.fronts})
+
+    def outward_fronts(self) -> list[str]:
+        """Those that may be able to reach other servers, or all if none can."""
+        shut_in = {front for worker in self.workers.values() for front in worker.shut_in}
+        return [front for front in self.fronts() if front not in shut_in] or self.fronts()
 
     def is_settled(self) -> bool:
         """Whether every shard is being served by the worker that is going to keep it."""
