@@ -5,6 +5,7 @@ however many members those have. Only encrypted rooms and small ones carry such 
 public room they would be most of the traffic, and nobody would use them.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from zlib import crc32
 
@@ -58,6 +59,8 @@ on_shared: Hook[Callable[[Shard, str, str], None]] = Hook()
 """On a user's shard: the user has joined a room that tracks its members."""
 on_unshared: Hook[Callable[[Shard, str, str], None]] = Hook()
 """And has left one, or the room tracks them no longer."""
+on_new_server: Hook[Callable[[Room, str, int], None]] = Hook()
+"""Another server has its first member in such a room, by the event with this number."""
 
 
 class _Cache:
@@ -198,6 +201,19 @@ def track_members(room: Room, changes: list[StateChange]) -> None:
     for change in changes:
         if change.key[0] == names.MEMBER and change.old_membership != change.new_membership:
             _track(room, change.key[1], change.old_membership, change.new_membership)
+    _note_new_servers(room, changes)
+
+
+def _note_new_servers(room: Room, changes: list[StateChange]) -> None:
+    joins: defaultdict[str, list[int]] = defaultdict(list)
+    for change in changes:
+        if change.new_membership == "join" != change.old_membership:
+            joins[server_of(change.key[1])].append(change.new)
+    new = {name: each for name, each in joins.items() if room.joined_servers.get(name) == len(each)}
+    if room.shard.server_name not in new:  # Our own first member is introduced to all.
+        for server, numbers in new.items():
+            for observer in on_new_server.observers:
+                observer(room, server, min(numbers))
 
 
 def _track(room: Room, user_id: str, old: str | None, new: str | None) -> None:

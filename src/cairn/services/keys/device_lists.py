@@ -17,13 +17,18 @@ from cairn.accounts.errands import Errand, add_errand, finish_errand
 from cairn.accounts.memberships import memberships_of, rooms_of
 from cairn.accounts.sessions import list_devices
 from cairn.cluster.front import Front
-from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.operations import operation, postable
+from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.inbound.edus import edu_handler
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import is_user_id, server_of
+from cairn.rooms.client.companions import device_changes, on_new_server
+from cairn.rooms.model import Found
+from cairn.rooms.registry import open_room
 from cairn.rooms.remote.outbound import queue_edu
 from cairn.rooms.remote.servers import joined_servers
+from cairn.rooms.room import Room
 from cairn.services.accounts.errands import errand
 from cairn.services.accounts.scatter import scatter
 
@@ -68,6 +73,27 @@ def queue_update(shard: Shard, user_id: str, servers: list[str], pending: Errand
     queue_edu(shard, user_id, servers, edu_type, content, subject=f"{edu_type} {user_id}")
 
 
+@on_new_server
+def _catch_server_up(room: Room, server: str, join: int) -> None:
+    post(room.shard, introduce_changed, room.room_id, server, join)
+
+
+@postable("services.keys.device_lists.introduce_changed")
+@operation
+def introduce_changed(shard: Shard, room_id: str, server: str, join: int) -> None:
+    """A server's join may have been slow to reach us, while it already had our members' lists."""
+    if (room := open_room(shard, room_id)) is None:
+        return
+    entry = room.entry(join)
+    found = [room.lookup(parent) for parent in entry.event.prev_events] if entry else []
+    since = max((each.entry.position for each in found if isinstance(each, Found)), default=0)
+    for change in device_changes(room, since, shard.position):
+        if server_of(change.user_id) == shard.server_name and not change.has_left:
+            post(shard, queue_introduction, change.user_id, [server])
+        shard.pause()
+
+
+@postable("services.keys.device_lists.queue_introduction")
 @operation
 def queue_introduction(shard: Shard, user_id: str, servers: list[str]) -> None:
     """An update that follows no other makes its receiver fetch the whole list."""

@@ -1,0 +1,22 @@
+"""A server whose join reaches us late hears of the devices that changed meanwhile."""
+
+from tests.federation.scenes import Scene
+from tests.rigs.waiting import eventually
+
+
+async def test_a_device_that_changed_behind_a_join_is_introduced(cairn, new_user, peers):
+    scene = await Scene.set(alice := await new_user(cairn), peers)
+    third = await peers.add_server()
+    carol, content = third.user("carol"), {"membership": "join"}
+    join = scene.room.build(third.signer, carol, "m.room.member", content, state_key=carol)
+
+    def versions(server):
+        updates = [e["content"] for e in server.edus if e["edu_type"] == "m.device_list_update"]
+        return {each["stream_id"] for each in updates if each["user_id"] == alice.user_id}
+
+    before = versions(scene.peer)
+    await alice.call("PUT", "devices", alice.device_id, body={"display_name": "Phone"})
+    [version] = await eventually(lambda: versions(scene.peer) - before)
+    scene.room.publish(join)
+    assert not await scene.link.send([join])
+    assert await eventually(lambda: versions(third)) == {version}
