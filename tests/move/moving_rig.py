@@ -11,7 +11,6 @@ from sim.moving.chatter import Chatter
 from sim.remote.federation import Federation
 from sim.servers.processes import files_under
 from sim.target import Target
-from tests.rigs.waiting import eventually
 
 in_thread = asyncio.to_thread
 
@@ -81,11 +80,6 @@ def files_holding(directory, secret):
             if path.is_file() and secret in path.read_bytes():
                 found.append(path)
     return found
-
-
-async def erased_from(directory, secret):
-    """Each old node erases the key when it sees the handover, which a cutover does not await."""
-    await eventually(lambda: not files_holding(directory, secret))
 
 
 def tracebacks(*clusters):

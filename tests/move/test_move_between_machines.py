@@ -86,6 +86,7 @@ def follow_the_runbook(old, new, invitation):
     new.stop(2)
     assert "rehearsal stayed sealed" in old.run("move", "cutover", "--rehearse")
     assert "The new cluster is serving" in old.run("move", "cutover", machine=1)
+    assert not any(files_holding(home, key.split()[-1]) for home in old.homes[:2])
     assert "@ada:example.org" in new.run("user", "add", "ada", check=False)
     assert "@bob:example.org" in new.run("user", "add", "bob")
     assert "The server has moved" in old.run("user", "add", "cy", check=False)
@@ -99,5 +100,5 @@ def follow_the_runbook(old, new, invitation):
         return [path for home in machines.homes for path in files_holding(home, key.split()[-1])]
 
     new.wait_for(lambda: copies(new) == [home / "secrets/signing.key" for home in new.homes])
-    old.wait_for(lambda: not copies(old))
+    old.wait_for(lambda: not copies(old))  # One machine was off at the handover.
     new.run("verify")

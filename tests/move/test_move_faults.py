@@ -25,7 +25,6 @@ from cairn.node.etcd.standing import standing
 from cairn.runtime.errors import Unavailable
 from sim.moving.relays import Relays
 from tests.move.moving_rig import chatting, in_thread, move, refusal, start_pair, target_of
-from tests.rigs.waiting import eventually
 
 NODES = int(os.environ.get("CAIRN_MOVE_NODES", "3"))
 MINORITY = (NODES - 1) // 2
@@ -159,7 +158,7 @@ async def finish(old, new, chatter):
     await chatter.stop()
     print(f"longest wait {chatter.longest_wait():.1f} s, {len(chatter.retries)} retries")
     assert chatter.longest_wait() < LONGEST_WAIT_S
-    await eventually(lambda: not (old.data / "secrets/signing.key").exists())
+    assert not (old.data / "secrets/signing.key").exists()
     await in_thread(old.stop)
     assert await chatter.faults(target_of(new, old)) == []
 

@@ -21,7 +21,7 @@ from sim.moving.chatter import same_device
 from sim.target import Target
 from tests.move.moving_rig import (
     download,
-    erased_from,
+    files_holding,
     in_thread,
     move,
     refusal,
@@ -132,7 +132,7 @@ async def test_a_copy_resumes_and_the_server_moves_back(start_cairn):
     back = await in_thread(start_cairn, standby=True, engine="sqlite")
     await move(new, "start", "--to", back.data)
     await move(new, "cutover")
-    await erased_from(new.data, key.split()[-1])
+    assert files_holding(new.data, key.split()[-1]) == []
     await in_thread(new.stop)
     alice = same_device(alice, target_of(back, old))
     assert (

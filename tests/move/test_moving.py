@@ -18,7 +18,7 @@ from sim.moving.chatter import same_device
 from sim.target import Target
 from tests.move.moving_rig import (
     chatting,
-    erased_from,
+    files_holding,
     in_thread,
     move,
     start_pair,
@@ -61,7 +61,7 @@ async def test_no_request_fails_and_the_old_cluster_can_be_erased(start_cairn, o
         assert chatter.retries == []
 
         assert (new.data / "secrets/signing.key").read_bytes() == key
-        await erased_from(old.data, key.split()[-1])
+        assert files_holding(old.data, key.split()[-1]) == []
         await in_thread(old.erase, *await in_thread(old.nodes))
         assert await chatter.faults(target_of(new, old)) == []
         async with asyncio.timeout(30):

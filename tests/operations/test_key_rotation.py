@@ -18,7 +18,7 @@ from cairn.federation.signer import Signer
 from cairn.net.rpc.peers import Dialer
 from cairn.protocol.signing import SigningKey
 from tests.federation.scenes import same_state, text
-from tests.move.moving_rig import erased_from, in_thread, move
+from tests.move.moving_rig import files_holding, in_thread, move
 from tests.operations.watching import ask
 from tests.rigs.waiting import eventually
 
@@ -100,7 +100,7 @@ async def test_old_and_new_signatures_hold_through_rotations_and_a_move(
     await move(old, "cutover")
     assert new.run("key", "export").stdout == exported
     assert "has moved" in old.run("status", check=False).stdout
-    await erased_from(old.data, exported.split()[-1].encode())
+    assert files_holding(old.data, exported.split()[-1].encode()) == []
     assert "has moved" in old.run("key", "export", check=False).stderr
     document = published(new.client_url)
     verify_signed_json(document, old.server_name, get_verify_key(*read_signing_keys([exported])))

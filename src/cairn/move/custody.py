@@ -19,6 +19,7 @@ from nacl.secret import SecretBox
 from cairn.cluster.deployment.home import Home, write_whole
 from cairn.move.cutover import Arrival, Handover, Keys, Refused
 from cairn.move.pairing import Farewell, derive
+from cairn.net.rpc.peers import remote
 from cairn.protocol.signing import SigningKey
 from cairn.storage.files import sync_directory
 
@@ -83,6 +84,11 @@ def retire(home: Home, farewell: Farewell) -> None:
     for path in (home.key_file, home.pairing_file, *scratch):
         _erase(path)
     sync_directory(home.secrets)
+
+
+@remote
+async def holds_key(home: Home) -> bool:
+    return home.key_file.exists()
 
 
 def _box_key(grant: bytes) -> bytes:

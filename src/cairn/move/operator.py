@@ -15,7 +15,7 @@ from cairn.cluster.deployment.profiles import node_profile
 from cairn.cluster.deployment.reports import ask_every_node
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Tenure
-from cairn.move import cutover, pairing, source, space, target
+from cairn.move import custody, cutover, pairing, source, space, target
 from cairn.move.channel import Peer
 from cairn.move.comparison import Comparison, compare
 from cairn.move.cutover import Departure, Phase, Refused, Swap
@@ -33,6 +33,7 @@ POLL_S = 0.25
 PATIENCE_S = 30.0
 """How long a command waits for a cluster that does not answer."""
 PAIRING_PATIENCE_S = 5.0
+ERASURE_PATIENCE_S = 15.0
 
 
 class Status(msgspec.Struct, frozen=True):
@@ -177,6 +178,15 @@ class Operator:
             if profile is None
         ]
         return Comparison([*found.hazards, *unknown], found.differences)
+
+    async def await_erasure(self) -> list[str]:
+        """Each old node erases the key when it sees the handover. Gives those not seen to."""
+        deadline = clock.monotonic_s() + ERASURE_PATIENCE_S
+        while any((holds := await ask_every_node(self._access, custody.holds_key)).values()):
+            if clock.monotonic_s() > deadline:
+                break
+            await asyncio.sleep(POLL_S / 5)
+        return [name for name, has_key in holds.items() if has_key is not False]
 
     async def _refuse_hazards(self) -> None:
         departure = await self._departure()

@@ -28,6 +28,7 @@ from cairn.cluster.ownership.directory import (
 from cairn.cluster.ownership.links import ROUND_S, LinkWatch, echo, is_link_slow
 from cairn.cluster.settings import Settings
 from cairn.monitoring.activity import Board, add_activity, read_activity
+from cairn.move.custody import holds_key
 from cairn.net.rpc.peers import Server
 from cairn.node.directories import NodeDirectory
 from cairn.node.disk import DiskMeter
@@ -90,7 +91,7 @@ class Supervisor:
         self._watch_for_stop()
         await require_no_twin(self._access, self._entry, self._run)
         self._server.provide(self._run, run_id_of)
-        self._server.provide(home := self._access.home, roster_version)
+        self._server.provide(home := self._access.home, roster_version, holds_key)
         self._server.provide(self, node_report)
         self._server.provide(self._access, seen_alive)
         self._server.provide(Board(), add_activity, read_activity)

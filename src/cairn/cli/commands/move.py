@@ -108,6 +108,9 @@ def cutover(rehearse: bool, force: bool, directory: Path, as_json: bool) -> None
         await _await_copy(operator)
         with show_progress() as progress:
             await operator.cut_over(rehearse, force, progress)
+        if not rehearse and (left := await operator.await_erasure()):
+            names = ", ".join(left)
+            click.echo(f"The signing key may still be on {names}. Start or wipe each.", err=True)
         return await operator.review()
 
     _report(_operate(directory, work), as_json)
