@@ -81,3 +81,11 @@ def test_an_expired_token_is_a_soft_logout_that_a_refresh_mends(start_cairn):
     assert holder(server, tokens).request("GET", WHOAMI).json()["soft_logout"] is True
     renewed = refresh(server, tokens).json()
     assert holder(server, renewed).ok("GET", WHOAMI)["user_id"] == tokens["user_id"]
+
+
+def test_an_expired_token_can_still_sign_its_device_out(start_cairn):
+    server = start_cairn(settings={"sessions.refresh_after": "1s"})
+    tokens = refreshable(server)
+    eventually(lambda: holder(server, tokens).request("GET", WHOAMI).status_code == 401)
+    holder(server, tokens).ok("POST", "/logout", {})
+    assert refresh(server, tokens).status_code == 401

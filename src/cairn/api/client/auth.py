@@ -26,7 +26,7 @@ def access_token(request: Request) -> str | None:
 
 
 async def authenticate(
-    request: Request, rate: Rate | None = None, as_admin: bool = False
+    request: Request, rate: Rate | None = None, as_admin: bool = False, even_expired: bool = False
 ) -> Requester:
     """The signed-in user, or a 401. With a `rate`, the request counts against that limit."""
     token = access_token(request)
@@ -34,7 +34,7 @@ async def authenticate(
         raise MatrixError(401, "M_MISSING_TOKEN", "Missing access token")
     authenticator = request.front.service(Authenticator)
     session = authenticator.known(token) or await authenticator.look_up(token)
-    if (now_s := wall_s()) > session.expires_s:
+    if (now_s := wall_s()) > session.expires_s and not even_expired:
         raise expired_token()
     if now_s > session.seen_s + SEEN_INTERVAL_S:
         authenticator.note_seen(session, request.peer_address())

@@ -51,7 +51,7 @@ async def post_refresh(request: Request) -> Reply:
 
 @route("POST", "/_matrix/client/v3/logout")
 async def post_logout(request: Request) -> Reply:
-    who = await authenticate(request)
+    who = await authenticate(request, even_expired=True)
     await request.front.cluster.call(remove_devices, who.user_id, [who.device_id])
     return {}
 
