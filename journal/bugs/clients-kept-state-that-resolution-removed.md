@@ -11,6 +11,8 @@ levels, and otherwise empty content.
 
 **Cost.** Clients hold an event that is in no graph. A shard looks up the key of each event that left the state.
 
-**What remains.** A room that is sent whole, as after a restore, has no stand-ins, since what the client holds is unknown.
+Where the state at the client's token is past the anchor horizon, it is sent a stand-in for every key that the room has ever lost. The checker's `state` excuses nothing any more (T6).
+
+**What remains.** A room that is sent as if new, as after a restore, has no stand-ins.
 
 **Test.** `tests/client/test_news_that_a_token_passed.py`.

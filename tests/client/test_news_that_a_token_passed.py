@@ -1,5 +1,6 @@
 """No token passes news that its device was not sent."""
 
+import asyncio
 from types import SimpleNamespace
 
 import pytest
@@ -19,6 +20,7 @@ from tests.client.slow_shard import SlowShard
 from tests.client.test_sliding_sync import Connection, window
 from tests.client.test_sync import shared_room
 from tests.client.test_tails import chunk_of
+from tests.federation.test_past_the_horizon import expire_now
 from tests.rigs.local import LocalCluster
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 
@@ -104,8 +106,8 @@ async def test_a_lazy_sync_after_a_long_gap_has_its_bans(tmp_path, monkeypatch, 
     assert state == {(MEMBER, "@eve:a.test"): {"membership": "ban"}}
 
 
-@pytest.mark.parametrize("source", ["front", "shard"])
-async def test_a_key_that_resolution_removes_is_cleared(ada, peers, source):
+@pytest.mark.parametrize("source", ["front", "shard", "horizon"])
+async def test_a_key_that_resolution_removes_is_cleared(cairn, ada, peers, source):
     server = await peers.add_server()
     link, moderator, eve = peers.link(server), server.user("moderator"), server.user("eve")
     room_id = await ada.create_room(power_level_content_override={"users": {moderator: 50}})
@@ -121,6 +123,11 @@ async def test_a_key_that_resolution_removes_is_cleared(ada, peers, source):
     await ada.now(wanted)
     assert not await link.send([closing])
     assert (MEMBER, eve) not in await ada.state(room_id)
+    if source == "horizon":  # The state at the device's token is no longer known.
+        for number in range(5):
+            await ada.say(room_id, str(number))
+        await asyncio.to_thread(cairn.run, "compact", "--room", room_id, "--keep-newest", "1")
+        await expire_now(cairn, room_id)
     reply = await ada.now(wanted if source == "front" else wanted + " ")
     state = section(reply, room_id)["state"]["events"]
     assert [e["content"] for e in state if e["state_key"] == eve] == [{"membership": "leave"}]

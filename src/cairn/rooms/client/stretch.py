@@ -104,6 +104,9 @@ class Stretch:
             if entry.event.state_key is not None
         }
         changes = self._changes(old, in_timeline) if self._shows_state else {}
+        is_inexact = self._skips_members or (old is None and not self._news.is_snapshot)
+        if is_inexact and self._since is not None and self._shows_state and not self._farewell:
+            self._add_removals(changes)
         if self._farewell:
             self._amend_left_state(changes)
             changes[self._own_key] = self._farewell
@@ -226,6 +229,14 @@ class Stretch:
                 changes[key] = number
             room.shard.pause()
         return changes
+
+    def _add_removals(self, changes: dict[StateKey, int]) -> None:
+        """What the reader holds is not known, so it may be any key that was ever removed."""
+        room = self._room
+        for key in room.history.removed(self._view.state.lazy_load_members):
+            if key and not room.state_number(key, self._state):
+                changes[key] = 0
+            room.shard.pause()
 
     def _whole_state(self, needed: set[StateKey]) -> dict[StateKey, int]:
         room, view = self._room, self._view

@@ -163,6 +163,11 @@ class StateHistory:
             rows = (next(same) for _, same in groupby(merged, itemgetter(0)))
         return (row for row in rows if row[1])
 
+    def removed(self, skip_members: bool) -> Iterator[StateKey | None]:
+        """The keys that the current state has lost. None for each other, so a caller can pause."""
+        rows = self._trunk_items(self.current, None, skip_members, None)
+        return (None if number else key for key, number in rows)
+
     def numbers_page(
         self,
         version: StateVersion,
