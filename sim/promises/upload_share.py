@@ -44,8 +44,12 @@ class UploadShare:
         if now() > self._looked_at + _LOOK_SECONDS:
             self._looked_at = now()
             doors, path = self._world.doors, f"{ADMIN_API}/budget"
+            urls = doors.urls
             report = await doors.client(self._token(), "GET", path, allowed=(200, 401))
-            if report.status == 401:  # Around a move, the token may be that of the other cluster.
+            if report.status == 401:
+                # Only around a move may the token be that of the other cluster.
+                if doors.urls is urls and not doors.lead_to_two_clusters:
+                    self._world.note("wrong", request=f"GET {path}", status=401, body="")
                 self._is_full = False
                 return False
             share = report.json["classes"]["uploads"]

@@ -26,9 +26,15 @@ def test_not_even_a_checkpoint_may_name_a_later_event(section, timeline, is_leak
 
 
 @pytest.mark.parametrize(
-    ("status", "held", "is_full"), [(200, 900, True), (200, 899, False), (401, 1000, False)]
+    ("status", "held", "is_moving", "notes"),
+    [
+        (200, 900, False, ["uploads_full"]),
+        (200, 899, False, []),
+        (401, 1000, True, []),
+        (401, 1000, False, ["wrong"]),
+    ],
 )
-async def test_only_a_full_share_makes_a_refused_upload_final(status, held, is_full):
+async def test_only_a_full_share_makes_a_refused_upload_final(status, held, is_moving, notes):
     """Around a move, the operator's token may be that of the other cluster."""
 
     async def client(token, method, path, allowed):
@@ -37,8 +43,7 @@ async def test_only_a_full_share_makes_a_refused_upload_final(status, held, is_f
         return SimpleNamespace(status=status, json={"classes": classes})
 
     noted = []
-    world = SimpleNamespace(
-        doors=SimpleNamespace(client=client), note=lambda kind, **_: noted.append(kind)
-    )
-    assert await UploadShare(world, lambda: "token")._has_filled() == is_full
-    assert noted == ["uploads_full"] * is_full
+    doors = SimpleNamespace(client=client, urls=[], lead_to_two_clusters=is_moving)
+    world = SimpleNamespace(doors=doors, note=lambda kind, **_: noted.append(kind))
+    assert await UploadShare(world, lambda: "token")._has_filled() == (notes == ["uploads_full"])
+    assert noted == notes
