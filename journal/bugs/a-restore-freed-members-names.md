@@ -1,19 +1,23 @@
 # A restore freed the names of lost accounts
 
-**Found by** an independent tester of backups, a model: `backup/restore_frees_members_names`.
+**Found by** an independent tester of backups, a model: `backup/restore_frees_members_names`. A reviewer of the first fix, a model, found the names that it still left free.
 
 **How it showed.** Someone registered the name of an account that was newer than the backup, and had its private rooms, their history and its power.
 
 **Cause.** Catching up brought back the lost member's joins, and registration looked only for an account.
 
-**Fix.** On a restored server, a name that a room lists is refused (`services/accounts/lost_names.py`). While any room has yet to catch up, no name is
-known to be free, so registration waits and then gets a 429. That covers open, token and shared-secret registration. An admin can create any account, which is how its owner gets it back.
+**The first fix** refused a name that a room lists, and closed registration until every room had caught up. That cannot be enough. A room that was first shared after the backup is unknown to us, and
+a peer refuses to say what we missed once the members that we know of have left. Meanwhile one room whose peers were dead closed registration for a day.
 
-**Cost.** A room whose peers are all away closes registration for up to a day after a restore. Afterwards each registration asks every shard,
-and a name that was invited before it was registered needs an admin.
+**Fix.** The guard is now where such a room comes back, whenever that is (`accounts/lost_names.py`). Each member event of ours from before the restore, once stored, tells its sender's shard. If there is no such account, the name
+is refused from then on (table 216). If somebody has registered it since the restore, that account is locked: its tokens end and its password is void, until an admin sets one. A join through another server
+stores such events, and waits for the lock, before the room can be read. Only events that we signed count, so no server can lock an account. An admin can create any account, which is how its owner gets it back.
 
-**What stays.** A room that was first shared after the backup, or whose peers were away for that day, is not asked, so a name that only it lists is free.
+**Cost.** Registration is closed while rooms catch up, for at most an hour. On a restored server it asks every shard, and a name that was invited before it was registered needs an admin.
+An owner who registers their own name again is locked too, as they cannot be told from a stranger. When a room catches up by itself, the lock lands one commit after the room's.
 
-**An option that lost.** Counting every membership: any server could reserve names by inviting them.
+**What stays.** Invites to the lost account, pending or later, go to whoever has the name, until a room shows it. No server can list the names that we lost, and one that it does not know looks like one that never was.
 
-**Test.** `tests/backup/test_what_a_restore_lost.py`.
+**Options that lost.** Counting every membership, or locking on an old invite: any server could reserve names, or lock accounts, by inviting them. Closing registration until the operator opens it: they do not know the names either.
+
+**Tests.** `tests/backup/test_what_a_restore_lost.py` and `test_names_that_a_restore_lost.py`, which was seen to fail without the lock. The expected failure for the rest is `tests/known_bugs/backup/test_lost_name_brings_its_invites.py`.

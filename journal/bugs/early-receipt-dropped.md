@@ -8,7 +8,9 @@
 
 **Fix.** Receipts may overdraw by a quarter of the shard's own part, which events cannot take. Earlier ones stay.
 
-**What remains.** Past that overdraft, or after a week, they are still dropped. A refusal would hold up the very parent that the join waits for.
+They are also kept for 30 days, as a waiting join is, where it was a week.
+
+**What remains.** Past that overdraft they are still dropped. A transaction has no error for one EDU, and refusing it would hold up all that the server sends, perhaps the very parent that the join waits for.
 
 **Test.** `tests/rooms/test_early_receipts_in_a_full_share.py`.
 

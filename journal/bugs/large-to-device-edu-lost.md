@@ -6,6 +6,9 @@
 
 **Cause.** Every part over 1 MiB was left out.
 
-**Fix.** A to-device EDU of up to 4 MiB is taken a device at a time. A larger one is still left out, and logged.
+**Fix.** A to-device EDU is taken a device at a time. The bound was 4 MiB at first. It is now 500,000 fields, which is what costs memory, and which room keys do not reach in the largest transaction.
+
+**What remains.** One message of over 1 MiB, a thousand times a room key, is left out and logged, as is an EDU with more fields. Some bound is needed, since parsing takes up to 25 times the text's size,
+and a refusal would stop all that the server sends for good.
 
 **Test.** `test_a_large_to_device_edu_is_taken_a_device_at_a_time` in `tests/federation/test_refused_items.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** After it has read the tips, it sends the queued EDUs too, behind the parked ones and before the events.
 
-**What remains.** A key whose own shard has not yet pushed it to the sender can still be overtaken, as after a restart. That is still an open bug.
+A key whose own shard had not yet pushed it to the sender was [another bug](message-overtakes-key-after-restart.md).
 
 **Test.** The first in `tests/federation/test_order_of_keys.py`.

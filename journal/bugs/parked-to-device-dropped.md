@@ -10,7 +10,8 @@
 
 **Cost.** One more round of calls for each request that reaches other servers. What was in the log when a server is written off can take the class past its share.
 
-**What remains.** After 30 days of absence they are dropped, or servers that are gone for good would fill the share.
+**What remains.** After 30 days of absence they are dropped once the class is crowded on their shard, or servers that are gone for good would fill the share, and members would be refused for ever.
+At first they went at that age whatever the space: see `test_a_key_outlasts_30_days_until_space_is_short`, which fails without the change.
 
 **Tests replaced.** Two asserted that a flood's oldest messages are dropped.
 

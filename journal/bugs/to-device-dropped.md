@@ -10,7 +10,9 @@
 
 **Cost.** Messages for unused devices now hold their space for all 90 days, so members can be refused until `shares.to_device` is raised or `cairn budget free` is used.
 
-**What remains.** A transaction has no error for one EDU, so with the class full a server must either lose a message or have all its traffic refused. Servers' messages still go then, if they have waited a day or their device hoards.
+**Later,** messages over 90 days old were kept too, until the class is crowded on their shard (`reservations.is_crowded`). `tests/cluster/test_wrong_clocks.py` now crowds it, or it would check nothing.
+
+**What remains.** A device may never return, so bounded storage must in the end drop its messages, or refuse everyone's for good. And a transaction has no error for one EDU, so with the class full a server must either lose a message or [have all its traffic refused](a-full-to-device-share-blocks-a-peer.md). Servers' messages still go then, if they have waited a day or their device hoards.
 
 **Tests replaced.** Two asserted the thinning at 32 MiB.
 

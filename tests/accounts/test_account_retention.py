@@ -65,6 +65,13 @@ async def test_an_old_inbox_loses_its_oldest(local, monkeypatch):
     assert await local.on_shard(0, lambda shard: list(to_device.DELIVERED.under(shard))) == []
 
 
+async def test_an_old_message_stays_while_there_is_space(local, monkeypatch):
+    await local.call(to_device.deliver_messages, ADA, b"1", {"A": b"1"}, FAR)
+    advance(monkeypatch, 200 * DAY_MS)
+    await local.on_shard(0, to_device.expire_messages)
+    assert await inbox(local) == [b"1"]
+
+
 async def test_one_device_too_many_is_refused(local):
     for number in range(MAX_DEVICES - 1):
         await local.call(sign_in, ADA, device(f"B{number}"), None)

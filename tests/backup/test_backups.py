@@ -8,6 +8,10 @@ import sys
 import time
 from pathlib import Path
 
+import click
+import pytest
+
+from cairn.cli.commands import restore
 from sim.clients import Client
 from sim.servers.cairn import Cairn
 from sim.target import Target
@@ -117,6 +121,28 @@ async def test_a_restore_that_was_refused_or_killed_is_run_again(start_cairn, tm
         await move(new, "start", "--to", standby.data)
         await move(new, "cutover")
         assert await download(standby, notes.users[0], media) == data
+
+
+async def test_the_backups_settings_outlive_an_interruption(start_cairn, tmp_path, monkeypatch):
+    def found_and_die(*arguments, real=restore.found):
+        real(*arguments)
+        raise click.Abort
+
+    old, settings = start_cairn(shards=2), '[history]\nmin_age = "3650d"\n'
+    (old.data / "cairn.toml").write_text(settings)
+    await back_up(old, tmp_path / "backups")
+    arguments = ["--from", str(tmp_path / "backups")]
+    new, other = Cairn(tmp_path / "new", old.authority), Cairn(tmp_path / "other", old.authority)
+    monkeypatch.setattr(restore, "found", found_and_die)
+    with pytest.raises(click.Abort):
+        first = [*arguments, "--dir", str(new.data)]
+        await in_thread(restore.command.main, first, standalone_mode=False)
+    assert (new.data / "cairn.toml").read_text() == settings
+
+    other.data.mkdir(parents=True)
+    (other.data / "cairn.toml").write_text("# The operator's own.\n")
+    assert "cairn.toml.from-backup" in (await in_thread(other.run, "restore", *arguments)).stdout
+    assert (other.data / "cairn.toml.from-backup").read_text() == settings
 
 
 async def test_directories_that_do_not_belong_together_are_refused(start_cairn, tmp_path):

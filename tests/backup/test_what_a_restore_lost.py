@@ -1,7 +1,11 @@
 """A restored server acts on what it has lost before it lets members build on the loss."""
 
 import asyncio
+import subprocess
+import sys
 
+from cairn.cluster.shard.restores import Restore
+from cairn.services.accounts.authenticator import refusal_of
 from sim.clients import Client
 from sim.remote.federation import Federation
 from sim.target import Target
@@ -13,6 +17,13 @@ from tests.real_clients.people import PASSWORD
 from tests.rigs.waiting import eventually
 
 DUMMY = {"type": "m.login.dummy"}
+AS_FORMAT_4 = """
+from cairn.backup import taking
+from cairn.cli.main import main
+point = taking.Point
+taking.Point = lambda **fields: point(**fields | {"data_format": 4})
+main()
+"""
 
 
 class Templates:
@@ -124,6 +135,20 @@ async def test_only_a_token_that_the_restore_lost_gets_a_soft_logout(start_cairn
             replies.append(await client.request("GET", "/account/whoami"))
         assert {reply.status for reply in replies} == {401}
         assert [reply.json()["soft_logout"] for reply in replies] == [True, True, False, False]
+
+
+async def test_so_does_one_with_no_date_if_the_backup_is_from_before_dates(start_cairn, tmp_path):
+    old, backups = start_cairn(shards=2), tmp_path / "backups"
+    ada = await Client(Target.of(old)).register("ada")
+    ada.access_token = ada.access_token.rpartition(".")[0]
+    assert not refusal_of(ada.access_token, Restore(1, 2)).extra["soft_logout"]
+    command = [sys.executable, "-c", AS_FORMAT_4, "backup", "--dir", old.data, "--to", backups]
+    await in_thread(subprocess.run, command, check=True)
+    await in_thread(old.stop)
+    ada.close()
+    async with restored(old, backups, tmp_path / "new"):
+        reply = await ada.request("GET", "/account/whoami")
+        assert (reply.status, reply.json()["soft_logout"]) == (401, True)
 
 
 async def test_peers_are_told_of_a_member_who_had_no_device(start_cairn, tmp_path):

@@ -6,6 +6,8 @@ from cairn.accounts import to_device
 from cairn.accounts.changes import account_changes
 from cairn.accounts.lifecycle import create_account
 from cairn.accounts.users import Account
+from cairn.cluster.budget.classes import TO_DEVICE
+from cairn.cluster.budget.reservations import charge
 from cairn.cluster.ownership.agreed_time import AgreedTime
 from cairn.cluster.ownership.directory import View, WorkerInfo
 from cairn.cluster.shard import ages
@@ -24,6 +26,8 @@ DAY_S = 86_400
 async def local(tmp_path):
     async with LocalCluster(tmp_path, shards=1) as local:
         await local.call(create_account, ADA, Account(0), "Ada", device("A"))
+        # Or else nothing would expire, whatever its age.
+        await local.on_shard(0, lambda shard: charge(shard, TO_DEVICE, "x.test", 2 << 20))
         yield local
 
 

@@ -7,7 +7,13 @@ import pytest
 
 from cairn.cluster.budget.classes import EVERYONE, OUTBOUND
 from cairn.cluster.budget.reservations import Ledger, charge, held, own_part
-from cairn.federation.outbound.absences import caught_up, owed_to, without_room, write_off
+from cairn.federation.outbound.absences import (
+    caught_up,
+    drop_stale_edus,
+    owed_to,
+    without_room,
+    write_off,
+)
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.remote.lanes import LANES, Recipients, lane_of
 from cairn.rooms.remote.outbound import broadcast_edu
@@ -15,6 +21,7 @@ from cairn.rooms.remote.outbound_log import CURSORS, ROWS, OutboundLog
 from cairn.rooms.remote.outbound_rows import Cursor, DurableEdu, Progress, Push, SentRow
 from cairn.rooms.remote.subscribers import WINDOW_BYTES
 from tests.rigs.local import LocalCluster
+from tests.rigs.time_passing import pass_time
 from tests.rooms.room_rig import new_room, say
 
 EVERY_LANE = (1 << LANES) - 1
@@ -181,6 +188,18 @@ async def offer(local, server, edu):
     return not is_full
 
 
+async def test_a_flood_for_one_absent_server_takes_nothing_from_another(local):
+    """Neither what is parked for the other, nor the room for more, even from the same member."""
+    keys = [DurableEdu([], bytes([n]) * 2000, "", "@alice:a.test") for n in range(2)]
+    flood = [DurableEdu([], bytes([n]) * 10_000, "", "@alice:a.test") for n in range(200)]
+    assert await offer(local, "b.test", keys[0])
+    taken = [edu for edu in flood if await offer(local, "c.test", edu)]
+    assert await offer(local, "b.test", keys[1])
+    assert [edu for _, edu in (await local.call(owed_to, "b.test")).edus] == keys
+    assert [edu for _, edu in (await local.call(owed_to, "c.test")).edus] == taken
+    assert taken == flood[: len(taken)] and 0 < len(taken) < 20
+
+
 @pytest.mark.parametrize("servers", [1, 40])
 async def test_a_member_who_floods_absent_servers_is_refused_and_nothing_is_lost(local, servers):
     keys = [DurableEdu([], bytes([n]) * 2000, "", "@alice:a.test") for n in range(4)]
@@ -212,6 +231,15 @@ async def test_a_full_log_does_not_push_out_a_parked_key(local):
     await local.on_shard(0, lambda shard: charge(shard, OUTBOUND, EVERYONE, 10**9))
     await local.call(write_off, "b.test", {}, [key := DurableEdu([], b"key", "", "@alice:a.test")])
     assert [edu for _, edu in (await local.call(owed_to, "b.test")).edus] == [key]
+
+
+async def test_a_key_outlasts_30_days_until_space_is_short(local, monkeypatch):
+    await local.call(write_off, "b.test", {}, [key := DurableEdu([], b"key", "", "@alice:a.test")])
+    pass_time(monkeypatch, 31 * 86_400)
+    for kept in [key], []:
+        await local.on_shard(0, drop_stale_edus)
+        assert [edu for _, edu in (await local.call(owed_to, "b.test")).edus] == kept
+        await local.call(write_off, "c.test", {}, [DurableEdu([], bytes(50_000), "")])
 
 
 async def test_an_absence_counts_until_it_ends(local):

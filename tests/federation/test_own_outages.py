@@ -31,7 +31,9 @@ OVER_THE_SHARE = [orjson.dumps([number, "x" * 1000]) for number in range(1000)]
 
 
 @pytest.fixture
-async def rig(tmp_path, monkeypatch):
+async def rig(tmp_path, monkeypatch, request):
+    """Its parameter, if any, is the number of shards."""
+
     async def attempt(self, transaction):
         rig.attempts[self.server] += 1
         edus = list(map(orjson.dumps, orjson.loads(transaction.body)["edus"]))
@@ -53,7 +55,8 @@ async def rig(tmp_path, monkeypatch):
     monkeypatch.setattr(sender, "ACKNOWLEDGE_INTERVAL_S", 0.01)
     (key := tmp_path / "key").write_text(SigningKey.generate("cairn.test").to_text())
     fronts = []
-    async with LocalCluster(tmp_path, shards=1, budget=50_000_000) as local:
+    shards = getattr(request, "param", 1)
+    async with LocalCluster(tmp_path, shards=shards, budget=50_000_000) as local:
         rig = SimpleNamespace(local=local, answer=promptly, promptly=promptly, start=start_sender)
         rig.attempts, rig.taken, rig.poison = defaultdict(int), defaultdict(list), set()
         yield rig

@@ -120,11 +120,12 @@ def test_a_part_that_is_too_large_costs_the_transaction_nothing_else():
     assert found == {"edus": [update, {"n": 1}], "pdus": [{"n": 2}]}
 
 
-def test_a_large_to_device_edu_is_taken_a_device_at_a_time():
-    messages = {"@ada:a.test": {f"D{number}": {"key": "x" * 880} for number in range(1300)}}
+@pytest.mark.parametrize("count", [1300, 13_000])
+def test_a_large_to_device_edu_is_taken_a_device_at_a_time(count):
+    messages = {"@ada:a.test": {f"D{number}": {"key": "x" * 880} for number in range(count)}}
     content = {"sender": "@bob:b.test", "type": "t", "message_id": "1", "messages": messages}
     body = orjson.dumps({"edus": [{"edu_type": "m.direct_to_device", "content": content}]})
     pieces = [edu["content"] for part in parsed_in_parts(split(body)["edus"]) for edu in part]
     found = dict(each for piece in pieces for each in piece["messages"]["@ada:a.test"].items())
     assert found == messages["@ada:a.test"]
-    assert len({piece["message_id"] for piece in pieces}) == 1300
+    assert len({piece["message_id"] for piece in pieces}) == count

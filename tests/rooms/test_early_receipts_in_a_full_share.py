@@ -1,8 +1,22 @@
+import pytest
+
 from cairn.cluster.budget.classes import INBOX
 from cairn.cluster.budget.reservations import charge, make_room, most_for_one
 from cairn.rooms.client import early_receipts
 from cairn.rooms.client.updates import Receipt
 from tests.rigs.local import LocalCluster
+from tests.rigs.time_passing import pass_time
+
+
+@pytest.mark.parametrize(("days", "is_kept"), [(29.9, True), (30.1, False)])
+async def test_a_receipt_waits_as_long_as_a_join_can(tmp_path, monkeypatch, days, is_kept):
+    receipt = Receipt(0, "@bob:b.test", "m.read", "", "$read", 1)
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, lambda shard: early_receipts.hold(shard, "!room", receipt, True))
+        pass_time(monkeypatch, days * 86_400)
+        await local.on_shard(0, early_receipts.expire_early_receipts)
+        kept = await local.on_shard(0, lambda s: early_receipts.take(s, "!room", receipt.user_id))
+    assert kept == [receipt] * is_kept
 
 
 async def test_receipts_wait_even_if_events_have_filled_the_share_but_not_without_end(tmp_path):

@@ -7,6 +7,7 @@ from cairn.accounts.device_lists import OWN_CHANGES
 from cairn.accounts.devices import NewDevice, clear_signed_out, remove_other_devices, sign_in
 from cairn.accounts.errands import LEAVE_ROOMS, Errand, add_errand
 from cairn.accounts.filters import FILTERS
+from cairn.accounts.lost_names import refuse_if_lost
 from cairn.accounts.profiles import PROFILES, put_profile, unlist
 from cairn.accounts.purging import purge
 from cairn.accounts.quotas import USED
@@ -19,7 +20,8 @@ from cairn.accounts.users import (
     require_account,
 )
 from cairn.cluster.budget.classes import WORKING
-from cairn.cluster.shard.operations import command, job
+from cairn.cluster.shard.operations import command, job, operation
+from cairn.cluster.shard.restores import Restore, last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.canonical import decode_object
@@ -34,10 +36,27 @@ def user_in_use() -> MatrixError:
     return MatrixError(400, "M_USER_IN_USE", "An account with that username already exists")
 
 
+@operation
+def check_name(shard: Shard, user_id: str) -> Restore | None:
+    """Refuses a name that is known to be taken. Gives the last restore, which may hide more."""
+    if (restore := last_restore(shard)) and ACCOUNTS.get(shard, user_id) is None:
+        refuse_if_lost(shard, user_id)
+    if ACCOUNTS.get(shard, user_id) is not None:
+        raise user_in_use()
+    return restore
+
+
 @command
 def create_account(
-    shard: Shard, user_id: str, account: Account, display_name: str, device: NewDevice | None
+    shard: Shard,
+    user_id: str,
+    account: Account,
+    display_name: str,
+    device: NewDevice | None,
+    is_by_admin: bool = False,
 ) -> None:
+    if not is_by_admin and (restore := check_name(shard, user_id)):
+        account.taken_after_ms = min(restore.restored_ms, account.created_ms)
     if ACCOUNTS.get(shard, user_id) is not None:
         raise user_in_use()
     put_profile(shard, user_id, {"displayname": display_name})
@@ -50,10 +69,13 @@ def create_account(
 def set_password(
     shard: Shard, user_id: str, password_hash: str, sign_out: bool, keep_device: str | None
 ) -> None:
+    """A member gives the device that asks, and an admin none."""
     account = require_account(shard, user_id)
     refuse_if_deactivated(shard, user_id)
     if keep_device is not None:
         require_device(shard, user_id, keep_device)
+    elif account.is_locked:
+        account.is_locked, account.taken_after_ms = False, 0
     account.password_hash = password_hash
     ACCOUNTS.put(shard, user_id, value=account)
     if sign_out:

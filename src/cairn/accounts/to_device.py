@@ -49,7 +49,7 @@ class Message(msgspec.Struct, array_like=True, gc=False):
 
 
 _CLASSES = (TO_DEVICE, STRANGERS)
-_UNTIL_DELIVERED = Retention(Keep.QUEUE, "Until the device has them, for up to 90 days.", _CLASSES)
+_UNTIL_DELIVERED = Retention(Keep.QUEUE, "Until delivered, or 90 days if space is short.", _CLASSES)
 MESSAGES = Records(95, "to-device messages", Message, _UNTIL_DELIVERED)
 """By user, device and position."""
 BY_PAYER = Records(135, "to-device messages by sender", tuple[str, str], _UNTIL_DELIVERED)
@@ -277,6 +277,8 @@ def expire_messages(shard: Shard) -> None:
     now = aged_ms(shard)
     for key, _ in INBOX_SIZES.under(shard):
         user_id, device_id = parts_of(key, str, str)
+        if not reservations.is_crowded(shard, TO_DEVICE):
+            break
         _drop_oldest(shard, user_id, device_id, sent_before_ms=now - MESSAGE_LIFETIME_MS)
         shard.pause()
     for key, row in DELIVERED.under(shard):

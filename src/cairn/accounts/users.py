@@ -14,6 +14,10 @@ class Account(msgspec.Struct, array_like=True):
     """Empty if no password signs in."""
     is_admin: bool = False
     is_deactivated: bool = False
+    taken_after_ms: int = 0
+    """If no admin vouches for it, and a restore came first: when. See `lost_names`."""
+    is_locked: bool = False
+    """It took a lost account's name. Nothing signs in until an admin sets a password."""
 
 
 ACCOUNTS = Records(

@@ -28,6 +28,8 @@ from cairn.storage.errors import UnknownFormat
 from cairn.storage.log import Change
 from cairn.storage.vault import BlobMissing
 
+DATED_TOKENS_FORMAT = 5
+
 
 async def check_backup(point: Point, files: BlobFiles, scratch: Path | None, tell: Tell) -> None:
     """Raises `Damaged` unless every shard opens and every blob matches its checksum."""
@@ -45,7 +47,8 @@ async def check_backup(point: Point, files: BlobFiles, scratch: Path | None, tel
 async def restore_backup(
     access: Access, point: Point, files: BlobFiles, tell: Tell, budget_bytes: int | None = None
 ) -> Restore:
-    restore = Restore(point.taken_ms, max(clock.now_ms(), point.taken_ms + 1))
+    restored_ms = max(clock.now_ms(), point.taken_ms + 1)
+    restore = Restore(point.taken_ms, restored_ms, point.data_format >= DATED_TOKENS_FORMAT)
     size = pairing.Size(point.archived_bytes(), point.catalogued_bytes())
     try:
         terms = _terms(point, restore)

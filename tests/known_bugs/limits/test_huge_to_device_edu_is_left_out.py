@@ -1,4 +1,4 @@
-"""A to-device EDU of over 4 MiB is acknowledged and reaches no device. In the control: 2 MB."""
+"""A to-device message of over 1 MiB is acknowledged and reaches no device. The control: 1 MB."""
 
 import orjson
 
@@ -8,7 +8,7 @@ from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
 
 @known_bug("huge-edu")
 def test_huge_to_device_edu_is_left_out():
-    devices = {f"D{number}": {"key": "x" * 1000} for number in range(2000 if CONTROL else 5000)}
+    devices = {"D": {"key": "x" * (1_000_000 if CONTROL else 1_100_000)}}
     content = {"sender": "@bob:b.test", "message_id": "1", "messages": {"@ada:a.test": devices}}
     body = orjson.dumps({"edus": [{"edu_type": "m.direct_to_device", "content": content}]})
     bug_unless(sum(map(len, parsed_in_parts(split(body)["edus"]))) == len(devices))

@@ -61,6 +61,18 @@ await serve({
     return [login.user_id, login.device_id];
   },
 
+  // As after a soft logout: the same device ID and the same keys.
+  async signInAgain() {
+    const request = { ...credentials, device_id: client.getDeviceId() };
+    const login = await sdk.createClient({ baseUrl: client.baseUrl }).loginRequest(request);
+    client.syncApi.stop();
+    client.setAccessToken(login.access_token);
+    client.clientRunning = false;
+    client.syncApi = undefined;
+    await client.startClient({ lazyLoadMembers: true });
+    await until(() => client.getSyncState() === "SYNCING");
+  },
+
   async useServer(baseUrl) {
     client.baseUrl = client.http.opts.baseUrl = baseUrl;
   },

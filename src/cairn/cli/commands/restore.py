@@ -110,10 +110,11 @@ def _create(home: Home, point: Point, nodes: int, engine: str, budget_bytes: int
         is_local=True,
         is_standby=True,
     )
-    has_settings = home.settings_file.exists()
-    found(home, founding, {})
-    if point.settings and not has_settings:
+    # First, or a second attempt would take the empty file that `found` leaves for the operator's.
+    if point.settings and not home.settings_file.exists():
+        home.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_whole(home.settings_file, point.settings)
+    found(home, founding, {})
 
 
 async def _fill(
@@ -137,13 +138,16 @@ async def _fill(
 
     if is_stopped:
         await run_with_storage(home, work)
-        return f"Start it with: cairn up --dir {home.path}"
+        return f"{_offer_settings(home, point)}Start it with: cairn up --dir {home.path}"
     await work()
-    if point.settings and point.settings != _settings_of(home):
-        saved = home.path / "cairn.toml.from-backup"
-        write_whole(saved, point.settings)
-        return f"The cluster is serving, with its own settings. The backup's are in {saved}."
-    return "The cluster is serving."
+    return f"{_offer_settings(home, point)}The cluster is serving."
+
+
+def _offer_settings(home: Home, point: Point) -> str:
+    if not point.settings or point.settings == _settings_of(home):
+        return ""
+    write_whole(saved := home.path / "cairn.toml.from-backup", point.settings)
+    return f"It has its own settings. The backup's are in {saved}. "
 
 
 def _settings_of(home: Home) -> bytes:

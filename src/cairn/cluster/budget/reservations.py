@@ -33,6 +33,7 @@ ASK_AGAIN_S = 1.0
 AWAITED_S = 30.0
 SPARE_SHARE = 1 / 16
 """The most of a class that a shard borrows ahead of need."""
+UNCROWDED_SHARE = 1 / 32
 LIGHT_BYTES = 4096
 """In a class that `is_graded`, an owner with no more than this may take the last of the space."""
 
@@ -83,6 +84,12 @@ def most_for_one(shard: Shard, budget_class: BudgetClass) -> int:
 def own_part(shard: Shard, budget_class: BudgetClass) -> int:
     """What this shard may hold without borrowing."""
     return shard.local(Ledger).accounts[budget_class].own_part
+
+
+def is_crowded(shard: Shard, budget_class: BudgetClass) -> bool:
+    """Whether what is old must go. Short of this, it cannot be why anything new is refused."""
+    account = shard.local(Ledger).accounts[budget_class]
+    return account.total > min(account.own_part // 2, account.capacity * UNCROWDED_SHARE)
 
 
 def is_full(shard: Shard, budget_class: BudgetClass, owner: str, size: int) -> bool:

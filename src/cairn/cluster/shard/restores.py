@@ -11,10 +11,12 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 
 
-class Restore(msgspec.Struct, frozen=True):
+class Restore(msgspec.Struct, frozen=True, omit_defaults=True):
     backup_ms: int
     restored_ms: int
     """Later than `backup_ms`, and than any earlier restore."""
+    has_dated_tokens: bool = True
+    """Whether the release that made the backup wrote the time into each token."""
 
 
 LAST_RESTORE = Records(185, "last restore", Restore, Retention(Keep.FLOOR, "One row a shard."))

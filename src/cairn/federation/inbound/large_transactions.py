@@ -21,8 +21,8 @@ from cairn.protocol.errors import bad_json, too_large
 logger = logging.getLogger(__name__)
 
 MAX_PIECE_BYTES = 1 << 20
-MAX_TO_DEVICE_BYTES = 4 << 20
-"""Its list of devices is parsed whole."""
+MAX_TO_DEVICE_FIELDS = 500_000
+"""Its list of devices is parsed whole. An EDU of room keys that fills a transaction has fewer."""
 PART_BYTES = 256 << 10
 _LISTS = ("pdus", "edus")
 
@@ -105,7 +105,8 @@ def _in_pieces(item: Raw) -> Iterator[Raw | bytes]:
     if len(item) <= MAX_PIECE_BYTES:
         yield item
         return
-    kind: type[_Edu[Any]] = _Edu[_ToDevice] if len(item) <= MAX_TO_DEVICE_BYTES else _Edu[_Content]
+    is_listable = bytes(item).count(b":") <= MAX_TO_DEVICE_FIELDS
+    kind: type[_Edu[Any]] = _Edu[_ToDevice] if is_listable else _Edu[_Content]
     try:
         edu = msgspec.json.decode(item, type=kind)
     except (msgspec.DecodeError, RecursionError):

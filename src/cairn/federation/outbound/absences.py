@@ -12,6 +12,7 @@ from cairn.cluster.budget.classes import EVERYONE, OUTBOUND, WORKING
 from cairn.cluster.budget.reservations import (
     charge,
     deletes,
+    is_crowded,
     make_room,
     most_for_one,
     release,
@@ -57,7 +58,7 @@ ABSENCES = Records(144, "absent servers", Absence, _ABSENT)
 _OWED = Retention(Keep.QUEUE, "A row a room, until the server is caught up.", (WORKING,))
 OWED_ROOMS = Records(145, "owed rooms", list[Pdu], _OWED)
 """Like a room's debts, never more than one for a member event that the floor holds anyway."""
-_PARKED = Retention(Keep.EXPIRES, "For 30 days' absence.", (OUTBOUND,))
+_PARKED = Retention(Keep.EXPIRES, "For 30 days' absence, if space is short.", (OUTBOUND,))
 PARKED_EDUS = Records(146, "parked EDUs", DurableEdu, _PARKED)
 PARKED_SUBJECTS = Records(147, "parked EDU subjects", int, _PARKED)
 PARKED_BY_SENDER = Records(132, "parked EDUs by sender", int, _PARKED)
@@ -164,6 +165,8 @@ def seen(shard: Shard, server: str) -> None:
 @job(3600.0)
 def drop_stale_edus(shard: Shard) -> None:
     for key, _ in ABSENCES.under(shard):
+        if not is_crowded(shard, OUTBOUND):
+            return
         drop_parked(shard, parts_of(key, str)[0], aged_ms(shard) - OWED_FOR_MS)
         shard.pause()
 

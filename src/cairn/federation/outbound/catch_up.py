@@ -1,7 +1,7 @@
 """Writing off what a server has not taken, and sending what it is owed when it returns."""
 
 import asyncio
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from itertools import islice
 
 from msgspec import Struct
@@ -102,7 +102,7 @@ async def _note_debts(front: Front, server: str, pdus: list[Pdu]) -> list[str]:
 
 
 async def catch_up(
-    front: Front, transmitter: Transmitter, sending_queued: Callable[[], SendingQueued]
+    front: Front, transmitter: Transmitter, sending_queued: Callable[[], Awaitable[SendingQueued]]
 ) -> bool:
     """Send the next part of what the server is owed. False if it does not take that.
 
@@ -119,7 +119,7 @@ async def catch_up(
         calls = [cluster.call(missed_events, room, server, after) for room, after in unread.items()]
         pages = dict(zip(unread, await asyncio.gather(*calls), strict=True))
         pdus += [pdu for page in pages.values() for pdu in page.pdus]
-        queued, forget = sending_queued() if pdus else ([], lambda: None)
+        queued, forget = await sending_queued() if pdus else ([], lambda: None)
         if not await _send(front, transmitter, edus + queued, pdus, unsettled):
             return False
         forget()

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from bisect import bisect_left
-from collections.abc import Awaitable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from itertools import chain
 
 from msgspec import Struct
@@ -39,7 +39,7 @@ class Parcel(Struct, gc=False):
     shard: int
     number: int
     arrival: int
-    """Its place among all that this sender has been pushed."""
+    """Its place among all that this sender has handed out."""
     arrived_at: float
     row: SentRow
     json: bytes
@@ -49,9 +49,11 @@ class Parcel(Struct, gc=False):
 class Context:
     """What the destinations of a sender share."""
 
-    def __init__(self, front: Front) -> None:
+    def __init__(self, front: Front, wait_for_keys: Callable[[], Awaitable[None]]) -> None:
         settings = front.settings.of(FederationSettings)
         self.front = front
+        self.wait_for_keys = wait_for_keys
+        """Until every EDU that is committed by now has been queued."""
         self.sightings = front.service(Sightings)
         self.patience_s = settings.patience
         self.pacer = Pacer(settings.longest_hold)
@@ -281,7 +283,8 @@ class Destination:
         if not has_answered:
             await self._postpone()
 
-    def _queued_edus(self) -> SendingQueued:
+    async def _queued_edus(self) -> SendingQueued:
+        await self._context.wait_for_keys()
         rows = [parcel.row for parcel in self._edus if isinstance(parcel.row, DurableEdu)]
 
         def forget() -> None:

@@ -17,6 +17,7 @@ from cairn.cluster.front import Front, standing
 from cairn.federation.outbound.backlogs import Backlog
 from cairn.federation.outbound.blame import OwnFaults
 from cairn.federation.outbound.destination import Context, Destination, Parcel
+from cairn.federation.outbound.key_order import KeyOrder
 from cairn.federation.outbound.sender_count import SHORT_SHARE, SenderCount
 from cairn.federation.outbound.transmitter import Equipment, Transmitter, rest_after
 from cairn.federation.outside import remote, web
@@ -130,7 +131,7 @@ class _Stream:
     """For each room."""
     received_bytes: int = 0
     read: int = 0
-    """The last row that has been given to its destinations."""
+    """The last row that has been given to its destinations, or is held for its keys."""
     read_earlier: int = 0
     progress: Cursor = field(default_factory=Cursor)
     acknowledged: Progress = field(default_factory=lambda: Progress(0, 0, Cursor()))
@@ -145,7 +146,9 @@ class _Assignment:
         self._front = front
         self._signer = front.service(Signer)
         self._mask = mask
-        self._context = context = Context(front)
+        self._is_narrowed = False
+        self._context = context = Context(front, self._wait_for_all_keys)
+        self._key_order = KeyOrder(front, context.tasks, self._release)
         self._destinations: dict[str, Destination] = {}
         self._arrivals = count()
         self._streams = [_Stream(index) for index in range(front.cluster.shard_count)]
@@ -168,7 +171,7 @@ class _Assignment:
         """Go on with some of the lanes, repeating nothing. False if there are new ones too."""
         if mask & ~self._mask:
             return False
-        self._mask = mask
+        self._mask, self._is_narrowed = mask, True
         self._start_reading()
         for server in [each for each in self._destinations if not mask >> lane_of(each) & 1]:
             self._destinations.pop(server).stop()
@@ -240,7 +243,8 @@ class _Assignment:
             if servers is not None:
                 stream.servers[room_id] = servers
             parcel = self._parcel(stream.index, number, now, _decode_row(encoded))
-            self._hand_out(parcel, room_id, stream.servers[room_id])
+            if not self._key_order.hold(parcel, room_id, stream.servers[room_id]):
+                self._hand_out(parcel, room_id, stream.servers[room_id])
             if number:
                 stream.read = number
                 self._has_news.set()
@@ -249,6 +253,19 @@ class _Assignment:
                 await asyncio.sleep(0)
                 slice_start = monotonic_s()
         self._sender.count.add_work(monotonic_s() - slice_start)
+        self._key_order.note_read(stream.index, push.scanned)
+
+    def _release(self, parcel: Parcel, room_id: str, servers: list[str]) -> None:
+        """Lanes may have been given up while it was held."""
+        began, mask = monotonic_s(), self._mask
+        if self._is_narrowed:
+            servers = [server for server in servers if mask >> lane_of(server) & 1]
+        parcel.arrival = next(self._arrivals)
+        self._hand_out(parcel, room_id, servers)
+        self._sender.count.add_work(monotonic_s() - began)
+
+    async def _wait_for_all_keys(self) -> None:
+        await self._key_order.wait_for_keys(range(len(self._streams)))
 
     def _parcel(self, index: int, number: int, now: float, row: SentRow) -> Parcel:
         if isinstance(row, Pdu):
@@ -283,8 +300,10 @@ class _Assignment:
             if destination.is_active:
                 _note_debts(destination, cursors)
         self._has_news.clear()
+        first_held = self._key_order.first_held()
         for stream, cursor in zip(self._streams, cursors, strict=True):
-            stream.progress, stream.read_earlier = cursor, stream.read
+            handed_out = first_held.get(stream.index, stream.read + 1) - 1
+            stream.progress, stream.read_earlier = cursor, handed_out
             # Only a reply says that the log is full, and other lanes' rows may have filled it.
             is_reported = self._acknowledge_if_due(stream, wants_reply=bool(cursor.behind))
             if is_reported or cursor != Cursor(stream.read):

@@ -20,7 +20,8 @@ from cairn.rooms.client.updates import Receipt
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
-LIFETIME_MS = 7 * DAY_MS
+LIFETIME_MS = 30 * DAY_MS
+"""As long as the inbox keeps a join."""
 MAX_THREADS = 20
 """For each reader, as all of them are applied in the step that stores the join."""
 ROW_BYTES = 100
@@ -43,7 +44,7 @@ WAITING = Records(
     139,
     "receipts awaiting a join",
     _Waiting,
-    Retention(Keep.QUEUE, "Until the reader joins, for up to a week.", _CLASSES),
+    Retention(Keep.QUEUE, "Until the reader joins, for up to 30 days.", _CLASSES),
 )
 """By room and reader."""
 _KNOWN = MemoryClass("rooms with early receipts", 4 * MIB)

@@ -81,6 +81,8 @@ class _Commit:
 
 class OutboundLog:
     def __init__(self, shard: Shard) -> None:
+        self.last_edu = 0
+        """The number of the last `DurableEdu` that may be undelivered."""
         self._shard = shard
         self._rooms: Cache[str, Recipients] = Cache(ROOM_SERVERS, lambda _, each: each.weight())
         self._cursors = CURSORS.get(shard) or [Cursor() for _ in range(LANES)]
@@ -140,6 +142,7 @@ class OutboundLog:
 
     def add_edu(self, edu: DurableEdu) -> None:
         self._write(item := _edu_item(edu), edu)
+        self.last_edu = self.head
         # A room key must reach its sender before the message that it decrypts, from another shard.
         self._next_commit().urgent_lanes |= item.recipients.mask
 
@@ -172,7 +175,7 @@ class OutboundLog:
             index, cursors = self._shard.index, self._cursors
             subscriber = Subscriber(connection, index, subscription, mask, after, cursors)
             self._subscribers[front] = subscriber
-            subscriber.push(self._items, self._first, self._committed)
+            subscriber.push(self._items, self._first, self._committed, self.last_edu)
         if self._items:
             self._make_room()
 
@@ -182,7 +185,7 @@ class OutboundLog:
         if subscriber is None or subscriber.subscription != progress.subscription:
             return 0
         subscriber.acknowledge(progress)
-        subscriber.push(self._items, self._first, self._committed)
+        subscriber.push(self._items, self._first, self._committed, self.last_edu)
         return 0 if self._make_room() else (self._first + self.head + 1) // 2
 
     def is_owed(self, room_id: str, server: str) -> bool:
@@ -260,7 +263,7 @@ class OutboundLog:
     def _push(self) -> None:
         unstored, self._unstored, self._is_push_due = self._unstored, [], False
         for subscriber in self._subscribers.values() if self._shard.is_open else ():
-            subscriber.push(self._items, self._first, self._committed, unstored)
+            subscriber.push(self._items, self._first, self._committed, self.last_edu, unstored)
 
     def _move_cursors(self) -> None:
         """While views differ two senders may have one lane. The later one speaks for it."""
@@ -341,6 +344,8 @@ class OutboundLog:
             self._memory_bytes += ITEM_BYTES + len(item.encoded or b"")
             if isinstance(row, Pdu | PduReference):
                 self._index(int.from_bytes(key), row.number, item)
+            if isinstance(row, DurableEdu):
+                self.last_edu = int.from_bytes(key)
             if isinstance(row, PduReference):
                 self._unread.append((item, row))
         # The operation that is running may be halfway through changing a room's servers.
@@ -405,6 +410,11 @@ def subscribe(
         raise RuntimeError("Only a front can subscribe")
     mask = int.from_bytes(lanes)
     shard.local(OutboundLog).subscribe(front, shard.call.caller, subscription, mask, after)
+
+
+@operation
+def last_edu(shard: Shard, index: int) -> int:
+    return shard.local(OutboundLog).last_edu
 
 
 @unhurried

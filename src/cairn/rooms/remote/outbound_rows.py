@@ -69,6 +69,8 @@ class Push(Struct, array_like=True, gc=False):
     rows: list[tuple[int, str, list[str] | None, Raw]]
     """The row's number (0 if it is not stored), its room, its servers and a `SentRow`. No servers
     means those of the last row of the same room."""
+    scanned: int
+    """The last row that has been pushed or passed over."""
 
 
 class Progress(Struct, array_like=True, gc=False):

@@ -50,12 +50,17 @@ class Subscriber:
         """Up to here an earlier sender has served some of the servers."""
         self._last_pushed = after
         self._acknowledged = Cursor()
-        self._sent_bytes = self._received_bytes = 0
+        self._sent_bytes = self._received_bytes = self._told = 0
         self._known: dict[str, Recipients | None] = {}
         """For each room, the servers that the sender was last told."""
 
-    def push(self, items: list[Item], first: int, last: int, unstored: Iterable[Item] = ()) -> None:
-        """Send what the window allows of the rows up to `last`. `first` numbers `items[0]`."""
+    def push(
+        self, items: list[Item], first: int, last: int, last_edu: int, unstored: Iterable[Item] = ()
+    ) -> None:
+        """Send what the window allows of the rows up to `last`. `first` numbers `items[0]`.
+
+        The sender may be waiting to have read `last_edu`, so it hears of that even with no rows.
+        """
         mask, limit = self.mask, self._received_bytes + WINDOW_BYTES
         forgets_rooms = len(self._known) > MAX_KNOWN_ROOMS
         if forgets_rooms:
@@ -71,8 +76,9 @@ class Subscriber:
         for item in unstored if self._sent_bytes < limit else ():
             if item.recipients.mask & mask and (row := self._row(0, item)):
                 rows.append(row)
-        if rows:
-            push = Push(self._shard, self.subscription, self._sent_bytes, forgets_rooms, rows)
+        if rows or self._told < min(number, last_edu):
+            self._told, sent = number, self._sent_bytes
+            push = Push(self._shard, self.subscription, sent, forgets_rooms, rows, number)
             self.connection.notify(OUTBOUND_PUSH, pack(push))
         elif forgets_rooms:
             self._known = known

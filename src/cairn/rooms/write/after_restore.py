@@ -6,12 +6,16 @@ would fork from our own lost events, and be judged by a state that has since cha
 """
 
 from cairn.accounts.errands import Errand, add_errand
+from cairn.accounts.lost_names import note_acted
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.ages import aged_ms
+from cairn.cluster.shard.outbox import post
 from cairn.cluster.shard.restores import Restore, last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import retry_later
+from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
 from cairn.rooms.stored_room import StoredRoom
 
 CATCH_UP = "catch up after a restore"
@@ -47,6 +51,14 @@ def mark(room: StoredRoom) -> None:
             BEHIND.put(shard, room_id, value=aged_ms(shard))
             add_errand(shard, Errand(CATCH_UP, room_id))
     MARKED.put(shard, room_id, value=restore.restored_ms)
+
+
+def note_member(room: StoredRoom, event: Event) -> None:
+    """For each member event that is stored, in the timeline or not. The reply waits for it."""
+    shard, at_ms = room.shard, event.origin_server_ts
+    restore = last_restore(shard)
+    if restore and at_ms < restore.restored_ms and server_of(event.sender) == shard.server_name:
+        post(shard, note_acted, event.sender, at_ms)
 
 
 def refuse_if_held(room: StoredRoom) -> None:

@@ -35,7 +35,7 @@ from cairn.rooms.store.record import (
 )
 from cairn.rooms.store.schema import FAR_CHILDREN, pack_numbers
 from cairn.rooms.stored_room import StoredRoom
-from cairn.rooms.write import current, parking, provisional, redactions
+from cairn.rooms.write import after_restore, current, parking, provisional, redactions
 from cairn.rooms.write.arrival import WHOLE, Arrival
 from cairn.rooms.write.provisional import Given, Word
 
@@ -185,6 +185,8 @@ def store(room: StoredRoom, arrival: Arrival, is_counted: bool = False) -> Recor
             room.resolvers.note_cited(cited)
         if event.type == CREATE:
             room.head.create_id = event.event_id
+        elif event.type == MEMBER:
+            after_restore.note_member(room, event)
     else:
         record.author = arrival.auth.get((MEMBER, event.sender), 0)
     if room.head.waiting_redactions and not redacted_by:

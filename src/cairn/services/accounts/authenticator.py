@@ -56,10 +56,16 @@ def expired_token() -> MatrixError:
 
 def refusal_of(token: str, restore: Restore | None) -> MatrixError:
     """For an unknown token. If a restore lost it, the client must keep its encryption keys."""
-    if restore is None or not restore.backup_ms <= issued_ms(token) <= restore.restored_ms:
+    if restore is None or not _may_have_lost(restore, issued_ms(token)):
         return unknown_token()
     message = "The server was restored from a backup that lacks this session. Sign in again"
     return MatrixError(401, "M_UNKNOWN_TOKEN", message, {"soft_logout": True})
+
+
+def _may_have_lost(restore: Restore, made_ms: int) -> bool:
+    if not made_ms:
+        return not restore.has_dated_tokens
+    return restore.backup_ms <= made_ms <= restore.restored_ms
 
 
 def not_an_admin() -> MatrixError:

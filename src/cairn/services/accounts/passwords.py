@@ -7,7 +7,7 @@ from argon2.exceptions import VerificationError
 
 from cairn.accounts.users import read_account
 from cairn.cluster.front import Front
-from cairn.protocol.errors import MatrixError, invalid_param
+from cairn.protocol.errors import MatrixError, forbidden, invalid_param
 from cairn.services.accounts.limits import WRONG_PASSWORD, limit_everywhere, refund_everywhere
 from cairn.services.accounts.threads import Threads
 
@@ -31,6 +31,11 @@ async def check_password(front: Front, user_id: str, password: str) -> str | Non
     # Counted before the check, or guesses made at the same moment would all get through.
     await limit_everywhere(front, WRONG_PASSWORD, user_id)
     account = await front.cluster.call(read_account, user_id)
+    if account is not None and account.is_locked:
+        raise forbidden(
+            "This name belongs to an account that was lost in a restore. "
+            "If it is yours, ask an admin to set a password"
+        )
     if account is None or not account.password_hash or len(password) > MAX_PASSWORD_LENGTH:
         return None
     try:

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import ClassVar
 
-from cairn.accounts.lifecycle import create_account
+from cairn.accounts.lifecycle import check_name, create_account
 from cairn.accounts.nonces import spend_nonce
 from cairn.accounts.registration_tokens import HOME, count_use
 from cairn.accounts.users import Account
@@ -17,7 +17,7 @@ from cairn.protocol.identifiers import fits_identifier, is_new_localpart, localp
 from cairn.rooms.actions.notices import notices_user
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.login import Login
-from cairn.services.accounts.lost_names import check_name, refuse_lost_name
+from cairn.services.accounts.lost_names import refuse_lost_name
 from cairn.services.accounts.passwords import hash_password
 from cairn.services.accounts.seals import Seals
 
@@ -68,7 +68,7 @@ async def register(
     account = Account(now_ms(), "" if password is None else await hash_password(password), is_admin)
     name = display_name or localpart_of(user_id)
     await front.cluster.call(
-        create_account, user_id, account, name, login.device if login else None
+        create_account, user_id, account, name, login.device if login else None, is_by_admin
     )
 
 

@@ -1,0 +1,59 @@
+"""The names of accounts that a restore has lost, which rooms still list as members.
+
+Whoever registered one would get its rooms. A room can show one at any time: when it catches up, or
+when a member joins it again. So a name is refused once it is known, and an account that took it
+earlier is locked. Only an admin can give such a name out again.
+"""
+
+import logging
+
+from cairn.accounts.devices import remove_other_devices
+from cairn.accounts.memberships import memberships_of
+from cairn.accounts.users import ACCOUNTS
+from cairn.cluster.shard.operations import operation, postable
+from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.protocol.errors import MatrixError
+
+logger = logging.getLogger(__name__)
+
+LOST_NAMES = Records(
+    216, "names of lost accounts", bool, Retention(Keep.FLOOR, "A row for each that a room shows.")
+)
+
+
+@postable("accounts.lost_names.note_acted")
+@operation
+def note_acted(shard: Shard, user_id: str, at_ms: int) -> None:
+    """An event that we signed shows that an account had this name then."""
+    account = ACCOUNTS.get(shard, user_id)
+    if account is None:
+        LOST_NAMES.put(shard, user_id, value=True)
+    elif at_ms < account.taken_after_ms and not account.is_locked:
+        account.is_locked, account.password_hash = True, ""
+        ACCOUNTS.put(shard, user_id, value=account)
+        logger.warning(
+            "%s is locked: it was registered under the name of an account that a restore lost. "
+            "Set a password for its owner with the admin API's reset_password",
+            user_id,
+        )
+        remove_other_devices(shard, user_id, None)
+
+
+def refuse_if_lost(shard: Shard, user_id: str) -> None:
+    for _, held in memberships_of(shard, user_id):
+        # Any server can send an invite to any name from a room that we are not in.
+        if held.room_position:
+            raise _lost_name()
+        shard.pause()
+    if LOST_NAMES.get(shard, user_id):
+        raise _lost_name()
+
+
+def _lost_name() -> MatrixError:
+    return MatrixError(
+        400,
+        "M_USER_IN_USE",
+        "That username may belong to an account that was lost in a restore. "
+        "Choose another, or ask an admin to create it again",
+    )

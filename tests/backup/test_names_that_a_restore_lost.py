@@ -1,0 +1,71 @@
+"""Whoever registers a lost account's name before any room has shown it gets none of its rooms."""
+
+import asyncio
+from urllib.parse import quote
+
+import pytest
+
+from sim.clients import Client
+from sim.target import Target
+from tests.accounts.members import operator
+from tests.backup.backup_rig import back_up, restored, say
+from tests.move.moving_rig import in_thread, tracebacks
+from tests.real_clients.people import PASSWORD
+from tests.rigs.waiting import eventually
+
+
+async def let_in(host, room_id, guest):
+    async def is_invited():
+        guest.since = None
+        return room_id in (await guest.sync(0)).get("rooms", {}).get("invite", {})
+
+    await host.invite(room_id, guest.user_id)
+    await eventually(is_invited)
+    await guest.join(room_id)
+
+
+async def status_of(member):
+    return (await member.request("GET", "/account/whoami")).status
+
+
+@pytest.mark.parametrize("way", ["catching up", "joining"])
+async def test_the_account_is_locked_when_a_room_shows_the_name(start_cairn, tmp_path, way):
+    old, peer = await asyncio.gather(*(in_thread(start_cairn, shards=3) for _ in range(2)))
+    ada, bob = [await Client(Target.of(s)).register(n) for s, n in ((old, "ada"), (peer, "bob"))]
+    room_id = await bob.create_room(preset="private_chat", room_version="10")
+    if way == "catching up":
+        await let_in(bob, room_id, ada)
+    await back_up(old, tmp_path / "backups")
+    carol = await Client(Target.of(old)).register("carol")
+    await let_in(bob, room_id, carol)
+    if way == "catching up":
+        # The peer now refuses to say in her name what the room has missed.
+        await ada.call("POST", "rooms", room_id, "leave", body={})
+    await bob.wait_for_event(room_id, await say(carol, room_id, "lost"))
+    await in_thread(old.stop)
+
+    async with restored(old, tmp_path / "backups", tmp_path / "new") as new:
+        stranger = await Client(Target.of(new)).register("carol", PASSWORD)
+        dora = await Client(Target.of(new)).register("dora")
+        if way == "catching up":
+            secret = await say(bob, room_id, "for Carol alone")
+
+            async def is_signed_out():
+                return await status_of(stranger) == 401
+
+            await eventually(is_signed_out)
+        else:
+            await stranger.request("POST", f"/join/{quote(room_id)}", {})
+            assert await status_of(stranger) == 401
+            secret = await say(bob, room_id, "for Carol alone")
+        login = {"type": "m.login.password", "user": "carol", "password": PASSWORD}
+        refusal = await Client(Target.of(new)).request("POST", "/login", login)
+        assert (refusal.status, "ask an admin" in refusal.json()["error"]) == (403, True)
+
+        path = f"/_synapse/admin/v1/reset_password/{quote(carol.user_id)}"
+        await in_thread(operator(new).ok, "POST", path, {"new_password": "the owner's own"})
+        owner = await Client(Target.of(new)).login("carol", "the owner's own")
+        await owner.wait_for_event(room_id, secret)
+        await let_in(bob, room_id, dora)
+        assert [await status_of(owner), await status_of(dora)] == [200, 200]
+        assert not tracebacks(new)
