@@ -9,9 +9,10 @@ import pytest
 from cairn.api.admin import budget
 from cairn.cli import connect
 from cairn.cluster.sealed import settle, upkeep, usage
+from cairn.cluster.settings import Settings
 from cairn.rooms.compaction import cutting
 from cairn.rooms.compaction.auditing import free_space_now, records_written
-from cairn.rooms.compaction.operations import compact_room
+from cairn.rooms.compaction.operations import Compaction, compact_room
 from cairn.rooms.store import schema
 from cairn.services.budget.by_hand import ByHand
 from sim.clients import Client
@@ -80,17 +81,18 @@ async def test_nothing_more_is_begun_for_a_command_that_has_gone(monkeypatch):
     async def call(operation, *arguments):
         begun.append(operation)
         await may_end.wait()
+        return Compaction("!a", 0, 0, None)
 
     async def everywhere(*_):
         return [0] * 8
 
     async def wish(kind, empty):
-        return kind(keep_newest=1)
+        return kind(keep_newest=1, at_once=True)
 
     view = SimpleNamespace(plan=[], workers={})
     cluster = SimpleNamespace(call=call, call_all=everywhere, view=view)
     by_hand = ByHand(SimpleNamespace(cluster=cluster))
-    front = SimpleNamespace(service=lambda _: by_hand)
+    front = SimpleNamespace(service=lambda _: by_hand, settings=Settings({}))
     monkeypatch.setattr("cairn.services.budget.by_hand.LOOK_S", 0)
     monkeypatch.setattr(budget, "require_admin", everywhere)
     requests = [SimpleNamespace(front=front, json=wish, is_dispensable=False) for _ in range(5)]
