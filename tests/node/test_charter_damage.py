@@ -6,9 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.home import DamagedCharter, Home
+from cairn.cluster.deployment.home import DamagedCharter, Home, SetupError
 from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.node.directories import NodeDirectory
 from cairn.node.founding import Founding, found
+from cairn.node.log_parts import WholeLog
 from tests.rigs.waiting import eventually
 
 
@@ -34,6 +36,15 @@ def test_a_file_with_no_checksum_is_read_as_before(home):
     home.charter_file.write_text(json.dumps(fields))
     home.stamp()
     assert home.read_charter() == sound
+
+
+def test_a_directory_of_an_earlier_release_founds_no_log_over_missing_mounts(home):
+    fields = json.loads(home.charter_file.read_text())
+    del fields["checksum"], fields["has_run"], fields["key_digest"]
+    home.charter_file.write_text(json.dumps(fields | {"format": 4}))
+    home.stamp()
+    with pytest.raises(SetupError, match="Mount its disk"):
+        WholeLog(Access(home), NodeDirectory(home, "a"))
 
 
 def test_no_node_starts_with_a_damaged_signing_key(start_cairn):

@@ -41,7 +41,8 @@ class WholeLog:
         has_run = access.charter.has_run or directory.has_fragments()
         if has_run and not any(directory.log.glob("*")):
             raise SetupError(
-                f"{directory.log} is gone. Mount its disk, or restore a backup into a new --dir."
+                f"{directory.log} is gone. Mount its disk, or restore a backup into a new --dir. "
+                "If it never held data, create the server anew."
             )
         try:
             self._log = EmbeddedLog(directory.log, allowances(access.charter).log)

@@ -31,6 +31,8 @@ logger = logging.getLogger(__name__)
 FORMAT_VERSION = 5
 """Of the directory and all that is in it. Later formats only add to it, so 1 opens as it is."""
 OLDEST_FORMAT = 1
+FIRST_FORMAT_WITH_MARK = 5
+"""Of having run."""
 LOCK_RETRY_S = 0.05
 
 
@@ -183,7 +185,11 @@ class Home:
         if not (digest or charter.is_standby):
             with contextlib.suppress(FileNotFoundError):
                 digest = digest_key(self.key_file.read_bytes())
-        return msgspec.structs.replace(charter, format=FORMAT_VERSION, key_digest=digest)
+        # An earlier release left no mark, and empty nodes may be mounts that are missing.
+        has_run = charter.has_run or charter.format < FIRST_FORMAT_WITH_MARK
+        return msgspec.structs.replace(
+            charter, format=FORMAT_VERSION, key_digest=digest, has_run=has_run
+        )
 
     def read_key(self) -> bytes:
         """The signing key's file. `FileNotFoundError` means a standby, or one that has moved."""

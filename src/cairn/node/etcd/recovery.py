@@ -81,7 +81,10 @@ def decide(
         return Wait("waiting for an election")
     if all(copy.position[0] <= _BOOTSTRAP_TERM for copy in copies.values()):
         if any(each.has_remains for each in heard.values()):
-            advice = "mount or put back their nodes/ directories, or use cairn restore"
+            advice = (
+                "mount or put back their nodes/ directories, use cairn restore, "
+                "or create the cluster anew if it never held data"
+            )
             reason = f"no node that answers has a readable copy of the log, so {advice}"
             return Wait(_troubles(heard) or reason)
         return _wait_for(silent) if silent else Found()
