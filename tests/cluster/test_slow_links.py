@@ -29,15 +29,16 @@ class Network:
             async def connect(self, address):
                 pass
 
-            async def call(self, address, function, padding):
+            async def call(self, address, function, caller, padding):
                 if (seconds := network.delay(own, address, padding)) is None:
                     raise Unavailable("No answer")
                 if padding and seconds > links.TRIAL_S:
                     raise TimeoutError
                 network.now += seconds
-                return await function.function(network.watches[address], padding)
+                return await function.function(network.watches[address], caller, padding)
 
-        return LinkWatch(Dialer(), self.tasks, own, lambda: {n: n for n in "abcde" if n != own})
+        peers = {name: name for name in "abcde" if name != own}
+        return LinkWatch(Dialer(), self.tasks, own, own, lambda: peers)
 
     async def blamed_after(self, rounds):
         for _ in range(rounds):
@@ -77,6 +78,32 @@ async def test_only_a_node_whose_own_link_is_slow_is_blamed(network, delay, blam
     assert await network.blamed_after(links.ROUNDS_TO_BLAME - 1) == ""
     assert await network.blamed_after(2) == blamed
     assert await network.blamed_after(40) == blamed
+
+
+@pytest.mark.parametrize(
+    ("dead", "cut", "blamed"),
+    [("", "ab ac ad", "a"), ("", "ab ac", ""), ("de", "ab", "ab"), ("cde", "", "")],
+    ids=["reaches-one", "reaches-a-majority", "beside-an-outage", "majority-is-dead"],
+)
+async def test_a_node_that_misses_a_majority_which_is_there_is_blamed(network, dead, cut, blamed):
+    def delay(one, other, _):
+        is_cut = "".join(sorted(one + other)) in cut.split()
+        return None if is_cut or one in dead or other in dead else 0.001
+
+    assert await network.blamed_after(3) == ""
+    network.delay = delay
+    assert await network.blamed_after(20) == blamed
+    assert await network.blamed_after(40) == blamed
+    network.delay = lambda *_: 0.001
+    assert await network.blamed_after(links.FIRST_ROUNDS_TO_TRIAL + 2) == ""
+
+
+async def test_a_node_that_can_call_but_cannot_be_called_is_blamed(network):
+    network.delay = lambda one, other, _: None if other == "a" != one else 0.001
+    assert await network.blamed_after(20) == "a"
+    assert await network.blamed_after(40) == "a"
+    network.delay = lambda *_: 0.001
+    assert await network.blamed_after(links.FIRST_ROUNDS_TO_TRIAL + 3) == ""
 
 
 async def test_only_peers_that_answer_and_vote_could_elect_another_leader(network):

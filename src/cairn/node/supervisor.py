@@ -76,7 +76,9 @@ class Supervisor:
         self._workers = Workers(self._access, directory, settings, counts, ports, log.take_line)
         self._tasks = Tasks()
         own_address = self._access.address_of(self._entry)
-        self._links = LinkWatch(self._access.dialer, self._tasks, own_address, self._other_stores)
+        self._links = LinkWatch(
+            self._access.dialer, self._tasks, name, own_address, self._other_stores
+        )
         self._log_part = log_part(self._access, directory, self._links, log.take_line, self._run.id)
         self._meter = DiskMeter(directory.path)
         self._server = Server()

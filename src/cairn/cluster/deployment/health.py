@@ -82,7 +82,8 @@ class Health:
             for name in down
         ]
         found += [
-            f"The link of {name} is slow. Other nodes hold its shards until it is quick again."
+            f"The link of {name} is slow, or reaches too few nodes. "
+            "Others hold its shards until that is put right."
             for name, report in self.reports.items()
             if report and report.is_link_slow
         ]

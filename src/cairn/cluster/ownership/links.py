@@ -4,6 +4,10 @@ Heartbeats are small and may be late, so they cross a link that is too slow for 
 a node gives up its shards and the lead of the log. Each reply to a probe holds the peer's own usual
 round trip. So the judgement needs no log, which a slow leader stalls, and a network that is slow
 for all blames nobody. A peer that does not answer says nothing about speed, and is left out.
+
+A node that reaches only a minority can store no blob, and one that only a minority can call serves
+nobody, though heartbeats may get through. Either is treated alike, if a peer that it does reach
+says that a majority is there.
 """
 
 import asyncio
@@ -13,6 +17,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from math import inf
 from statistics import median_low
+from typing import NamedTuple
 
 from cairn.net.rpc.peers import Dialer, remote
 from cairn.runtime.clock import elapsed_s
@@ -25,17 +30,27 @@ ROUND_S = 0.5
 SAMPLE_LIFE_S = 3.0
 SLOW_TRIP_S, SLOW_FACTOR = 0.15, 4.0
 ROUNDS_TO_BLAME = 3
+ROUNDS_TO_BLAME_A_CUT = 10
+"""Longer than a peer may go on saying that it reaches nodes which have died."""
 FIRST_ROUNDS_TO_TRIAL, LAST_ROUNDS_TO_TRIAL = 8, 120
 ROUNDS_TO_FORGET = 1200
 TRIAL_BYTES, TRIAL_S = 512 << 10, 0.5
 """An idle link is quick however narrow it is. So it must carry this much each way to be trusted."""
 
 
+class Echo(NamedTuple):
+    """What a peer says of itself."""
+
+    usual_s: float
+    is_voting: bool
+    reaches_majority: bool
+    fails_to_call_back: bool
+
+
 @dataclass(frozen=True, slots=True)
 class Sample:
     trip_s: float
-    peers_usual_s: float
-    is_voting: bool
+    peer: Echo
     taken_at: float
 
 
@@ -44,16 +59,19 @@ class Verdict:
 
     def __init__(self) -> None:
         self.is_slow = False
-        self._slow_rounds = self._calm_rounds = 0
+        self._slow_rounds = self._calm_rounds = self._cut_rounds = 0
         self._rounds_to_trial = FIRST_ROUNDS_TO_TRIAL
 
     @property
     def is_trial_due(self) -> bool:
         return self.is_slow and self._calm_rounds >= self._rounds_to_trial
 
-    def note_round(self, usual_s: float, expected_s: float) -> None:
+    def note_round(self, usual_s: float, expected_s: float, is_cut_off: bool) -> None:
         """`usual_s` is infinite if no peer has answered."""
-        if usual_s == inf:
+        self._cut_rounds = self._cut_rounds + 1 if is_cut_off else 0
+        if self._cut_rounds >= ROUNDS_TO_BLAME_A_CUT:
+            self.is_slow, self._calm_rounds = True, 0
+        elif usual_s == inf:
             self._slow_rounds = 0
         elif usual_s > max(SLOW_TRIP_S, SLOW_FACTOR * expected_s):
             self._slow_rounds, self._calm_rounds = self._slow_rounds + 1, 0
@@ -73,20 +91,37 @@ class LinkWatch:
     """Repeat `probe` every `ROUND_S`. `peers` gives the other storage nodes' addresses, by name."""
 
     def __init__(
-        self, dialer: Dialer, tasks: Tasks, own_address: str, peers: Callable[[], Mapping[str, str]]
+        self,
+        dialer: Dialer,
+        tasks: Tasks,
+        own_name: str,
+        own_address: str,
+        peers: Callable[[], Mapping[str, str]],
     ) -> None:
         self.verdict = Verdict()
         self.usual_s = inf
         self.is_voting: Callable[[], bool] = lambda: False
         self._dialer = dialer
         self._tasks = tasks
+        self._own_name = own_name
         self._own_address = own_address
         self._peers = peers
         self._samples: dict[str, Sample] = {}
         self._probes: dict[str, asyncio.Task[None]] = {}
+        self._out_of_reach: set[str] = set()
+        """Addresses whose last probe failed, though a majority was there when it began."""
+        self._one_way: set[str] = set()
+        """Addresses whose last probe failed, though they were calling us when it began."""
+        self._called_at: dict[str, float] = {}
+
+    def answer(self, caller: str) -> Echo:
+        if address := self._peers().get(caller):
+            self._called_at[address] = elapsed_s()
+        reaches_majority = self._is_majority(len(self._recent()))
+        return Echo(self.usual_s, self.is_voting(), reaches_majority, address in self._one_way)
 
     def count_voting_peers(self) -> int:
-        return sum(sample.is_voting for sample in self._recent().values())
+        return sum(sample.peer.is_voting for sample in self._recent().values())
 
     async def probe(self) -> None:
         was_slow = self.verdict.is_slow
@@ -94,8 +129,8 @@ class LinkWatch:
         if self.verdict.is_trial_due:
             self.verdict.note_trial(await self._carries_load())
         if self.verdict.is_slow != was_slow:
-            news = "is quick again" if was_slow else "is slow, so it gives its shards to others"
-            logger.warning("This node's link %s", news)
+            news = "is slow or reaches too few nodes, so it gives its shards to others"
+            logger.warning("This node's link %s", "is quick again" if was_slow else news)
         self._probes = {at: probe for at, probe in self._probes.items() if not probe.done()}
         for address in {self._own_address, *self._peers().values()} - self._probes.keys():
             self._probes[address] = self._tasks.spawn(self._sample(address))
@@ -108,17 +143,37 @@ class LinkWatch:
     def _judge(self) -> None:
         samples = list(self._recent().values())
         self.usual_s = median_low([each.trip_s for each in samples] or [inf])
-        peers_s = median_low([each.peers_usual_s for each in samples] or [inf])
+        peers_s = median_low([each.peer.usual_s for each in samples] or [inf])
         # A call to itself shows what a round trip takes just because this process is busy.
         own = self._samples.get(self._own_address)
-        self.verdict.note_round(self.usual_s, max(peers_s, own.trip_s if own else inf))
+        expected_s = max(peers_s, own.trip_s if own else inf)
+        one_way = {at for at, each in self._samples.items() if each.peer.fails_to_call_back}
+        in_reach = set(self._peers().values()) - self._out_of_reach - one_way
+        is_cut_off = self._is_majority_there() and not self._is_majority(len(in_reach))
+        self.verdict.note_round(self.usual_s, expected_s, is_cut_off)
+
+    def _is_majority(self, peer_count: int) -> bool:
+        """Together with this node."""
+        return 2 * (peer_count + 1) > len(self._peers()) + 1
+
+    def _is_majority_there(self) -> bool:
+        return any(sample.peer.reaches_majority for sample in self._recent().values())
 
     async def _sample(self, address: str) -> None:
-        await self._dialer.connect(address)  # A handshake's time is mostly the processor's.
-        began = elapsed_s()
-        usual_s, is_voting, _ = await self._dialer.call(address, echo, b"")
+        was_majority_there = self._is_majority_there()
+        was_calling = self._called_at.get(address, -inf) > elapsed_s() - SAMPLE_LIFE_S
+        try:
+            await self._dialer.connect(address)  # A handshake's time is mostly the processor's.
+            began = elapsed_s()
+            peer, _ = await self._dialer.call(address, echo, self._own_name, b"")
+        except Unavailable:
+            (self._out_of_reach.add if was_majority_there else self._out_of_reach.discard)(address)
+            (self._one_way.add if was_calling else self._one_way.discard)(address)
+            return
         now = elapsed_s()
-        self._samples[address] = Sample(now - began, usual_s, is_voting, now)
+        self._out_of_reach.discard(address)
+        self._one_way.discard(address)
+        self._samples[address] = Sample(now - began, peer, now)
 
     async def _carries_load(self) -> bool:
         addresses = [self._peers()[name] for name in self._recent()]
@@ -126,7 +181,8 @@ class LinkWatch:
         async def carries_share(address: str) -> bool:
             with contextlib.suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(TRIAL_S):
-                    await self._dialer.call(address, echo, bytes(TRIAL_BYTES // len(addresses)))
+                    padding = bytes(TRIAL_BYTES // len(addresses))
+                    await self._dialer.call(address, echo, self._own_name, padding)
                 return True
             return False
 
@@ -135,8 +191,8 @@ class LinkWatch:
 
 
 @remote
-async def echo(watch: LinkWatch, padding: bytes) -> tuple[float, bool, bytes]:
-    return watch.usual_s, watch.is_voting(), padding
+async def echo(watch: LinkWatch, caller: str, padding: bytes) -> tuple[Echo, bytes]:
+    return watch.answer(caller), padding
 
 
 @remote
