@@ -74,11 +74,24 @@ async def test_a_blob_is_dropped_under_a_backup_with_a_node_down(
     assert outcome.rounds > 1
 
 
-def test_a_damaged_backup_does_not_count_as_kept(tmp_path):
-    store = Store(tmp_path)
+def points_at(*times_ms):
     fields = {"data_format": 1, "cluster_id": "c", "server_name": "s", "last_epoch": 1}
     fields |= {"shards": [], "signing_key": b"", "rotations": None, "settings": b""}
-    sound, damaged, newest = (Point(taken_ms=ms, **fields) for ms in (1, 2, 3))
+    return [Point(taken_ms=ms, **fields) for ms in times_ms]
+
+
+def test_the_newest_backup_is_the_last_taken_whatever_the_clock_said(tmp_path):
+    store, points = Store(tmp_path), points_at(1, 900, 2, 3, 0)
+    for point in points:
+        store.add(point)
+        store.prune(3, point)
+        assert store.choose(None) == point
+    assert store.point_names() == [point.name for point in points[-3:]]
+
+
+def test_a_damaged_backup_does_not_count_as_kept(tmp_path):
+    store = Store(tmp_path)
+    sound, damaged, newest = points_at(1, 2, 3)
     for point in (sound, damaged, newest):
         store.add(point)
     (tmp_path / "points" / damaged.name).write_bytes(b"x")

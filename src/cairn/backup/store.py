@@ -2,6 +2,7 @@
 
 backup.json           the format, and which server this is
 points/TIME           one backup: each shard's head and blobs, the signing key and the settings
+points/.order         their names in the order of writing, since a clock may have been wrong
 blobs/CLUSTER/NAME    shared by all backups of a cluster, since a blob never changes
 
 A sound file is never replaced. If a cluster that was put back from a copy has other bytes under a
@@ -124,6 +125,7 @@ class Store:
         self.path = path.resolve()
         self._label_file = self.path / "backup.json"
         self._points = self.path / "points"
+        self._order_file = self._points / ".order"
         self._blobs = self.path / "blobs"
 
     def blobs_of(self, cluster_id: str) -> BlobFiles:
@@ -163,8 +165,13 @@ class Store:
             yield
 
     def point_names(self) -> list[str]:
-        """The oldest first."""
-        return sorted(path.name for path in self._points.glob("[!.]*"))
+        """The oldest first. Those of earlier releases are in no order but that of their names."""
+        places: dict[str, int] = {}
+        with contextlib.suppress(FileNotFoundError, Damaged):
+            names = _read_checked(self._order_file).decode().split()
+            places = {name: place for place, name in enumerate(names)}
+        found = (path.name for path in self._points.glob("[!.]*"))
+        return sorted(found, key=lambda name: (places.get(name, -1), name))
 
     def choose(self, wanted: str | None) -> Point:
         """The newest backup whose name starts as given."""
@@ -175,6 +182,7 @@ class Store:
         return self._read_point(matching[-1])
 
     def add(self, point: Point) -> None:
+        _write_checked(self._order_file, "\n".join([*self.point_names(), point.name]).encode())
         _write_checked(self._points / point.name, msgspec.msgpack.encode(point))
 
     def prune(self, keep: int, newest: Point) -> None:
