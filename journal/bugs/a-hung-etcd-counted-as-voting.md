@@ -13,4 +13,5 @@ A silent member still testifies that it never stopped, as it may wake and vote. 
 
 **Cost.** One read a second on each node. The survivors of a lost majority now show as not voting.
 
-**Test.** `test_a_hung_etcd_is_named_and_then_started_again` in `tests/node/test_node_steps_aside.py`.
+**Test.** `test_a_hung_etcd_is_named_and_then_started_again` in `tests/node/test_node_steps_aside.py` fails without the restart.
+It passed without the change to `is_voting`, as a restarting member is not voting either. The test after it in that file fails without that.

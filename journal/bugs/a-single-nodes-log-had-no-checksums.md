@@ -14,7 +14,6 @@ Before it opens, `storage/logs/sqlite_wal.py` looks for a sound frame that follo
 
 **What cannot be had.** One disk cannot mend itself, and damage to the very last commit before a crash looks exactly like an unfinished write.
 
-**Twin, still open.** Audits leave out etcd's records, so one that is damaged on the leader can reach a joiner. Its own checksum keeps it from being applied.
-`tests/known_bugs/storage/test_leaders_damaged_record_reaches_a_joiner.py` shows it.
+**Twin.** [A damaged record on etcd's leader](a-damaged-record-reached-a-joiner.md).
 
 **Test.** `tests/storage/test_embedded_log_damage.py`. Its cases of damage failed without the fix.

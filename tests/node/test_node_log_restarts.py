@@ -7,13 +7,15 @@ import shutil
 import signal
 import socket
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from aetcd import rpc
 
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.deployment.roster import ROSTER_KEY
-from cairn.node.etcd import wal
+from cairn.cluster.deployment.roster import ROSTER_KEY, Roster
+from cairn.node.directories import NodeDirectory
+from cairn.node.etcd import process, wal
 from cairn.node.etcd.seats import Readdress, Remove
 from cairn.runtime.retrying import persist
 from cairn.storage.logs.etcd import is_leader
@@ -93,6 +95,21 @@ async def test_copies_that_etcd_refused_for_a_passing_reason_are_tried_again(sta
         assert not says("restore")(status)
     await healthy(server)
     await notes.check()
+
+
+async def test_a_refused_copy_rests_from_when_it_is_first_missed(tmp_path, monkeypatch):
+    now_s = 1.0
+    monkeypatch.setattr(process, "monotonic_s", lambda: now_s)
+    access = SimpleNamespace(charter=SimpleNamespace(roster=Roster(1, [])))
+    etcd = process.EtcdProcess(access, NodeDirectory(Home(tmp_path), "a"), print)
+    etcd.condemn("its port is taken")
+    now_s += 2 * process.RETRIAL_REST_S
+    etcd.allow_retrial()
+    with pytest.raises(process.UnusableCopy):
+        await etcd.read_copy()
+    now_s += 2 * process.RETRIAL_REST_S
+    etcd.allow_retrial()
+    await etcd.read_copy()
 
 
 async def test_a_file_that_one_node_cannot_read_stops_no_other(start_cairn):

@@ -16,7 +16,8 @@ from cairn.cluster.deployment.reports import gather_reports
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.node import identity
 from cairn.node.directories import NodeDirectory
-from cairn.node.etcd import joining, standing
+from cairn.node.etcd import joining, pulse, standing
+from cairn.node.etcd.member import Member
 from cairn.node.etcd.seats import Seat
 from cairn.node.etcd.standing import Phase, Standing
 from cairn.node.etcd.warden import Warden
@@ -59,6 +60,20 @@ async def test_a_hung_etcd_is_named_and_then_started_again(start_cairn):
     assert (status["healthy"], status["can_lose"]) == (False, 0)
     await healthy(server)
     assert not etcd.is_running()
+
+
+async def test_a_silent_etcd_stops_counting_as_a_vote_before_it_is_ended():
+    async def status(_):
+        raise Unavailable("No answer")
+
+    member = object.__new__(Member)
+    member._phase, member._process = Phase.VOTING, SimpleNamespace(is_running=True)
+    member._pulse = pulse.Pulse(SimpleNamespace(status=status, is_defragmenting=False))
+    for _ in range(pulse.PROBES_TO_DOUBT):
+        assert member.is_voting
+        await member._pulse.probe(may_lag=False)
+    assert (member.is_voting, member._pulse.is_hung) == (False, False)
+    assert member.state == "its etcd does not answer"
 
 
 async def test_a_node_whose_disk_has_died_stops(start_cairn, tmp_path, monkeypatch):
@@ -111,7 +126,8 @@ async def test_the_warden_waits_for_no_learner_that_has_stalled():
 
     charter = SimpleNamespace(budget_bytes=10**10, roster=roster, has_etcd=True)
     access = SimpleNamespace(charter=charter, dialer=SimpleNamespace(call=call))
-    warden, seats = Warden(access, None, bool, None), [Seat(1, NODES[1].log_peer_address, True)]
+    warden = Warden(access, None, bool, None, None)
+    seats = [Seat(1, NODES[1].log_peer_address, True)]
     with pytest.raises(Unavailable, match="b is joining first"):
         await warden._check_turn(NODES[0], roster, seats)
     answer = replace(answer, is_stalled=True)

@@ -10,7 +10,9 @@ async def test_a_log_that_writers_find_crowded_is_compacted_after_the_budget_is_
     async def compact(revision):
         revisions.append(revision)
 
-    warden = Warden(SimpleNamespace(charter=charter), SimpleNamespace(compact=compact), bool, None)
+    warden = Warden(
+        SimpleNamespace(charter=charter), SimpleNamespace(compact=compact), bool, None, None
+    )
     charter.budget_bytes *= 100
     for revision in (1, 2):
         header = SimpleNamespace(revision=revision)

@@ -74,7 +74,7 @@ async def admit(control, node):
         return "run"
 
     access = SimpleNamespace(charter=charter, dialer=SimpleNamespace(call=answer))
-    warden = Warden(access, control, lambda: True, agree)
+    warden = Warden(access, control, lambda: True, agree, agree)
     warden._check_turn = agree
     for _ in range(2):
         with contextlib.suppress(Unavailable):

@@ -24,6 +24,7 @@ from cairn.node.etcd.joining import Joining
 from cairn.node.etcd.leading import LOOK_INTERVAL_S
 from cairn.node.etcd.process import EtcdProcess, UnusableCopy
 from cairn.node.etcd.pulse import Pulse
+from cairn.node.etcd.record_check import RecordCheck
 from cairn.node.etcd.recovery import Found, Plan, Reseed, Testimony, Wait, decide, excuse
 from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each
 from cairn.node.etcd.upkeep import purge_released_files, shrink_database
@@ -72,8 +73,15 @@ class Member:
         self._process = EtcdProcess(access, directory, on_line)
         self._control = Control(self._entry.log_address, access.credentials)
         self._auditor = audit.Auditor(access, self._control, self._step_aside)
+        records = RecordCheck(
+            self._entry.log_address, self._control, access.credentials, self._step_aside
+        )
         self._warden = Warden(
-            access, self._control, lambda: self._is_seated, self._auditor.require_sound
+            access,
+            self._control,
+            lambda: self._is_seated,
+            self._auditor.require_sound,
+            records.require_sound,
         )
         self._pulse = Pulse(self._control)
         self._joining = Joining(directory)
@@ -274,7 +282,8 @@ class Member:
     async def _recover(self, standings: dict[str, Standing]) -> None:
         plan, witnesses = await self._deliberate(standings)
         if not _has_part(plan, self._entry.name):
-            raise Unavailable("waiting for others to start the log")
+            trouble = (await self.testimony()).trouble
+            raise Unavailable(f"waiting for others to start the log{trouble and f', as {trouble}'}")
         await self._process.choose_program(None)
         patience_s, began = self._patience_s, monotonic_s()
         call, seconds = self._dialer.call, patience_s + ENDORSEMENT_MARGIN_S

@@ -59,7 +59,8 @@ class EtcdProcess:
         self._reading = asyncio.Lock()
         self._copy: tuple[object, LogCopy | None] = (None, None)
         self._failed_starts = 0
-        self._failure = ("", 0.0)
+        self._failure = ""
+        self._retrial_at: float | None = None
         self._last_words = ""
 
     @property
@@ -98,7 +99,7 @@ class EtcdProcess:
 
     async def read_copy(self) -> LogCopy | None:
         if self._failed_starts >= FAILED_STARTS_OF_A_DAMAGED_COPY:
-            raise UnusableCopy(self._failure[0])
+            raise UnusableCopy(self._failure)
         async with self._reading:
             nodes = self._access.charter.roster.storage()
             try:
@@ -114,13 +115,18 @@ class EtcdProcess:
     def condemn(self, reason: str) -> None:
         """End etcd, and offer its copy no more."""
         self._failed_starts = FAILED_STARTS_OF_A_DAMAGED_COPY
-        self._failure = reason, monotonic_s()
+        self._failure, self._retrial_at = reason, None
         if self._child is not None:
             self._child.send(signal.SIGKILL)
 
     def allow_retrial(self) -> None:
-        """For when the others cannot go on without this copy. What stopped etcd may have passed."""
-        if monotonic_s() > self._failure[1] + RETRIAL_REST_S:
+        """For when the others cannot go on without this copy. What stopped etcd may have passed.
+
+        The rest begins only now. Two such copies would otherwise take turns, with no rest between
+        in which to tell the operator.
+        """
+        self._retrial_at = self._retrial_at or monotonic_s() + RETRIAL_REST_S
+        if monotonic_s() > self._retrial_at:
             self._failed_starts = min(self._failed_starts, FAILED_STARTS_OF_A_DAMAGED_COPY - 1)
 
     async def start_empty(self, peers: Mapping[str, str], *, is_founding: bool) -> None:
@@ -161,8 +167,9 @@ class EtcdProcess:
             await asyncio.sleep(POLL_S)
         code = self._life.result() if self._life and self._life.done() else None
         self._failed_starts += code is not None and code > 0
-        self._failure = f"etcd did not start (exit code {code}): {self._last_words}", monotonic_s()
-        raise Unavailable(self._failure[0])
+        self._failure = f"etcd did not start (exit code {code}): {self._last_words}"
+        self._retrial_at = None
+        raise Unavailable(self._failure)
 
     async def outlasts(self, seconds: float | None) -> bool:
         if self._life is not None:

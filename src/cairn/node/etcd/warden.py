@@ -47,8 +47,11 @@ class Warden:
         control: Control,
         is_voting: Callable[[], bool],
         require_sound: Callable[[], Awaitable[None]],
+        require_sound_records: Callable[[], Awaitable[None]],
     ) -> None:
         self._require_sound = require_sound
+        self._require_sound_records = require_sound_records
+        self._checked_learner = 0
         self._removal: bytes | None = None
         """What the log held when stock was last taken."""
         self._access = access
@@ -85,6 +88,9 @@ class Warden:
         async with self._lock:
             _, seats = await self._take_stock()
             if any(seat.member_id == member_id and seat.is_learner for seat in seats):
+                if member_id != self._checked_learner:
+                    await self._require_sound_records()
+                    self._checked_learner = member_id
                 await self._control.promote(member_id)
             self._reserved_until = 0.0
 
