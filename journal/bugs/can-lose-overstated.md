@@ -21,3 +21,4 @@ a log and a ledger, which have that many spares, and erases no fragment.
 so it ends `healthy` and leaves `ready`.
 
 **Tests.** `tests/node/test_node_redundancy.py`, and `test_a_node_that_is_leaving_is_no_spare` in `tests/cluster/test_health.py`.
+The test of a refill at first passed on 0.4.0 too, as the refill was quicker than its look at the status. It now holds the refill back, and fails there.
