@@ -28,3 +28,6 @@ A record of revocations kept off the site would mend the first two, but it is a 
 
 **Tests replaced.** `test_backups.py` asserted that the list of keys is unchanged: it now asserts the same keys and one more. `test_after_a_restore.py` compared a checkpoint with its signature:
 it now compares the rest, and verifies the signature with the new key. Scripted servers fetch keys again when they meet an unknown ID, as real ones do.
+
+**A bug that the fix brought,** found by reading and never released: a rotation compared the stored list with its own encoding of it, which had gained a field, so a server that had rotated under 0.4.0 could not rotate again.
+It now compares the stored bytes (`test_a_list_that_an_earlier_release_wrote_can_grow`).

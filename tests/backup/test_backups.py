@@ -20,6 +20,14 @@ from tests.move.moving_rig import download, in_thread, move, tracebacks, upload
 from tests.node.notes import Notes
 from tests.rigs.waiting import eventually
 
+DIES_AT_THE_END = """
+import os
+from cairn.cli.commands import restore
+from cairn.cli.main import main
+restore._offer_settings = lambda *_: os._exit(9)
+main()
+"""
+
 
 async def test_a_backup_under_load_is_one_instant_on_any_cluster(start_cairn, tmp_path):
     """One writer goes round users on all shards, so a consistent backup holds a prefix."""
@@ -143,6 +151,16 @@ async def test_the_backups_settings_outlive_an_interruption(start_cairn, tmp_pat
     (other.data / "cairn.toml").write_text("# The operator's own.\n")
     assert "cairn.toml.from-backup" in (await in_thread(other.run, "restore", *arguments)).stdout
     assert (other.data / "cairn.toml.from-backup").read_text() == settings
+
+
+async def test_a_restore_that_dies_at_its_very_end_is_run_again(start_cairn, tmp_path):
+    old, backups = start_cairn(shards=2), tmp_path / "backups"
+    await back_up(old, backups)
+    new = Cairn(tmp_path / "new", old.authority)
+    command = [sys.executable, "-c", DIES_AT_THE_END, "restore", "--from", backups]
+    assert (await in_thread(subprocess.run, [*command, "--dir", new.data])).returncode == 9
+    assert "Restored" in (await in_thread(new.run, "restore", "--from", str(backups))).stdout
+    assert "is not empty" in await refusal(new, "restore", "--from", backups)
 
 
 async def test_directories_that_do_not_belong_together_are_refused(start_cairn, tmp_path):

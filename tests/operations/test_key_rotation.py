@@ -9,6 +9,8 @@ from signedjson.key import decode_verify_key_base64, get_verify_key, read_signin
 from signedjson.sign import verify_signed_json
 
 from cairn.cluster.client import Cluster
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home
 from cairn.cluster.front import Front
 from cairn.cluster.ownership import directory
 from cairn.cluster.settings import Settings
@@ -17,6 +19,7 @@ from cairn.federation.own_keys import OVERLAP_MS, Rotation
 from cairn.federation.signer import Signer
 from cairn.net.rpc.peers import Dialer
 from cairn.protocol.signing import SigningKey
+from cairn.storage.log import Change
 from tests.federation.scenes import same_state, text
 from tests.move.moving_rig import files_holding, in_thread, move
 from tests.operations.watching import ask
@@ -112,6 +115,16 @@ async def test_old_and_new_signatures_hold_through_rotations_and_a_move(
     await same_state(room_id, ada, bob, carol)
     await bob.wait_for_event(room_id, await carol.send(room_id, text("hello")))
     await in_thread(new.run, "verify", "--against", early.server_name)
+
+
+async def test_a_list_that_an_earlier_release_wrote_can_grow(start_cairn):
+    cairn = await in_thread(start_cairn, shards=2)
+    earlier = directory.encode([{"key_id": "ed25519:b", "salt": b"salt", "began_ms": 5}])
+    access = Access(Home(cairn.data))
+    await access.log.commit([Change(put=[(directory.ROTATIONS_KEY, earlier)])])
+    await access.close()
+    keys = (await in_thread(cairn.report, "key", "rotate"))["keys"]
+    assert [key["state"] for key in keys] == ["old", "old", "in use"]
 
 
 async def test_a_key_leaves_the_current_list_after_the_overlap(tmp_path, monkeypatch):

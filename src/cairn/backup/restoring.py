@@ -44,6 +44,16 @@ async def check_backup(point: Point, files: BlobFiles, scratch: Path | None, tel
         raise Damaged("The backup's shards name other blobs than it lists.")
 
 
+async def finish_if_restored(access: Access, point: Point) -> bool:
+    """Whether an earlier attempt got as far as lifting the seal."""
+    terms = await patiently(lambda: pairing.stored_terms(access.log))
+    arrival = (await patiently(lambda: read_standing(access.log))).arrival
+    if not terms or terms.cluster_id != _source_of(point) or not arrival or arrival.is_sealed:
+        return False
+    custody.install(access.home, arrival)
+    return True
+
+
 async def restore_backup(
     access: Access, point: Point, files: BlobFiles, tell: Tell, budget_bytes: int | None = None
 ) -> Restore:
@@ -68,12 +78,16 @@ async def restore_backup(
     return restore
 
 
+def _source_of(point: Point) -> str:
+    return f"{point.cluster_id} at {point.name}"
+
+
 def _terms(point: Point, restore: Restore) -> pairing.Terms:
     """The server may have gone on to any epoch after the backup, but not as fast as the clock."""
     block = max(restore.restored_ms // 1000, point.last_epoch // pairing.EPOCHS_PER_CLUSTER + 1)
     return pairing.Terms(
         format=directory.FORMAT_VERSION,
-        cluster_id=f"{point.cluster_id} at {point.name}",
+        cluster_id=_source_of(point),
         server_name=point.server_name,
         shard_count=len(point.shards),
         first_epoch=block * pairing.EPOCHS_PER_CLUSTER,

@@ -53,10 +53,11 @@ async def _rotations(access: Access) -> list[Rotation]:
 
 async def _swap(access: Access, old: list[Rotation], new: list[Rotation]) -> None:
     """A cutover sends the list ahead when it begins, so from then on the list must not change."""
-    departure, seal = await read_keys(access.log, DEPARTURE_KEY, SEAL_KEY)
+    departure, seal, stored = await read_keys(access.log, DEPARTURE_KEY, SEAL_KEY, ROTATIONS_KEY)
     if seal or Standing.parse(departure, None).phase is Phase.READYING:
         raise SetupError("A cutover is under way. Rotate the key when it is over.")
-    before = directory.encode(old) if old else None
+    # An earlier release wrote the same list with fewer fields.
+    before = stored if parse_rotations(stored) == old else directory.encode(old)
     expect = [(ROTATIONS_KEY, before), (DEPARTURE_KEY, departure), (SEAL_KEY, None)]
     if not (await access.log.commit([Change(expect, [(ROTATIONS_KEY, directory.encode(new))])]))[0]:
         raise SetupError("Another rotation or a move came first. See cairn key list.")

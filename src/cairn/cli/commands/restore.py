@@ -8,7 +8,7 @@ import uvloop
 from msgspec.structs import replace
 
 from cairn.backup.fitting import loss_on_restore
-from cairn.backup.restoring import check_backup, restore_backup
+from cairn.backup.restoring import check_backup, finish_if_restored, restore_backup
 from cairn.backup.shards import Tell, patiently
 from cairn.backup.store import BlobFiles, Point, Store
 from cairn.cli import options
@@ -22,6 +22,9 @@ from cairn.node.directories import RunDirectory
 from cairn.node.founding import MAX_STORAGE_NODES, Founding, found, local_nodes, parse_budget
 from cairn.node.launcher import run_with_storage
 from cairn.runtime.errors import Unavailable
+
+UNFINISHED = "restoring"
+"""A file with the backup's name, until the command has ended well."""
 
 
 @click.command("restore")
@@ -62,7 +65,7 @@ def command(
         point = store.choose(at)
         files = store.blobs_of(point.cluster_id)
         budget_bytes = None if budget is None else parse_budget(budget)
-        if not dry_run and home.charter_file.exists():
+        if not dry_run and home.charter_file.exists() and not _was_interrupted(home, point):
             _check_empty(home, nodes, engine)
         with show_progress() as tell:
             uvloop.run(check_backup(point, files, None, tell))
@@ -83,6 +86,12 @@ def command(
         options.print_json({**facts, "server_name": point.server_name, "restored": not dry_run})
     else:
         click.echo(summary)
+
+
+def _was_interrupted(home: Home, point: Point) -> bool:
+    """If it was at the very end, the directory already looks like a server's."""
+    note = home.path / UNFINISHED
+    return home.key_file.exists() and note.exists() and note.read_text() == point.name
 
 
 def _check_empty(home: Home, nodes: int | None, engine: str | None) -> None:
@@ -121,6 +130,7 @@ async def _fill(
     home: Home, point: Point, files: BlobFiles, budget_bytes: int | None, tell: Tell
 ) -> str:
     """Gives what the operator does next."""
+    note = home.path / UNFINISHED
     is_stopped = home.read_charter().is_local and not RunDirectory(home.path).holder()
 
     async def work() -> None:
@@ -129,18 +139,22 @@ async def _fill(
             if budget_bytes is not None:
                 charter = access.charter
                 check_budget(budget_bytes, len(charter.roster.storage()), charter.has_etcd)
-            await restore_backup(access, point, files, tell, budget_bytes)
+            if note.exists() and await finish_if_restored(access, point):
+                click.echo("The interrupted attempt had copied everything.", err=True)
+            else:
+                write_whole(note, point.name.encode())
+                await restore_backup(access, point, files, tell, budget_bytes)
             if not is_stopped:
                 tell("Waiting for the shards to open")
                 await _await_service(access)
         finally:
             await access.close()
 
-    if is_stopped:
-        await run_with_storage(home, work)
-        return f"{_offer_settings(home, point)}Start it with: cairn up --dir {home.path}"
-    await work()
-    return f"{_offer_settings(home, point)}The cluster is serving."
+    await (run_with_storage(home, work) if is_stopped else work())
+    offer = _offer_settings(home, point)
+    note.unlink(missing_ok=True)
+    step = f"Start it with: cairn up --dir {home.path}" if is_stopped else "The cluster is serving."
+    return offer + step
 
 
 def _offer_settings(home: Home, point: Point) -> str:
