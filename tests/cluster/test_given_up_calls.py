@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import sys
 import time
 from types import SimpleNamespace
 
@@ -90,6 +91,20 @@ async def test_nor_does_it_when_its_shard_has_been_elsewhere_and_come_back(tmp_p
         await eventually(lambda: local.running[home].worker.controllers[0].holding)
         await link.heal()
         assert await local.call(ledger.get_note, "a") == b"new"
+
+
+async def test_the_kernel_of_a_killed_caller_sends_nothing_more():
+    """A reset drops what waits to be sent. After an ordinary close that would follow."""
+    script = (
+        "import asyncio, os, sys; from cairn.net.rpc.peers import Dialer\n"
+        "async def dial(): _ = await Dialer(None).open(sys.argv[1]); os.kill(os.getpid(), 9)\n"
+        "asyncio.run(dial())"
+    )
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        await (await asyncio.create_subprocess_exec(sys.executable, "-c", script, address)).wait()
+        with listener.accept()[0] as link, pytest.raises(ConnectionResetError):
+            link.recv(1)
 
 
 async def test_a_copy_that_waits_for_a_read_does_not_write_after_its_repeat(tmp_path):

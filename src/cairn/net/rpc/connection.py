@@ -38,7 +38,7 @@ Counted, so that our own stall blames no peer."""
 
 _CALL, _REPLY, _REFUSAL, _UNAVAILABLE, _PING, _PONG = range(6)
 _HEADER = struct.Struct(">BI")
-_NO_LINGER = struct.pack("ii", 1, 0)
+_LINGER = struct.Struct("ii")
 NOTHING = Raw(msgspec.msgpack.encode(None))
 
 UNHURRIED: set[str] = set()
@@ -145,12 +145,15 @@ class Connection(asyncio.Protocol):
     def close(self) -> None:
         self._is_wanted = False
         if self.is_open:
-            if self._calls and (link := self._transport.get_extra_info("socket")):
-                # Or the kernel would go on sending them, and deliver them when the link heals.
-                with suppress(OSError):
-                    link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
+            self.reset_at_end(bool(self._calls) or self._onward is not None)
             self._transport.abort()
             self.connection_lost(None)
+
+    def reset_at_end(self, resets: bool) -> None:
+        """Or the kernel would go on sending calls, and deliver them when a cut link heals."""
+        if self.is_open and (link := self._transport.get_extra_info("socket")):
+            with suppress(OSError):
+                link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _LINGER.pack(resets, 0))
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)

@@ -171,6 +171,7 @@ class Dialer:
             if isinstance(error, OSError):
                 raise Unavailable(f"Cannot reach {address}: {error!r}") from error
             raise
+        connection.reset_at_end(True)  # In case this process is killed.
         return connection
 
     async def _dial(self, address: str) -> Connection:
