@@ -43,6 +43,8 @@ class Cluster:
         self.on_view: list[Callable[[], None]] = []
         self.demand: Callable[[], list[int]] = list
         """A front's recent requests in each lane of the budget, once it has paced any."""
+        self.is_shut_in: Callable[[], bool] = bool
+        """Whether a front finds that it reaches no other server."""
         self._successor: Sender | None = None
         self._addresses = [""] * shard_count
         self._failed_at = -math.inf

@@ -53,7 +53,7 @@ class Front:
         self.feeds = Feeds(cluster)
         self.tasks = _FrontTasks()
         self._services: dict[Callable[[Front], Any], Any] = {}
-        self._fronts_in, self._fronts = cluster.view, cluster.view.fronts()
+        self._fronts_in, self._fronts = cluster.view, cluster.view.outward_fronts()
 
     def service(self, factory: Callable[["Front"], T]) -> T:
         """This front's one instance of a class whose constructor takes the front."""
@@ -75,10 +75,15 @@ class Front:
         self.tasks.cancel()
         self.feeds.tasks.cancel()
 
-    def is_in_charge(self, duty: int = 0) -> bool:
-        """Numbered duties go round the live fronts. While views differ, two may claim one."""
+    def is_in_charge(self, duty: int | None = None) -> bool:
+        """Numbered duties go round the fronts that reach other servers, and the rest to the first.
+
+        While views differ, two may claim one.
+        """
+        if duty is None:
+            return self.cluster.view.fronts()[:1] == [self.name]
         if self._fronts_in is not (view := self.cluster.view):
-            self._fronts_in, self._fronts = view, view.fronts()
+            self._fronts_in, self._fronts = view, view.outward_fronts()
         fronts = self._fronts
         return bool(fronts) and fronts[duty % len(fronts)] == self.name
 

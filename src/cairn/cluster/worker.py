@@ -266,6 +266,7 @@ class Worker:
             serving={holding.shard.index: holding.sequence for holding in self._holdings()},
             fronts=self._viewpoint.recent_fronts(),
             demands=self._viewpoint.demands(),
+            shut_in=self._viewpoint.shut_in(),
             is_beside_leader=self.log.is_led_here(),
             load=self._meter.report,
             is_settling=self._is_settling(),

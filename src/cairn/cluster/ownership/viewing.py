@@ -21,8 +21,8 @@ class Viewpoint:
     def __init__(self, cluster: Cluster, has_lease: Callable[[], bool]) -> None:
         self.cluster = cluster
         self.has_lease = has_lease
-        self.last_heard: dict[str, tuple[float, list[int]]] = {}
-        """When each front last asked, and its demand then."""
+        self.last_heard: dict[str, tuple[float, list[int], bool]] = {}
+        """When each front last asked, its demand then, and whether it was shut in."""
 
     def recent_fronts(self) -> list[str]:
         cutoff = monotonic_s() - FRONT_TIMEOUT_S
@@ -30,15 +30,20 @@ class Viewpoint:
         return sorted(self.last_heard)
 
     def demands(self) -> dict[str, list[int]]:
-        return {name: demand for name, (_, demand) in self.last_heard.items() if any(demand)}
+        return {name: demand for name, (_, demand, _) in self.last_heard.items() if any(demand)}
+
+    def shut_in(self) -> list[str]:
+        return [name for name, (*_, is_shut_in) in self.last_heard.items() if is_shut_in]
 
 
 @remote
-async def current_view(viewpoint: Viewpoint, front: str, demand: list[int]) -> View:
+async def current_view(
+    viewpoint: Viewpoint, front: str, demand: list[int], is_shut_in: bool
+) -> View:
     if not viewpoint.has_lease():
         raise Unavailable("This worker is out of touch with the log")
     if front:
-        viewpoint.last_heard[front] = monotonic_s(), demand
+        viewpoint.last_heard[front] = monotonic_s(), demand, is_shut_in
     return viewpoint.cluster.view
 
 
@@ -72,8 +77,8 @@ class ViewFollower:
     async def _ask(self, address: str) -> str:
         cluster = self._cluster
         async with asyncio.timeout(ANSWER_TIMEOUT_S):
-            asking = cluster.dialer.call(address, current_view, self._name, cluster.demand())
-            cluster.adopt(await asking)
+            report = self._name, cluster.demand(), cluster.is_shut_in()
+            cluster.adopt(await cluster.dialer.call(address, current_view, *report))
         return address
 
     async def _find_home(self, addresses: list[str]) -> None:

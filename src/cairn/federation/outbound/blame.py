@@ -17,6 +17,8 @@ RECOVERY_S = 60.0
 GAIN = 0.1
 SILENT_SERVERS, SILENCE_S = 3, 5.0
 """With so many newly asked, and none at all heard for so long, it is our network that is down."""
+ASIDE_S, TRIAL_S = 60.0, 10.0
+"""A front whose network is down leaves its duties to others, and tries them again, in turn."""
 
 
 class OwnFaults:
@@ -47,6 +49,10 @@ class OwnFaults:
     def is_in_touch(self) -> bool:
         return monotonic_s() - self._in_touch_at <= FRONT_TIMEOUT_S
 
+    def is_shut_in(self) -> bool:
+        silent_s = monotonic_s() - self._asked_at - SILENCE_S
+        return self._is_silent() and silent_s % (ASIDE_S + TRIAL_S) < ASIDE_S
+
     def stalled_at(self) -> float:
         """When this process was last stopped, starved, or cut off from its cluster."""
         return self._stalled_at if self.is_in_touch() else monotonic_s()
@@ -60,9 +66,11 @@ class OwnFaults:
         return max(self.unable_at(), self._backlog_at)
 
     def _silent_at(self) -> float:
-        now = monotonic_s()
-        is_silent = len(self._unanswered) >= SILENT_SERVERS and now - self._asked_at > SILENCE_S
-        return now if is_silent else self._cut_off_at
+        return monotonic_s() if self._is_silent() else self._cut_off_at
+
+    def _is_silent(self) -> bool:
+        is_long = monotonic_s() - self._asked_at > SILENCE_S
+        return is_long and len(self._unanswered) >= SILENT_SERVERS
 
 
 class Conduct:

@@ -66,6 +66,7 @@ class Sender:
             self.faults,
             self.faults.is_in_touch,
         )
+        front.cluster.is_shut_in = self.faults.is_shut_in
         front.cluster.on_view.append(self._on_view)
         front.cluster.dialer.handlers[OUTBOUND_PUSH] = self._on_push
         front.tasks.spawn(self._follow_lanes())
@@ -84,7 +85,7 @@ class Sender:
 
     def _on_view(self) -> None:
         self.faults.note_in_touch()
-        if self._front.cluster.view.fronts() != self._fronts:
+        if self._front.cluster.view.outward_fronts() != self._fronts:
             self._lanes_may_change.set()
 
     def _on_push(self, connection: Connection, number: int, body: Raw) -> None:
@@ -97,7 +98,7 @@ class Sender:
         try:
             while True:
                 self._lanes_may_change.clear()
-                self._fronts = front.cluster.view.fronts()
+                self._fronts = front.cluster.view.outward_fronts()
                 shares = share_lanes(self._fronts, self.count.among(len(self._fronts)))
                 if (share := shares.get(front.name, 0)) != mask:
                     self._take_lanes(mask := share)
