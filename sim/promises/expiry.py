@@ -76,13 +76,12 @@ async def _press_until_expired(
     """State cannot be freed, so under a lower budget the history goes, and then the anchors."""
     nodes = len(await asyncio.to_thread(rig.cluster.nodes))
     await asyncio.to_thread(rig.set_budget, 10 * nodes * NODE_BUDGET_BYTES)
-    porter = await world.register()
-    heavy = (await world.ask(porter, "POST", "/createRoom", {})).json["room_id"]
+    heavy = (await world.ask(who, "POST", "/createRoom", {})).json["room_id"]
 
     async def add_state() -> None:
         path = path_of("rooms", heavy, "state", "org.example.ballast", world.fresh_name())
         text = base64.b64encode(world.rng.randbytes(_STATE_BYTES)).decode()
-        await world.ask(porter, "PUT", path, {"text": text})
+        await world.ask(who, "PUT", path, {"text": text})
 
     for _ in range(nodes * _BURSTS_PER_NODE):
         await asyncio.gather(*(add_state() for _ in range(_BURST)))
