@@ -11,6 +11,7 @@ from typing import Any
 
 import click
 
+from sim.promises.aimed import AIMED_HOST_FAULTS
 from sim.promises.everyday import MIN_AGE_SECONDS, Everyday, roaming
 from sim.promises.external import RemoteOperator
 from sim.promises.host_faults import HOST_FAULTS
@@ -23,6 +24,7 @@ from sim.servers.authority import Authority
 from sim.target import Target
 from sim.workloads.fleet import allow_many_files
 
+_NEED_HOSTS = {*HOST_FAULTS, *AIMED_HOST_FAULTS}
 _PATH = click.Path(path_type=Path)
 _EXISTING = click.Path(exists=True, path_type=Path)
 
@@ -88,7 +90,7 @@ def local(
     load = _load(min_age_seconds=MIN_AGE_SECONDS if given["press"] else 0, **given)
     if hosts:
         isolate()
-    elif expire or HOST_FAULTS.keys() & {name.removeprefix(f"{MOVE}+") for name in faults}:
+    elif expire or any(name.removeprefix(f"{MOVE}+") in _NEED_HOSTS for name in faults):
         raise click.UsageError("--expire and faults of networks, disks and clocks need --hosts")
     schedule = faults or draw_faults(load.seed, draw, hosts)
     trial = Trial(

@@ -16,7 +16,7 @@ _LOST_EVENTS = 3
 _WAIT_SECONDS = 240.0
 
 
-class _ForgetfulRoom(Room):
+class ForgetfulRoom(Room):
     """It knows the state at its lost events, and gives none of them in a list."""
 
     def __init__(self, room_id: str, version: int) -> None:
@@ -46,7 +46,7 @@ class Holes:
         who = await world.register()
         options = {"preset": "public_chat", "room_version": "11"}
         room_id = (await world.ask(who, "POST", "/createRoom", options)).json["room_id"]
-        room = world.federation.commons.rooms[room_id] = _ForgetfulRoom(room_id, 11)
+        room = world.federation.commons.rooms[room_id] = ForgetfulRoom(room_id, 11)
         await self._link.join(room_id, self._user)
         before, *lost, after = [self._say(room) for _ in range(_LOST_EVENTS + 2)]
         await self._push(who, room, [before])

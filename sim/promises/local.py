@@ -12,6 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from sim.promises import expiry
+from sim.promises.aimed import AIMED_FAULTS, AIMED_HOST_FAULTS
 from sim.promises.everyday import roaming
 from sim.promises.faults import FAULTS, UNDRAWN_FAULTS, Fault
 from sim.promises.host_faults import HOST_FAULTS
@@ -27,7 +28,9 @@ from sim.target import Target
 
 MOVE = "move"
 NAMED_FAULTS = FAULTS | UNDRAWN_FAULTS | HOST_FAULTS
-SCHEDULE_NAMES = [*NAMED_FAULTS, MOVE, *(f"{MOVE}+{name}" for name in FAULTS | HOST_FAULTS)]
+_AIMED = AIMED_FAULTS | AIMED_HOST_FAULTS
+_MOVES = [MOVE, *(f"{MOVE}+{name}" for name in FAULTS | HOST_FAULTS)]
+SCHEDULE_NAMES = [*NAMED_FAULTS, *_AIMED, *_MOVES]
 _QUIET_SECONDS = 8.0
 _WORKERS = {"processes.fronts": "1", "processes.shard_workers": "1"}
 _BASE_PORT = 9000
@@ -136,6 +139,8 @@ class _Stage:
                 return
             if not isinstance(fault, str):
                 fault(rig)
+            elif fault in _AIMED:
+                session.carry_out(partial(_AIMED[fault], rig))
             elif fault.startswith(MOVE):
                 new = self.launch(rig.rng.choice(("rocksdb", "sqlite")), standby=True)
                 move(rig, session, new, NAMED_FAULTS.get(fault.removeprefix(f"{MOVE}+")))

@@ -111,13 +111,21 @@ class Session:
         self.doors.urls = list(urls)
         self._site.target.point_to(urls)
 
+    def carry_out(self, work: Callable[[World, RemoteServer], Coroutine[Any, Any, None]]) -> None:
+        """Beside the load, with a scripted server of its own. For the thread that makes faults."""
+
+        async def begin() -> None:
+            await self._world.guarded(work(self._world, await self._add_server()))
+
+        asyncio.run_coroutine_threadsafe(begin(), self._loop).result()
+
     async def run(
         self,
         faults: Callable[[], Awaitable[object]],
         afterwards: Callable[[World, RemoteServer], Coroutine[Any, Any, None]] | None = None,
     ) -> None:
         """The load lasts until `faults` returns, which must leave the cluster able to serve."""
-        world = self._world
+        world, self._loop = self._world, asyncio.get_running_loop()
         with self._federation, contextlib.closing(self.doors), contextlib.ExitStack() as ports:
             await leave_canary(world, self._operator.token)
             await world.populate(self._load.rooms, [*itertools.islice(self._names, _PEERS)])

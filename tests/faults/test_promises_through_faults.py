@@ -17,8 +17,9 @@ from tests.faults.trials import verdict_of
         (1, 5, "rocksdb", ["pause-leader", "kill-holders", "pause-then-erase"], None),
         (2, 3, "sqlite", ["lose-overlap", "corrupt-engine"], None),
         (3, 3, "rocksdb", ["flip", "move"], Everyday(rate=20)),
+        (5, 3, "rocksdb", ["kill-in-sign-out", "contest-gap", "raise-and-restart"], None),
     ],
-    ids=["leader-and-minority", "old-disks", "damage-and-move"],
+    ids=["leader-and-minority", "old-disks", "damage-and-move", "aimed"],
 )
 def test_every_promise_holds(tmp_path, seed, nodes, engine, faults, everyday):
     verdict = verdict_of(tmp_path, faults, seed=seed, nodes=nodes, engine=engine, everyday=everyday)

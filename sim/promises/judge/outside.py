@@ -12,6 +12,8 @@ def judge_outside(record: Record, findings: Findings) -> None:
         party = entry["party"]
         has_come = (party, entry["item"]) in reached
         findings.require(_PROMISE_TO[party], has_come, f"never sent to the {party}", entry)
+    for entry in record["aimed"]:
+        findings.require(entry["promise"], entry["got"] == entry["expected"], entry["what"], entry)
     for visit in record["visited"]:
         room, odd = visit["room"], visit["state"].items() ^ visit["hosts_state"].items()
         findings.require("state", not odd, "state differs from the host's", room, odd)
