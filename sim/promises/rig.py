@@ -47,7 +47,7 @@ class Rig:
         self._budgets: dict[Cairn, int] = {}
 
     def compact(self, keep_newest: int) -> bool:
-        arguments = ("compact", "--at-once", "--keep-newest", str(keep_newest))
+        arguments = ("compact", *self.cluster.at_once, "--keep-newest", str(keep_newest))
         try:
             result = self.cluster.run(*arguments, check=False, timeout_seconds=_COMPACTION_SECONDS)
         except subprocess.TimeoutExpired:

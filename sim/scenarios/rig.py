@@ -125,7 +125,7 @@ async def feed(links: Sequence[Link], events: Iterable[Event]) -> None:
 
 
 async def compact(server: Cairn, room_id: str, keep_newest: int) -> None:
-    command = ("compact", "--at-once", "--room", room_id, "--keep-newest", str(keep_newest))
+    command = ("compact", *server.at_once, "--room", room_id, "--keep-newest", str(keep_newest))
     await asyncio.to_thread(server.run, *command, timeout_seconds=PATIENCE_SECONDS)
 
 

@@ -78,6 +78,8 @@ class Cairn(Homeserver):
             **({} if program else dict.fromkeys(_OTHER_NETWORKS, "127.0.0.0/8")),
             **(settings or {}),
         }
+        self.at_once = () if program else ("--at-once",)
+        """For `cairn compact`. A release that lacks the option needs none."""
         self._program = program or Path(sys.executable).parent / "cairn"
         self._standby = standby
         self._options = ["--nodes", str(nodes), "--engine", engine]

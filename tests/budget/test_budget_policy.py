@@ -88,3 +88,13 @@ def test_a_cut_spares_what_is_exempt_young_or_too_small_and_always_takes_one_ste
     ]
     assert choose_cut(rooms, 1.0, latest_ms=10_000) == {"!old": 6000}
     assert choose_cut(rooms, 0.001, latest_ms=10_000) == {"!old": 2000}
+
+
+def test_uploads_cost_no_history_while_nothing_is_set_aside():
+    """As after an upgrade, or a restore into a budget that is too small for the shares."""
+    for lasting in range(400_000, 810_000, 10_000):
+        uploads = 0
+        while uploads < SHARES and gauge(lasting, uploads).undivided().pace(COSTS, False)[0]:
+            uploads += 5000
+            assert gauge(lasting, uploads).undivided().excess() == 0
+        assert uploads or lasting > 750_000

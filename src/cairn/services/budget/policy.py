@@ -20,6 +20,8 @@ OUTAGE_WRITES = 0.04
 """Set aside for what is written, and cannot be deleted, while nodes are down."""
 CUT_DOWN_TO = 0.97
 """Of the room for lasting data."""
+UPLOADS_UP_TO = 0.93
+"""Of the same, while uploads would shrink it. No cut goes so deep, so none makes room for them."""
 MARGIN_FOR_ONE_SNAPSHOT = 0.02
 LEAD_S = 2.5
 """How long it takes for a write to be measured, and for the fronts to hear of it."""
@@ -54,6 +56,8 @@ class Gauge:
     stranded: int = 0
     """The part of the cache that could then not be evicted."""
     largest_snapshot: int = 0
+    is_borrowing: bool = False
+    """History lies in space that the shares would have, so whatever they gain it must lose."""
 
     def lasting(self) -> int:
         """History and the floor. Nothing else can cause a cut."""
@@ -67,7 +71,8 @@ class Gauge:
     def undivided(self) -> "Gauge":
         """With nothing set aside: the classes count for what they hold."""
         shares = self.reserved - self.cached + int((ALL_FULL - UNDIVIDED_FULL) * self.space)
-        return replace(self, shares=shares, outage=0, stranded=0)
+        shares, is_borrowing = min(shares, self.shares + self.outage), self.lasting() > self.room()
+        return replace(self, shares=shares, outage=0, stranded=0, is_borrowing=is_borrowing)
 
     def excess(self) -> int:
         """How much history to cut now."""
@@ -89,6 +94,8 @@ class Gauge:
         rates = []
         for lane, (line, cost) in enumerate(zip(CLOSES_ABOVE, costs, strict=True)):
             headroom = line * self.space - self._use()
+            if self.is_borrowing and not lane:
+                headroom = min(headroom, UPLOADS_UP_TO * self.room() - self.lasting())
             if is_shrinking and lane:
                 headroom = max(headroom, SHRINKING_HEADROOM * self.space)
             rate = int(max(headroom, LEAST_HEADROOM * self.space) / cost / LEAD_S)

@@ -83,6 +83,7 @@ async def budget_report(front: Front) -> BudgetReport:
     if not (view.is_divided or meter.has_room_to_divide()):
         report.warnings.append(
             "Nothing is set aside for uploads, queues or an outage, as that would cut history. "
+            "So uploads are refused once messages near their line. "
             "Run cairn budget set with 1.5 times the budget, or accept the cut by giving it the "
             "same with --yes."
         )
