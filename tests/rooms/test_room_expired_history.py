@@ -10,7 +10,7 @@ from cairn.federation.inbound.receiving import receive_events
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room, expire_anchors, verify_room
 from cairn.rooms.model import Compacted, Missing, Unknown, Verdict
-from cairn.rooms.write import expired, last_heard
+from cairn.rooms.write import authorship, expired, last_heard
 from tests.rooms.room_rig import (
     ADA,
     BEN,
@@ -99,7 +99,9 @@ def test_a_server_with_no_figures_cannot_replay(on_shard, monkeypatch, first_cut
     on_shard(check)
 
 
-def test_a_copy_shows_who_sent_a_message_that_format_3_compacted(on_shard):
+def test_a_copy_shows_who_sent_a_message_that_format_3_compacted(on_shard, monkeypatch):
+    monkeypatch.setattr(authorship, "note", lambda *_: None)  # Its cuts noted no senders.
+
     def check(shard):
         room = new_room(shard)
         with room.writing():
