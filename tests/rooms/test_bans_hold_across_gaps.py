@@ -4,6 +4,7 @@ import pytest
 
 from cairn.federation.inbound.gaps import cross
 from cairn.federation.inbound.receiving import receive_events
+from cairn.federation.inbound.releasing import verdict_on
 from cairn.rooms.model import Verdict
 from cairn.rooms.write.arrival import WHOLE
 from tests.rooms.room_rig import ADA, Branch, receive, say, state_ids
@@ -114,22 +115,54 @@ def test_an_earlier_gap_excuses_only_what_proves_to_lie_in_it(on_shard, is_older
     on_shard(check)
 
 
-@pytest.mark.parametrize("way", ["pushed", "scrollback"])
-def test_what_a_banned_user_sent_live_stays_hidden_once_it_proves_to_lie_in_a_gap(on_shard, way):
+@pytest.mark.parametrize("way", ["pushed", "scrollback", "a walk"])
+@pytest.mark.parametrize("who", ["a leaver", "one who came and left", "one banned before"])
+def test_what_came_live_is_judged_again_once_we_fetch_its_way_into_a_gap(on_shard, way, who):
+    """If all of it is sent to us, the specification's soft failure stands."""
+
     def check(shard):
         room = peopled(shard)
-        branch = Branch(room)
-        ban(room)
-        early = [branch.member(TROLL), said := branch.say(TROLL)]
-        leave = branch.member(TROLL, "leave")
+        branch, user = Branch(room), "@new:evil.test" if who == "one who came and left" else TROLL
+        if who == "one banned before":
+            ban(room)
+        early, link = [branch.member(user), branch.say(user, "early")], branch.say(user, "link")
+        leave = branch.member(user, "leave")
         with room.writing():
             room.add_outliers([early[0], leave])
             true = room.state_from_ids(branch.state.values())
+        branch.parents = [link.event_id, leave.event_id]
         across(room, branch.say(EVE), true)
         receive(room, *early)
-        assert verdict_of(room, said) is Verdict.SOFT_FAILED
-        fill(room, way, leave)
-        assert verdict_of(room, said) is Verdict.SOFT_FAILED
+        assert verdict_of(room, early[1]) is Verdict.SOFT_FAILED
+        if way == "a walk":
+            with room.writing():
+                verdict_on(room, "evil.test", link, leads_to=[link.event_id])
+        else:
+            fill(room, way, link)
+        is_heard = way != "pushed" and who != "one banned before"
+        verdicts = {verdict_of(room, event) for event in (early[1], link)}
+        assert verdicts == {Verdict.ACCEPTED if is_heard else Verdict.SOFT_FAILED}
+
+    on_shard(check)
+
+
+@pytest.mark.parametrize("ban_ends", ["by resolution", "by an unban"])
+def test_a_ban_that_lost_its_force_inside_a_gap_hides_nothing_there(on_shard, ban_ends):
+    def check(shard):
+        room = peopled(shard)
+        branch, mods = Branch(room), Branch(room)
+        receive(room, mods.member(TROLL, "ban", MOD))
+        levels = {"users": {ADA: 100} | ({} if ban_ends == "by resolution" else {MOD: 50})}
+        missed = [branch.event(ADA, "m.room.power_levels", levels, ""), branch.say(TROLL)]
+        with room.writing():
+            room.add_outliers(missed[:1])
+            true = room.state_from_ids(branch.state.values())
+        across(room, branch.say(EVE), true)
+        if ban_ends == "by an unban":
+            receive(room, mods.member(TROLL, "leave", MOD), mods.member(TROLL))
+        assert room.membership(TROLL) == "join"
+        fill(room, "scrollback", *missed)
+        assert (verdict_of(room, missed[1]) is Verdict.ACCEPTED) == (ban_ends == "by resolution")
 
     on_shard(check)
 

@@ -138,6 +138,26 @@ def test_nor_does_the_false_current_state_keep_it_hidden(on_shard, way, is_banne
     on_shard(check)
 
 
+def test_nor_does_a_ban_that_came_after_it(on_shard):
+    def check(shard):
+        room, carol = peopled(shard), "@carol:away.test"
+        branch = Branch(room)
+        missed = branch.member(carol)
+        across(room, branch.say(EVE), room.current)
+        with room.writing():
+            room.add_outliers([missed])
+        receive(room, before := branch.say(carol, "before"))
+        with room.writing():
+            room.send(ADA, "m.room.member", {"membership": "ban"}, carol)
+        receive(room, after := branch.say(carol, "after"))
+        fill(room, "scrollback", missed)
+        verdicts = [room.lookup(event.event_id).entry.verdict for event in (before, after)]
+        assert verdicts == [Verdict.ACCEPTED, Verdict.SOFT_FAILED]
+        assert room.membership(carol) == "ban"
+
+    on_shard(check)
+
+
 def test_scrollback_on_a_later_word_cannot_replace_a_true_state(on_shard):
     def check(shard):
         room = peopled(shard)

@@ -48,15 +48,19 @@ def test_a_second_body_under_a_known_id_gains_nothing(on_shard, first):
     on_shard(check)
 
 
-def test_a_join_under_the_id_of_a_leave_is_given_no_state(on_shard):
+@pytest.mark.parametrize(
+    ("member", "reason"), [("is banned", "has changed since"), ("has come back", "another event")]
+)
+def test_a_join_under_the_id_of_a_leave_is_given_no_state(on_shard, member, reason):
     def check(shard):
         room = with_member(shard, "1")
         receive(room, leave := Branch(room).member(EVE, "leave"))
-        receive(room, Branch(room).member(EVE, "ban", ADA))
+        change = ("ban", ADA) if member == "is banned" else ("join",)
+        receive(room, Branch(room).member(EVE, *change))
         join = under_id(Branch(room).member(EVE), leave.event_id)
         admit_join(shard, room.room_id, "evil.test", join, False)
 
-    with pytest.raises(MatrixError, match=r"another event|banned|has changed since") as refusal:
+    with pytest.raises(MatrixError, match=reason) as refusal:
         on_shard(check)
     assert refusal.value.status == 403
 

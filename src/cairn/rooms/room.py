@@ -51,11 +51,12 @@ class Room(StoredRoom):
         event: Event,
         parent_states: Mapping[str, StateVersion] = _NO_STATES,
         delivery: Delivery | None = None,
+        is_fetched: bool = False,
     ) -> Received | Missing:
         """Like `receive`, but other writers may have the room while a long fork is resolved."""
         settle(self)
         return self.resolvers.letting_others_write(
-            lambda: ingest.receive(self, event, parent_states, False, delivery)
+            lambda: ingest.receive(self, event, parent_states, False, delivery, is_fetched)
         )
 
     def backfill(

@@ -66,7 +66,10 @@ def verdict_on(
     `leads_to` names descendants that the inbox waits for.
     """
     states, delivery = parent_states or {}, _Delivery(room, origin, event, leads_to)
-    passed_over = room.shard.local(Inbox).passed_over
+    inbox = room.shard.local(Inbox)
+    passed_over, backlog = inbox.passed_over, inbox.backlogs.get(room.room_id)
+    waiter = backlog.waiters.get(event.event_id) if backlog else None
+    is_fetched = waiter.was_fetched if waiter else bool(leads_to)
     if passed_over.used_bytes:
         for parent in absent_parents(room, event):
             if known := passed_over.get((room.room_id, parent)):
@@ -78,7 +81,7 @@ def verdict_on(
         restore(room, event.auth_events)
     writes = room.shard.store.write_count
     try:
-        outcome = room.receive_in_turn(event, states, delivery)
+        outcome = room.receive_in_turn(event, states, delivery, is_fetched)
     except MatrixError as refusal:
         if is_passing(refusal):
             raise

@@ -51,8 +51,12 @@ def receive(
     supplied: States,
     is_own: bool = False,
     delivery: Delivery | None = None,
+    is_fetched: bool = False,
 ) -> Received | Missing:
-    """A refused event is not stored if it is our own, or if `delivery` says no."""
+    """A refused event is not stored if it is our own, or if `delivery` says no.
+
+    One that we fetched, and that fills a gap, is judged as scrollback would judge it.
+    """
     if room.head.target is not None or room.head.closing:
         settle(room)
     if len(event.prev_events) > MAX_PREV_EVENTS:
@@ -86,8 +90,13 @@ def receive(
         # They would leave a gap, and a reader's backfill would then show what had been refused.
         arrival.absent_parents = _without(arrival.absent_parents, delivery.hidden_parents)
     if arrival.children:
+        moves = room.head.moves
         take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
+        if is_fetched and arrival.cursor is not None:
+            latecomers.pardon_moved(room, arrival.cursor, moves)
     record = admit(room, arrival, True, is_own)
+    if is_fetched and arrival.cursor is not None and arrival.verdict is SOFT_FAILED:
+        latecomers.pardon(room, record.number, arrival.cursor, was_live=True)
     if room.head.precautions and arrival.verdict is ACCEPTED:
         precautions.note_accepted(room, event)
     if arrival.children:
@@ -135,7 +144,7 @@ def backfill(
                 _check_latecomer(room, arrival, places[event.event_id], depth)
                 moves = room.head.moves
                 take_place(room, arrival, filler, places[event.event_id])
-                if room.head.moves != moves and arrival.cursor is not None:
+                if arrival.cursor is not None:
                     latecomers.pardon_moved(room, arrival.cursor, moves)
             record = admit(room, arrival, moves_tips=False)
             note_passed_over(room, record, arrival.children)
@@ -271,7 +280,8 @@ def _check_latecomer(room: StoredRoom, arrival: Arrival, place: Cursor, depth: i
         place = latecomers.first_possible_place(room, place, depth)
         then = latecomers.state_before_gap(room, place)
     if then and not allows(then):
-        if not latecomers.ignores_removal(room, arrival, then):
+        is_out = latecomers.ignores_removal(room, arrival, then)
+        if not is_out or latecomers.has_lost_its_ban(room, arrival.event, then):
             then = state_before(room, {arrival.before, then})
         check_state(room, arrival, then, SOFT_FAILED)
 

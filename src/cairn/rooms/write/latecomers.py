@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER
-from cairn.rooms.model import EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
+from cairn.rooms.model import ACCEPTED, EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import VERDICT, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
@@ -62,21 +62,43 @@ def is_away_by_choice(room: StoredRoom, event: Event, state: StateVersion) -> bo
     return member is None or (member.membership != "join" and member.sender == event.sender)
 
 
+def has_lost_its_ban(room: StoredRoom, event: Event, then: StateVersion) -> bool:
+    """Whether resolution has since dropped the sender's ban, rather than someone lifting it."""
+    ban, now = room.state_number(key := (MEMBER, event.sender), then), room.state_number(key)
+    if room.history.membership(key, ban) != "ban" or room.membership(event.sender) == "ban":
+        return False
+    return bool(now) and ban not in room.auth_chain([room.event(now)])
+
+
 def pardon_moved(room: StoredRoom, place: Cursor, moves_before: int) -> None:
-    """Show the soft-failed latecomers that have just proved to lie in an earlier gap. Pauses."""
-    then, count = state_before_gap(room, place), room.head.moves - moves_before
-    for _, number in room.order.rows(room.cut, place, count, backwards=True):
+    """For a place that a fetched event takes. What it has moved is history like itself. Pauses."""
+    count = room.head.moves - moves_before
+    for _, number in room.order.rows(room.cut, place, count, backwards=True) if count else ():
         room.shard.pause()
-        entry = room.entry(number) if number else None
-        if entry is None or entry.verdict is not SOFT_FAILED:
-            continue
-        event, moves = entry.event, room.order.moves_of(number)
-        was_fetched = moves and moves[0][1][NUMBER_BYTES:] != LIVE and moves[-1][0] >= moves_before
-        is_void = event.state_key is not None and entry.state_after == entry.state_before
-        if not was_fetched or is_void:
-            continue
-        if not then or check_against_state(event, room.version, authorities(room, then)) is None:
-            room.shard.atomically(_show, room, room.events.kept_record(number))
+        moves = room.order.moves_of(number) if number else None
+        if moves and moves[-1][0] >= moves_before:
+            pardon(room, number, place, was_live=moves[0][1][NUMBER_BYTES:] == LIVE)
+
+
+def pardon(room: StoredRoom, number: int, place: Cursor, was_live: bool) -> None:
+    """Show a soft-failed event that has proved to lie in a gap, if it was allowed then. Pauses."""
+    entry = room.entry(number)
+    if entry is None or entry.verdict is not SOFT_FAILED or room.order.is_behind_cut(place):
+        return
+    # One that came live must lie behind an extremity, and this makes none.
+    if was_live and not _leads_to_accepted(room, place):
+        return
+    record = room.events.kept_record(number)
+    if is_excused(room, entry.event, record, state_before_gap(room, place)):
+        room.shard.atomically(_show, room, record)
+
+
+def _leads_to_accepted(room: StoredRoom, place: Cursor) -> bool:
+    """Whether the event that opened the gap was accepted."""
+    end = place[:NUMBER_BYTES] + LIVE
+    rows = room.order.rows(end, end + b"\0", 1, backwards=False)
+    record = room.events.record(rows[0][1]) if rows and rows[0][1] else None
+    return record is not None and record.verdict is ACCEPTED
 
 
 def is_excused(room: StoredRoom, event: Event, record: Record, state: StateVersion) -> bool:

@@ -101,7 +101,9 @@ def _walk(
         record = _judge_again(room, entry, given, arrived if is_first else ())
         if record.verdict is SOFT_FAILED:
             has_soft_failed = True
-            if current is not None and latecomers.is_excused(room, event, record, current):
+            # Its sender may have been put out only after it came.
+            states = (current, record.current) if current is not None else ()
+            if any(latecomers.is_excused(room, event, record, each) for each in states):
                 fingerprint = room.events.fingerprint(event.event_id)
                 arrival = Arrival(event, fingerprint, record, before=record.before)
                 record = room.shard.atomically(_revive, room, record, arrival)
