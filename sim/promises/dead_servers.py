@@ -26,6 +26,7 @@ class DeadServers:
         self._unproven = unproven
         self._host = host
         self._dead = dead
+        self._rekeyed = rekeyed
         # It was set up again from nothing, so it does not say that it is in these rooms either.
         rekeyed.refused = {*HISTORY_ENDPOINTS, "make_join"}
         # Three, two and five, so that every combination comes round.
@@ -72,6 +73,11 @@ class DeadServers:
         if errors := await world.federation.link(host).send(said[-1:]):
             raise RuntimeError(f"the host's event was refused: {errors}")
         await self._look(who, room, said, about, unchanged)
+        if unchanged and gone.server_name != self._dead:
+            # Its owner's word does prove it.
+            self._rekeyed.old_keys, unchanged = [late], {}
+            await self._look(who, room, said, about, unchanged)
+            self._unproven.discard(room.id)
         world.last_looks.append(lambda: self._look(who, room, said, about, unchanged, False))
 
     def _found(self, gone: Signer, role: str, outcast: Member) -> tuple[Room, list[Event]]:

@@ -5,7 +5,7 @@ import itertools
 import time
 import zlib
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from urllib.parse import parse_qs, unquote
 
@@ -60,6 +60,8 @@ class RemoteServer:
         """Events that get a 404 at `/event`, although the scripted servers share their rooms."""
         self.known_keys: list[Signer] = []
         """Other servers' keys, which it gives to whoever asks it as a notary."""
+        self.old_keys: list[Signer] = []
+        """Keys of its own that it lists as retired."""
         self.pdus: deque[Json] = deque(maxlen=_REMEMBERED_ITEMS)
         self.edus: deque[Json] = deque(maxlen=_REMEMBERED_ITEMS)
         self.on_pdu: Callable[[Json], None] = self.pdus.append
@@ -89,7 +91,7 @@ class RemoteServer:
         if endpoint in self.refused:
             return _NOT_FOUND
         if endpoint == "server":
-            return _json(_published_keys(self.signer))
+            return _json(_published_keys(self.signer, self.old_keys))
         if endpoint == "version":
             return _json({"server": {"name": "sim", "version": "1"}})
         if path == "/_matrix/key/v2/query":
@@ -204,13 +206,17 @@ class RemoteServer:
         return {"server_keys": documents}
 
 
-def _published_keys(signer: Signer) -> Json:
+def _published_keys(signer: Signer, old: Sequence[Signer] = ()) -> Json:
+    now_ms = time.time_ns() // 1_000_000
     return signer.sign(
         {
             "server_name": signer.server_name,
             "verify_keys": {signer.key_id: {"key": encode_base64(signer.public_key)}},
-            "old_verify_keys": {},
-            "valid_until_ts": time.time_ns() // 1_000_000 + _KEY_LIFETIME_MS,
+            "old_verify_keys": {
+                key.key_id: {"key": encode_base64(key.public_key), "expired_ts": now_ms}
+                for key in old
+            },
+            "valid_until_ts": now_ms + _KEY_LIFETIME_MS,
         }
     )
 

@@ -167,11 +167,29 @@ async def test_a_dead_admin_does_not_keep_a_later_key_out(cairn, peers, new_user
     await old.has_the_state(alice)
 
 
-@pytest.mark.parametrize("offered_by", ["the admin's server", "another"])
+async def test_a_server_that_answered_lately_is_waited_for(cairn, peers, new_user):
+    """Otherwise the join's server could choose a moment at which the signer is restarting."""
+    old, alice = await OldRoom.hosted(peers), await new_user(cairn)
+    await peers.revive(old.gone)
+    await peers.link(old.gone).join(await alice.create_room(), old.mod)
+    peers.kill(old.gone)
+    with old.forging() as made_up:
+        forged = old.add(old.mod, "m.room.topic", {"topic": "forged"}, "")
+    old.host.known_keys.append(made_up)
+    (await old.join(alice)).ok()
+    expected = {key: event.id for key, event in old.room.state.items() if event is not forged}
+    assert await alice.state(old.room.id) == expected
+
+
+@pytest.mark.parametrize(
+    "offered_by", ["the admin's server", "another", "another, once the admin's keys have run out"]
+)
 async def test_later_a_key_for_the_joins_state_needs_the_highest_rank(
-    cairn, peers, new_user, offered_by
+    cairn, peers, new_user, monkeypatch, offered_by
 ):
     """Otherwise a member could wait for a moment at which those who would object are away."""
+    if offered_by.endswith("run out"):
+        monkeypatch.setattr("sim.remote.server._KEY_LIFETIME_MS", 0)
     old, alice = await OldRoom.hosted(peers), await new_user(cairn)
     other = await peers.add_server()
     old.room.add(other.signer, carol := other.user("carol"), MEMBER, {"membership": "join"}, carol)

@@ -1,3 +1,4 @@
+from cairn.federation import key_store
 from cairn.federation.key_store import MAX_VALIDITY_MS, read_keys
 from cairn.federation.request_signing import Claim, parse_authorisation
 from cairn.protocol.signing import SigningKey, encode_base64, sign_json
@@ -5,6 +6,7 @@ from sim.matrix.signing import Signer
 from sim.remote.federation import Federation
 from sim.target import Target
 from tests.federation.scenes import Scene, bodies, crash
+from tests.rigs.local import LocalCluster
 
 
 def document(key, **changes):
@@ -25,6 +27,25 @@ def test_keys_are_believed_only_if_signed_and_for_a_week_at_most():
     assert not read_keys(document(key), "b.test", 0)
     assert not read_keys(document(key) | {"valid_until_ts": 7}, "a.test", 0)
     assert not read_keys(document(key, verify_keys=[]), "a.test", 0)
+
+
+async def test_a_silence_is_long_only_if_it_was_watched_for_a_day(tmp_path, monkeypatch):
+    hour = 0
+    for name in ("aged_ms", "stamp_ms"):
+        monkeypatch.setattr(key_store, name, lambda _: (1000 + hour) * 3_600_000)
+
+    def check(shard):
+        nonlocal hour
+        assert key_store.note_silence(shard, "a.test")
+        keys, long_at = read_keys(document(SigningKey.generate("a.test")), "a.test", 0), []
+        for hour in (0, 48, 54, 60, 66, 72, 78, 84):
+            if hour in (0, 78):
+                key_store.store_keys(shard, "a.test", keys)
+            long_at += [hour] * key_store.note_silence(shard, "a.test")
+        assert long_at == [72]
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, check)
 
 
 def test_every_form_of_the_authorisation_header_is_read():

@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
+from cairn.federation.inbound.gap_filler import KEY_GRACE_S
 from cairn.rooms.write.parking import MAX_TIPS
 from sim.matrix.signing import Signer
+from sim.remote import hosting
 from sim.remote.federation import Federation
 from sim.target import Target
 from tests.federation.dead_servers import (
@@ -166,6 +168,72 @@ async def test_after_our_join_an_unverified_restriction_waits_for_its_key(
         return {each.id for each in restrictions} <= set((await alice.state(old.room.id)).values())
 
     await eventually(has_both)
+
+
+async def test_unverified_power_levels_forbid_but_grant_nothing(peers, alice, monkeypatch):
+    """The join must cite earlier ones, or it would rest on them and get a 502."""
+    old = await OldRoom.hosted(peers)
+    before = old.room.state["m.room.power_levels", ""]
+    muting = before.pdu["content"] | {"events_default": 10, "events": {"m.room.topic": 0}}
+    unverified, offer_join = old.add(old.mod, "m.room.power_levels", muting, ""), hosting.offer_join
+
+    def citing_the_earlier(room, user):
+        cited = (offer := offer_join(room, user))["event"]["auth_events"]
+        cited[cited.index(unverified.id)] = before.id
+        return offer
+
+    monkeypatch.setattr(hosting, "offer_join", citing_the_earlier)
+    (await old.join(alice)).ok()
+    assert_names_the_remedy(await old.try_to_send(alice), old)
+    path = f"/rooms/{old.room.id}/state/m.room.topic/"
+    assert (await alice.request("PUT", path, {"topic": "mine"})).status == 403
+    await peers.revive(old.gone)
+    await old.has_the_state(alice)
+    assert (await alice.request("PUT", path, {"topic": "mine"})).status == 200
+
+
+async def test_an_unverified_ban_silences_and_removes_its_target(cairn, peers, alice, new_user):
+    """The bans were in the state at our join, and are noticed only once our member is in."""
+    old, carol = await OldRoom.hosted(peers), await new_user(cairn)
+    before = [old.enter(troll := old.host.user("troll"))]
+    spam = old.room.build(old.host.signer, troll, "m.room.message", text("spam"), parents=before)
+    bans = {old.ban(troll).id, old.ban(carol.user_id).id}
+    (await old.join(alice)).ok()
+    await asyncio.to_thread(cairn.run, "key", "give-up", old.room.id)
+    old.host.refused = {"send"}  # A real server would reject the join.
+    (await old.join(carol)).ok()
+    await asyncio.to_thread(cairn.run, "key", "retry", old.room.id)
+
+    async def is_out():
+        return not (await carol.call("GET", "joined_rooms"))["joined_rooms"]
+
+    await eventually(is_out)
+    await old.push(spam)
+    later = await old.bob_is_heard(alice)
+    assert await bodies(alice, old.room.id) == ["life goes on"]
+    assert (await carol.request("GET", f"/rooms/{old.room.id}/event/{later.id}")).status == 404
+    assert_names_the_remedy(await old.join(carol), old)
+    await peers.revive(old.gone)
+
+    async def has_both():
+        return bans <= set((await alice.state(old.room.id)).values())
+
+    await eventually(has_both)
+
+
+async def test_a_parent_with_a_slow_key_is_read_in_its_place(peers, alice):
+    """The room goes on without it, behind a gap."""
+    old = await OldRoom.of_ours(peers, alice)
+    old.gone.delay_seconds = KEY_GRACE_S + 1
+    await peers.revive(old.gone)
+    old.add(old.mod, "m.room.topic", {"topic": "slow"}, ""), old.say(old.mod, "slow")
+    await old.bob_is_heard(alice)
+    await old.has_the_state(alice)
+
+    async def is_filled():
+        return await bodies(alice, old.room.id) == ["slow", "life goes on"]
+
+    await eventually(is_filled)
 
 
 async def test_an_unverified_acl_shuts_servers_out(cairn, peers, alice):

@@ -18,7 +18,14 @@ from cairn.rooms.write.local_events import choose_parents
 from tests.oracle import graphs
 from tests.oracle.graphs import Author
 from tests.rigs.local import LocalCluster
-from tests.rooms.room_rig import crash_at_pause, events_of, facts, room_of, state_ids
+from tests.rooms.room_rig import (
+    crash_at_pause,
+    events_of,
+    facts,
+    room_of,
+    state_ids,
+    whole_timeline,
+)
 
 VERSIONS = ["1", "6", "10", "12"]
 EVENTS = 50
@@ -140,6 +147,17 @@ class Story:
         for event in self.events.values():
             yield partial(self.push, event, False)
 
+    def check_marks(self, shard):
+        """Each parent of an event in the timeline is before it, compacted, or named by its gap."""
+        room = room_of(shard, self.graph)
+        entries, gaps = whole_timeline(room, limit=100)
+        missing, seen = {gap.cursor: gap.missing for gap in gaps}, set()
+        for entry in entries:
+            for parent in set(entry.event.prev_events) - seen - {*missing.get(entry.cursor, ())}:
+                record = room.events.find(parent)
+                assert record.has_place and room.events.cursor(record) < entry.cursor
+            seen.add(entry.event.event_id)
+
     def audit(self, shard):
         with (room := room_of(shard, self.graph)).writing():
             oracle, verdicts = self.oracle, {}
@@ -173,6 +191,8 @@ async def run_seeds(tmp_path, version, seeds, lies, strands=False):
             story.strands = strands
             for step in story.steps():
                 await local.on_shard(0, step)
+                if strands:
+                    await local.on_shard(0, story.check_marks)
                 if story.chance.random() < 0.003:
                     await local.reopen(0)
             await local.on_shard(0, story.audit)

@@ -2,8 +2,9 @@
 
 import msgspec
 
-from cairn.cluster.budget.classes import STRANGERS
+from cairn.cluster.budget.classes import DAY_MS, STRANGERS
 from cairn.cluster.budget.reservations import deletes
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -13,6 +14,9 @@ from cairn.protocol.signing import KEY_PREFIX, decode_base64, verify_json
 
 MAX_KEYS = 64
 MAX_VALIDITY_MS = 7 * 24 * 3600 * 1000
+LONG_SILENCE_MS = DAY_MS
+MAX_UNASKED_MS = DAY_MS // 2
+"""A silence begins again after this. A room that lacks a key asks at least twice as often."""
 
 
 class PublicKey(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -28,6 +32,13 @@ KEYS = Records(
     Keys,
     Retention(Keep.FLOOR, "A row of up to 64 keys a server. Those of strangers expire."),
 )
+SILENCES = Records(
+    167,
+    "servers that do not renew their keys",
+    tuple[int, int],
+    Retention(Keep.FLOOR, "A row for a server whose keys are stored, until it answers."),
+)
+"""When it first and last gave no answer."""
 
 
 class _Current(msgspec.Struct):
@@ -89,6 +100,8 @@ def stored_keys(shard: Shard, server: str) -> Keys:
 def store_keys(shard: Shard, server: str, keys: Keys) -> Keys:
     """Add to what is known. A key that is no longer published still vouches for old events."""
     known = stored_keys(shard, server)
+    if SILENCES.get(shard, server) is not None:
+        SILENCES.delete(shard, server)
     if (merged := merge_keys(known, keys)) != known:
         size = len(msgspec.msgpack.encode(merged))
         if stranger_keys.admit(shard, server, size, is_new=not known):
@@ -96,7 +109,20 @@ def store_keys(shard: Shard, server: str, keys: Keys) -> Keys:
     return merged
 
 
+@operation
+def note_silence(shard: Shard, server: str) -> bool:
+    """Whether it has not answered for a long time, or ever."""
+    if KEYS.get(shard, server) is None:
+        return True
+    now, (first_ms, last_ms) = stamp_ms(shard), SILENCES.get(shard, server) or (0, 0)
+    if now - last_ms > MAX_UNASKED_MS:
+        first_ms = now
+    SILENCES.put(shard, server, value=(first_ms, now))
+    return aged_ms(shard) - first_ms >= LONG_SILENCE_MS
+
+
 @deletes(STRANGERS)
 def _forget_keys(shard: Shard, server: str, before_ms: int) -> None:
     if stranger_keys.stop_charging(shard, server, before_ms):
         KEYS.delete(shard, server)
+        SILENCES.delete(shard, server)

@@ -16,6 +16,7 @@ from cairn.federation.key_store import (
     Keys,
     PublicKey,
     merge_keys,
+    note_silence,
     read_keys,
     store_keys,
     stored_keys,
@@ -97,15 +98,15 @@ class Keyring:
         return server in self._silent
 
     async def is_gone(self, server: str) -> bool:
-        """Whether it has been away for longer than its keys last, or ever since we heard of it."""
+        """Whether it has been away for a day and its keys have run out, or has never answered.
 
-        async def renew() -> bool:
-            await self._ask_directly(server)
-            return not self.is_silent(server)
+        Keys alone do not tell: we renew them only when we need to.
+        """
+        return bool(await self._is_long_silent(server)) and not await self._has_valid_key(server)
 
-        await self._fetches.run(server, renew, None)
-        keys = await self._front.cluster.call(stored_keys, server)
-        return all(key.valid_until_ms < now_ms() for key in keys.values())
+    async def is_briefly_away(self, server: str) -> bool:
+        """Whether it answered lately, and has not been silent for a day."""
+        return await self._has_valid_key(server) and await self._is_long_silent(server) is False
 
     async def find(
         self,
@@ -176,6 +177,22 @@ class Keyring:
             own.key.key_id: PublicKey(own.key.public_key, own.expires_ms)
             for own in self._signer.all_keys()
         }
+
+    async def _has_valid_key(self, server: str) -> bool:
+        keys = await self._front.cluster.call(stored_keys, server)
+        return any(key.valid_until_ms >= now_ms() for key in keys.values())
+
+    async def _is_long_silent(self, server: str) -> bool | None:
+        """None if it answers."""
+
+        async def renew() -> bool:
+            await self._ask_directly(server)
+            return not self.is_silent(server)
+
+        await self._fetches.run(server, renew, None)
+        if not self.is_silent(server):
+            return None
+        return await self._front.cluster.call(note_silence, server)
 
     async def _load(self, server: str) -> None:
         self._keys[server] = await self._front.cluster.call(stored_keys, server)

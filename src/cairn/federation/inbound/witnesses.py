@@ -152,6 +152,8 @@ class Witnesses:
                 verdict := owner in backers or await inquiry.backs(owner, event, owner)
             ) is not None:
                 return verdict
+            if await self._keyring.is_briefly_away(owner):  # It will have its own say.
+                return False
             # After the join, whoever offers a key can choose a moment at which others are away.
             # So it takes the leaders' word, or with none left, those who are away count against.
             if leaders and backers.isdisjoint(leaders):

@@ -108,9 +108,13 @@ def objection(room: StoredRoom, event: Event) -> str | None:
     reason = check_against_state(
         event, room.version, lambda key: held[key].event if key in held else verified(key)
     )
-    if reason is None or check_against_state(event, room.version, verified) is not None:
+    if reason is None:
         return None
-    return explain(held.get((names.MEMBER, event.sender)) or next(iter(held.values())))
+    # A peer's state can excuse what ours forbids, so a ban counts whatever ours says.
+    if (ban := held.get((names.MEMBER, event.sender))) is not None:
+        return explain(ban)
+    is_forbidden_anyway = check_against_state(event, room.version, verified) is not None
+    return None if is_forbidden_anyway else explain(next(iter(held.values())))
 
 
 def objection_to_own(room: StoredRoom, event: Event) -> str | None:
