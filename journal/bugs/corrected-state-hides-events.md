@@ -11,8 +11,6 @@ That also shows the ones that the false current state had only soft-failed.
 
 **Cost.** A second reading of the descendants.
 
-**What stays.** An event whose sender has been put out by the time that the gap closes stays hidden.
-
 **Option that lost.** Patching the current state wherever it equals the false one: a banned user could give a state with his own ban, and have it "corrected".
 
 **Test.** `test_nor_does_the_false_current_state_keep_it_hidden` in `tests/rooms/test_closing_gaps.py`.

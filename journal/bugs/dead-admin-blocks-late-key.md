@@ -6,7 +6,7 @@
 
 **Cause.** After the join a key needs the word of the highest rank, and that counted dead servers and our own.
 
-**Fix.** `Witnesses._leaders` passes over our own server, and those that are gone: asked now, they have no key that is still valid. So a short outage gives nobody else their say.
+**Fix.** `Witnesses._leaders` passes over our own server, and those that are gone: they have [been silent for a day](briefly-absent-server-loses-its-say.md), and have no key that is still valid. So a short outage gives nobody else their say.
 With no moderator left, the key's backers must outnumber the other witnesses, and those that are merely away count against it.
 
 **Cost.** Each later search asks the leading servers for their keys. An admin's server that dies after our join keeps its say until its keys run out, for at most a week.

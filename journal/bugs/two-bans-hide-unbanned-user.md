@@ -8,6 +8,6 @@
 
 **Fix.** `latecomers.ignores_removal` also takes an unban that our ban does not descend from, if our own state allows it. The two states are then resolved. Only banned users' events pay for it.
 
-**What stays.** If our ban loses because its sender was demoted inside the gap, the user's messages in that gap stay hidden. Excusing those would let any later demotion lift a ban.
+**Twin.** Our ban can also [lose its force inside the gap](walk-into-gap-hides-leaver.md).
 
 **Test.** `test_an_unban_need_not_cite_our_own_ban` in `tests/rooms/test_bans_hold_across_gaps.py`.

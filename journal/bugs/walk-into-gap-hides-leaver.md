@@ -1,13 +1,22 @@
-# A late event hides what a departed member said in an open gap
-
-**Still open**, as `hidden-in-gap`.
+# A late event hid what a departed member had said in an open gap
 
 **Found by** an independent tester of the fixes, a model: `rooms/walk_into_gap_hides_leaver`.
 
-**How it shows.** A server's catch-up cited messages that lay in a gap. Their sender had left since, and all twenty stayed hidden.
+**How it showed.** A server's catch-up cited messages that lay in a gap. Their sender had left since, and all twenty stayed hidden.
 
-**Cause.** They are fetched as parents of a live event, and so soft-failed by the current state. When they move into the gap, only those that scrollback fetched are judged again.
+**Cause.** They were fetched as parents of a live event, and so soft-failed by the current state. When they moved into the gap, only those that scrollback had fetched were judged again.
 
-**Tried and undone.** Judging again whatever moves into a gap, however it came, showed the messages. But a room that compacts then numbered its events differently from its twin that does not, and `tests/rooms/test_room_lag.py` failed too. Why was not traced.
+**Fix.** When an event that we fetched fills a gap, by scrollback or by a walk, it and all that it moves there are judged by the state at that gap's opening (`latecomers.pardon`).
+If the link is sent to us, the specification's soft failure stands, as it does for any event that is sent.
 
-**Test.** `tests/known_bugs/rooms/test_walk_into_gap_hides_leaver.py`.
+**A first fix was undone.** It also judged again when the link was sent. That changed verdicts that `tests/rooms/test_room_twin.py` and `test_room_lag.py` hold to Synapse's rules.
+Showing an event also takes an event number, and nothing behind a cut moves, so the room that compacts took fewer numbers than its twin. Neither test is changed now.
+
+| Twin | Fix |
+|---|---|
+| Our ban of the sender lost its force inside the gap | It no longer hides their messages there, if resolution dropped it and nobody lifted it (`latecomers.has_lost_its_ban`) |
+| A false state rejected the message, and its sender was put out before the gap closed | It is also tried against what was current when it came (`restating.py`) |
+
+**Cost.** One check for each soft-failed event that moves. A failover in the middle of a walk forgets that its events were fetched, and they then count as sent.
+
+**Tests.** `test_what_came_live_is_judged_again_once_we_fetch_its_way_into_a_gap` and the next in `tests/rooms/test_bans_hold_across_gaps.py`, and `test_nor_does_a_ban_that_came_after_it` in `test_closing_gaps.py`. Each failed without its fix.
