@@ -7,7 +7,7 @@ from urllib.parse import quote
 import pytest
 
 from tests.federation.dead_servers import MEMBER, OldRoom, verify
-from tests.federation.scenes import bodies
+from tests.federation.scenes import bodies, text
 from tests.rigs.waiting import eventually
 
 TOPIC, VISIBILITY = "m.room.topic", "m.room.history_visibility"
@@ -141,3 +141,30 @@ async def test_history_that_was_fetched_past_it(peers, alice, was):
     await eventually(is_filled)
     for message in messages:
         await assert_every_reader_has_the_state_at(old, alice, message)
+
+
+async def shows_beside(peers, alice, length):
+    """Whether a topic that was verified late is in the state at the end of another fork."""
+    old = await OldRoom.hosted(peers)
+    beside = old.say(old.bob, "start")
+    late = old.add(old.mod, TOPIC, {"topic": "late"}, "")
+    for body in range(length):
+        signer, content = old.host.signer, text(body)
+        beside = old.room.build(signer, old.bob, "m.room.message", content, parents=[beside])
+        old.room.publish(beside)
+    merge = old.say(old.bob, "merge")
+    (await old.join(alice)).ok()
+    assert "start" in await bodies(alice, old.room.id)
+    await peers.revive(old.gone)
+    await old.has_the_state(alice)
+
+    async def is_in_state_at(event):
+        reply = await peers.link(old.host).read("state_ids", old.room.id, event_id=event.id)
+        return late.id in reply.ok()["pdu_ids"]
+
+    assert await is_in_state_at(merge)
+    return await is_in_state_at(beside)
+
+
+async def test_but_not_a_fork_beside_it(peers, alice):
+    assert not await shows_beside(peers, alice, 3)

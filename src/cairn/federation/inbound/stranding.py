@@ -30,9 +30,9 @@ def show_stranded(shard: Shard, room_id: str) -> None:
         room = require_room(shard, room_id)
         with room.writing():
             if heir.lacks and (copy := copy_of(room, heir)) is not None:
-                heir.was_offered = True
-                if room.show_stranded(copy[1], copy[0]):
+                if room.show_stranded(copy[1], copy[0]) and heir.copies:
                     backlog.shown[heir] = None
+                heir.was_offered = True
         shard.pause()
     backlog.offered_at = began_s
 

@@ -63,4 +63,4 @@ def _state_when_sent(room: StoredRoom, event: Event) -> StateVersion:
     """Ours, by its date. That decides who may read it, so that later members gain nothing."""
     events = room.events
     number = max(events.last_at_time(event.origin_server_ts // 1000), events.first_with_state())
-    return events.current_at(number) or room.current
+    return events.current_at(min(number, room.head.last)) or room.current
