@@ -13,7 +13,7 @@ Tokens, keys, the media cache and the deadlines for erasing stay on the wall clo
 
 **Cost.** A table with one row, written every five minutes, and a field in each heartbeat. For a day after a long stop or a restore, age limits count from before it.
 
-**What remains.** A server of one node whose clock is wrong for over a day believes it. So does a shard that first opens under this release on such a node.
+**What remains.** A server of one node whose clock is wrong for over a day believes it. It has no other witness, and must in the end tell that from a long stop, after which age limits have to apply again.
 
 **Option that lost.** A clock that only ever gains monotonic time. Every stop would set it back for good, so after a restore `history.min_age` and a room's age limit would be longer for ever.
 

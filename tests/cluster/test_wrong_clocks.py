@@ -8,6 +8,7 @@ from cairn.accounts.lifecycle import create_account
 from cairn.accounts.users import Account
 from cairn.cluster.budget.classes import TO_DEVICE
 from cairn.cluster.budget.reservations import charge
+from cairn.cluster.commit.archiver import Archived
 from cairn.cluster.ownership.agreed_time import AgreedTime
 from cairn.cluster.ownership.directory import View, WorkerInfo
 from cairn.cluster.shard import ages
@@ -17,6 +18,7 @@ from cairn.runtime import clock
 from tests.accounts.test_account_retention import ADA, FAR, device
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import pass_time, set_wall_clock
+from tests.rigs.waiting import eventually
 from tests.rooms.test_room_compaction import chat
 
 DAY_S = 86_400
@@ -57,6 +59,17 @@ async def test_a_clock_that_is_ahead_expires_nothing(local, monkeypatch):
     set_wall_clock(monkeypatch, 100 * DAY_S)
     await sweep(local)
     assert await kept(local, name) == ([b"1"], "$a")
+
+
+async def test_nor_does_it_at_the_first_start_after_an_upgrade(local, monkeypatch):
+    await send(local, b"1")
+    await eventually(lambda: local.on_shard(0, lambda s: s.local(Archived).manifest.snapshot_ms))
+    await local.on_shard(0, ages.READING.delete)
+    await local.crash("w0")
+    set_wall_clock(monkeypatch, 100 * DAY_S)
+    await local.start_worker("w0")
+    await sweep(local)
+    assert (await local.call(account_changes, ADA, "A", 0)).to_device == [b"1"]
 
 
 async def test_a_clock_that_is_behind_stamps_nothing_as_old(local, monkeypatch):

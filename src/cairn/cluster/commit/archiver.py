@@ -17,6 +17,7 @@ from cairn.cluster.commit.replica import RECORDS_PER_READ
 from cairn.cluster.commit.snapshots import Snapshot
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Manifest, Segment
+from cairn.cluster.shard.ages import note_last_write
 from cairn.cluster.shard.blobs import Condemned, Staging, epoch_of, folder_of, listed_blobs
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.timetable import Timetable
@@ -68,6 +69,8 @@ class Archiver:
         self._watch: tuple[int, Callable[[], Files | None]] | None = None
         """While a snapshot waits for the engine's files: the sequence that they must reach."""
         self._shard.local(Archived).manifest = self.manifest
+        if self.manifest.snapshot_ms:
+            note_last_write(self._shard, self.manifest.snapshot_ms + SNAPSHOT_MAX_AGE_MS)
 
     def start(self) -> None:
         timetable, condemned = self._shard.local(Timetable), self._shard.local(Condemned)

@@ -36,6 +36,10 @@ class _Clock:
         self._origin_ms = last.time_ms - int(monotonic_s() * 1000)
         self.doubted_since_ms = last.doubted_since_ms
 
+    def start_by(self, latest_ms: int) -> None:
+        if self.saved is None:
+            self._origin_ms = min(self._origin_ms, latest_ms - int(monotonic_s() * 1000))
+
     def read(self) -> int:
         own_ms, agreed_ms = self._origin_ms + int(monotonic_s() * 1000), self._host.agreed_ms()
         if abs(agreed_ms - own_ms) > TOLERANCE_MS:
@@ -45,6 +49,11 @@ class _Clock:
                 return own_ms
         self._origin_ms, self.doubted_since_ms = self._origin_ms + agreed_ms - own_ms, None
         return agreed_ms
+
+
+def note_last_write(shard: Shard, latest_ms: int) -> None:
+    """As the shard opens. One from an earlier release has no clock, and starts no later."""
+    shard.local(_Clock).start_by(latest_ms)
 
 
 def aged_ms(shard: Shard) -> int:
