@@ -10,6 +10,6 @@
 
 **Twins.** One node's 500 no longer ends `cairn status`. An unreadable ledger file no longer keeps its node from starting. A copy of the log that cannot be erased is never started from.
 
-**Cost.** None. **Not covered:** a disk that hangs gives no error, so its node stays, and shows as not voting.
+**Cost.** None. A disk that hangs gives no error: [a-hung-disk-kept-its-shards.md](a-hung-disk-kept-its-shards.md).
 
 **Tests.** `tests/node/test_node_steps_aside.py`, `tests/storage/test_engines.py` and `tests/storage/test_ledger_files.py`.

@@ -86,6 +86,22 @@ async def test_a_node_whose_disk_has_died_stops(start_cairn, tmp_path, monkeypat
     await eventually(lambda: not server.nodes()[0].up)
 
 
+async def test_a_node_whose_supervisor_hangs_gives_up_its_shards(start_cairn):
+    server = start_cairn(nodes=3, shards=3)
+    *_, node = server.nodes()
+
+    def has_seat(status):
+        return any(node.name in (seat["owner"], seat["standby"]) for seat in status["placement"])
+
+    await status_when(server, has_seat)
+    (supervisor := psutil.Process(node.pid)).suspend()
+    try:
+        await status_when(server, lambda status: status["placement"] and not has_seat(status))
+    finally:
+        supervisor.resume()
+    await status_when(server, lambda status: status["healthy"] and has_seat(status))
+
+
 def test_a_full_disk_is_not_a_dead_one(directory, monkeypatch):
     def refuse(_):
         raise OSError(errno.ENOSPC, "No space left on device")

@@ -27,9 +27,16 @@ from cairn.node.garbage import collect_garbage
 from cairn.node.huge_pages import keep_heap_on_huge_pages
 from cairn.node.ports import bind_address
 from cairn.node.settings import ProcessSettings
+from cairn.protocol.errors import MatrixError
+from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 from cairn.storage.engines import open_engine
 from cairn.storage.engines.directory import is_condemned
+
+logger = logging.getLogger("cairn.node.shard_worker")
+
+CALLS_TO_GIVE_UP = 6
+"""Each takes two or three seconds to fail."""
 
 
 async def serve(assignment: Assignment) -> None:
@@ -69,7 +76,7 @@ async def serve(assignment: Assignment) -> None:
     tasks.repeat(access.refresh, REFRESH_INTERVAL_S)
     tasks.repeat(lambda: post_activity(access, identity.name, []), POST_INTERVAL_S)
     if charter.has_etcd:
-        tasks.repeat(lambda: _heed_link(worker, access), ROUND_S)
+        tasks.spawn(_heed_supervisor(worker, access, stopping))
     tasks.spawn(_stop_if_condemned(path, stopping))
     tasks.spawn(collect_garbage())
     tasks.spawn(keep_heap_on_huge_pages())
@@ -85,15 +92,29 @@ async def serve(assignment: Assignment) -> None:
     engine.close()
 
 
-async def _heed_link(worker: Worker, access: Access) -> None:
-    worker.heed_link(await access.dialer.call(access.supervisor_of(access.node), is_link_slow))
+async def _heed_supervisor(worker: Worker, access: Access, stopping: Stopping) -> None:
+    """One that hangs, as on its disk, can no longer tell this worker of a new roster, or stop it.
+
+    It starts the worker again if it wakes. Calls are counted, so a paused machine is no fault.
+    """
+    failures = 0
+    while failures < CALLS_TO_GIVE_UP:
+        try:
+            is_slow = await access.dialer.call(access.supervisor_of(access.node), is_link_slow)
+            worker.heed_link(is_slow)
+            failures = 0
+        except (Unavailable, MatrixError):
+            failures += 1
+        await asyncio.sleep(ROUND_S)
+    stopping.is_requested.set()
+    logger.warning("The supervisor does not answer. Leaving the shards to other nodes.")
 
 
 async def _stop_if_condemned(engine: Path, stopping: Stopping) -> None:
     """The supervisor starts this worker again, with an empty engine that it then restores."""
     while not is_condemned(engine):
         await asyncio.sleep(REFRESH_INTERVAL_S)
-    logging.getLogger("cairn.node.shard_worker").warning("The engine is damaged. Rebuilding it.")
+    logger.warning("The engine is damaged. Rebuilding it.")
     stopping.is_requested.set()
 
 
