@@ -6,7 +6,7 @@ from cairn.rooms.client import presence
 from cairn.rooms.client.presence import presence_in, read_presence, set_presence
 from cairn.runtime.clock import monotonic_s
 from sim.target import Target
-from tests.client.readers import SLIDING, Member
+from tests.client.readers import SLIDING, Member, ephemeral
 from tests.client.test_push import shows
 from tests.client.test_sync import shared_room
 from tests.rigs.local import LocalCluster
@@ -71,6 +71,15 @@ async def test_it_ends_when_the_room_grows_too_large(cairn, enrol, ada, bob):
     await bob.until(shows(ada, presence="offline"))
     bob.since = None
     assert ada.user_id not in senders(await bob.now())
+
+
+async def test_typing_ends_with_the_typists_membership(ada, bob):
+    room = await shared_room(ada, bob)
+    typing = {"typing": True, "timeout": 120_000}
+    await bob.call("PUT", "rooms", room, "typing", bob.user_id, body=typing)
+    assert ephemeral(await ada.now(), room, "m.typing") == [{"user_ids": [bob.user_id]}]
+    await ada.act(room, "ban", user_id=bob.user_id)
+    assert ephemeral(await ada.now(), room, "m.typing") == [{"user_ids": []}]
 
 
 @pytest.fixture

@@ -16,6 +16,8 @@ from cairn.cluster.subscriptions.topics import Topic, key_on_shard
 
 PAGE = 256
 LEAVE_ROOMS, SPREAD_PROFILE, FOLLOW_JOIN = "leave rooms", "spread profile", "follow join"
+CHECK_INVITE, WITHDRAW_INVITE = "check an invite", "withdraw an invite"
+MAX_OPTIONAL = 64
 
 
 class Errand(msgspec.Struct, array_like=True, frozen=True):
@@ -35,6 +37,14 @@ def add_errand(shard: Shard, errand: Errand) -> None:
     number = shard.next_position()
     ERRANDS.put(shard, number, value=msgspec.structs.replace(errand, number=number))
     DOORBELL.publish(shard, key_on_shard(shard.index, shard.host.shard_count), True)
+
+
+@operation
+def offer_errand(shard: Shard, user_id: str, kind: str, details: bytes) -> None:
+    """One that waits for another server, and is left undone sooner than crowd the others out."""
+    alike = sum(each.kind == kind for _, each in islice(ERRANDS.under(shard), 4 * PAGE))
+    if alike < MAX_OPTIONAL:
+        add_errand(shard, Errand(kind, user_id, details))
 
 
 @operation

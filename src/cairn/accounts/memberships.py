@@ -10,7 +10,7 @@ from functools import partial
 
 import msgspec
 
-from cairn.accounts.errands import LEAVE_ROOMS, Errand, add_errand
+from cairn.accounts.errands import CHECK_INVITE, LEAVE_ROOMS, Errand, add_errand, offer_errand
 from cairn.accounts.joins import follow_join
 from cairn.accounts.previews import bare_preview, preview_of
 from cairn.accounts.users import is_deactivated
@@ -37,6 +37,7 @@ MAX_PREVIEWS_BYTES = 2 << 20
 """For each user. Further invites show only who sent them."""
 EXPIRED_KEPT_MS = 30 * DAY_MS
 """How long a device has to learn that an invite has expired."""
+MAX_PAST_INVITES = 3
 
 
 class Membership(msgspec.Struct, array_like=True, gc=False):
@@ -59,10 +60,22 @@ class Membership(msgspec.Struct, array_like=True, gc=False):
     """Only `shown` changed at `position`, so it is no new invite."""
     is_from_outside: bool = False
     """A leave or ban of a user who was only invited, or had nothing to do with the room."""
+    sent_ms: int = 0
+    past_invites: tuple[str, ...] = ()
+    """The last that this row has replaced. Their sender may repeat a request for one."""
 
     @property
     def size(self) -> int:
         return ROW_BYTES + len(self.shown)
+
+
+class Doubt(msgspec.Struct, array_like=True):
+    """A third server has said that an invite has ended."""
+
+    room_id: str
+    invite_id: str
+    ending_id: str
+    heard_ms: int
 
 
 MEMBERSHIPS = Records(
@@ -144,6 +157,9 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
         membership.is_from_outside = (
             known is None or known.membership == "invite" or known.is_from_outside
         )
+    if known is not None:
+        replaced = (known.event_id,) if known.membership == "invite" else ()
+        membership.past_invites = (known.past_invites + replaced)[-MAX_PAST_INVITES:]
     membership.position, membership.recorded_ms = shard.next_position(), now_ms()
     _store(shard, user_id, room_id, membership)
     if membership.membership in ("join", *PENDING) and is_deactivated(shard, user_id):
@@ -171,7 +187,16 @@ def remote_membership(
     else:
         shown = preview_of([decode_json(client_json(event, with_room_id=False))])
     kind = event.membership or "leave"
-    return Membership(kind, event.event_id, event.sender, 0, shown, room_version, payer=payer)
+    held = Membership(kind, event.event_id, event.sender, 0, shown, room_version, payer=payer)
+    held.sent_ms = event.origin_server_ts
+    return held
+
+
+def event_of(held: Membership) -> JsonObject:
+    """The user's own member event, for a row that has `shown`."""
+    known = {"event_id": held.event_id, "origin_server_ts": held.sent_ms or held.recorded_ms}
+    event: JsonObject = known | decode_json(held.shown)[-1]
+    return event
 
 
 @operation
@@ -200,6 +225,7 @@ def end_pending(shard: Shard, user_id: str, event: Event) -> None:
     """Take a leave or ban for an invite or knock in a room that this server is not in.
 
     Without the room's state, only the inviter's server can be believed to have taken one back.
+    So it is asked about any other's word.
     """
     known = MEMBERSHIPS.get(shard, user_id, event.room_id)
     if known is None or known.membership not in PENDING or known.event_id not in event.auth_events:
@@ -208,6 +234,20 @@ def end_pending(shard: Shard, user_id: str, event: Event) -> None:
         # Without a payer, a server could leave any number of rows by withdrawing each invite.
         ended = remote_membership(event, known.room_version, [], known.payer)
         record(shard, user_id, event.room_id, ended)
+    elif server_of(known.sender) != shard.server_name:
+        doubt = Doubt(event.room_id, known.event_id, event.event_id, now_ms())
+        offer_errand(shard, user_id, CHECK_INVITE, msgspec.msgpack.encode(doubt))
+
+
+@postable("accounts.memberships.end_early_knock")
+@operation
+def end_early_knock(
+    shard: Shard, user_id: str, event: Event, room_version: str, began_from: str
+) -> None:
+    """Take the refusal of a knock whose handshake has yet to end. `record_remote` leaves it be."""
+    known = MEMBERSHIPS.get(shard, user_id, event.room_id)
+    if known is None or (known.event_id == began_from and known.membership != "join"):
+        record(shard, user_id, event.room_id, remote_membership(event, room_version, []))
 
 
 @operation
@@ -223,7 +263,7 @@ def admit_invite(shard: Shard, user_id: str, room_id: str, invite: Membership) -
 @operation
 def record_invite(shard: Shard, user_id: str, room_id: str, invite: Membership) -> None:
     known = MEMBERSHIPS.get(shard, user_id, room_id)
-    if known is None or known.membership != "join":
+    if known is None or not (known.membership == "join" or invite.event_id in known.past_invites):
         record(shard, user_id, room_id, invite)
 
 

@@ -4,7 +4,7 @@ To keep a table or a cache in step with rooms, write a function and add it here.
 `rooms.store.indexing`. Modules in higher layers add their own to `INDEXERS`, after these.
 """
 
-from cairn.rooms.actions import listings
+from cairn.rooms.actions import heirs, listings
 from cairn.rooms.client import (
     avatars,
     cards,
@@ -20,6 +20,7 @@ from cairn.rooms.client import (
     rendering,
     spans,
     standing,
+    typists,
     unread,
 )
 from cairn.rooms.compaction import lapsing
@@ -36,8 +37,10 @@ _indexers.state_changed.indexers[:0] = [
     companions.track_members,
     avatars.track_avatars,
     receipts.apply_early_receipts,
+    typists.silence_departed,
     lapsing.revive,
     listings.doubt_listing,
+    heirs.follow_upgrade,
     live.publish_resolution,
     publishing.track_servers,
 ]

@@ -63,6 +63,7 @@ def _move(room: Room, user_id: str, change: StateChange) -> None:
         room.position,
         shown,
         room.version.identifier,
+        sent_ms=event.origin_server_ts,
     )
     if standing.membership == "join" and not standing.left_position and (old := predecessor(room)):
         post(room.shard, carry_over, user_id, old, room.room_id)

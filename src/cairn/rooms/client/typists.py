@@ -6,9 +6,12 @@ from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.subscriptions.hints import Hint
 from cairn.protocol.identifiers import server_of
+from cairn.protocol.names import MEMBER
 from cairn.rooms.client.speakers import require_speaker, room_of_speaker
 from cairn.rooms.client.updates import ROOM, Typing, TypingNow
+from cairn.rooms.model import StateChange
 from cairn.rooms.remote.outbound import broadcast_edu
+from cairn.rooms.room import Room
 from cairn.runtime.clock import monotonic_s
 
 MAX_TIMEOUT_MS = 120_000
@@ -97,6 +100,17 @@ def set_typing(shard: Shard, room_id: str, user_id: str, timeout_ms: int) -> Non
     typists.publish()
     if was_typing or timeout_ms:
         _tell_servers(shard, room_id, user_id, is_typing=bool(timeout_ms))
+
+
+def silence_departed(room: Room, changes: list[StateChange]) -> None:
+    """One who is out of the room can no longer say that they have stopped."""
+    if typing := room.shard.local(TypingNow).rooms.get(room.room_id):
+        typists = room.shard.local(Typists)
+        for change in changes:
+            kind, user_id = change.key
+            if kind == MEMBER and user_id in typing and change.new_membership != "join":
+                typists.set(room.room_id, user_id, 0)
+        typists.publish()
 
 
 def _receive_typing(shard: Shard, notices: list[tuple[str, str, bool]]) -> None:

@@ -10,6 +10,7 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.auth import check_against_state
+from cairn.protocol.building import build_event
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, forbidden, not_found
 from cairn.protocol.events import Event
@@ -58,6 +59,14 @@ class Invitation(msgspec.Struct):
     version: str
     event: Event
     preview: list[Event]
+
+
+class FailedInvite(msgspec.Struct, array_like=True):
+    room_id: str
+    event_id: str
+    invitee: str
+    depth: int
+    failed_ms: int
 
 
 @operation
@@ -144,6 +153,38 @@ def complete_invite(shard: Shard, room_id: str, invite: Event) -> None:
         raise forbidden("The room changed, and no longer allows the invite")
     if outcome.is_duplicate:
         shard.await_effects()
+
+
+@operation
+def prepare_withdrawal(
+    shard: Shard, room_id: str, sender: str, failed: FailedInvite
+) -> Invitation | None:
+    """A leave that cites the invite. A server in the room gets none, as it would act on it."""
+    room, key = open_room(shard, room_id), (names.MEMBER, failed.invitee)
+    if room is None or server_of(failed.invitee) in room.joined_servers:
+        return None
+    if room.membership(failed.invitee) == "invite":
+        return None
+
+    def state_id(wanted: names.StateKey) -> str | None:
+        if wanted == key:
+            return failed.event_id
+        return room.event_id(number) if (number := room.state_number(wanted)) else None
+
+    event = build_event(
+        room.version,
+        room_id=room_id,
+        sender=sender,
+        type=names.MEMBER,
+        content={"membership": "leave"},
+        state_key=failed.invitee,
+        prev_events=[failed.event_id],
+        depth=failed.depth + 1,
+        origin_server_ts=failed.failed_ms,
+        state_id=state_id,
+    )
+    intend(shard, room_id, event.event_id, room.version.identifier)
+    return Invitation(room.version.identifier, event, [])
 
 
 @operation

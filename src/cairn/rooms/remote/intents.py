@@ -15,15 +15,21 @@ from cairn.protocol.events import Event
 from cairn.runtime.clock import now_ms
 
 LIFE_MS = 20_000
+KNOCK_LIFE_MS = 120_000
+"""It outlasts the handshake, which a refusal of the knock can overtake."""
 
 
 class Intent(msgspec.Struct, array_like=True, gc=False):
     event_id: str
     version: str
     expires_ms: int
+    knocker: tuple[str, str] | None = None
+    """Of a knock: the user, and their member event before it."""
 
 
-_BRIEF = Retention(Keep.EXPIRES, "For 20 seconds after a handshake was last worked on.", (WORKING,))
+_BRIEF = Retention(
+    Keep.EXPIRES, "For 20 seconds after a handshake's last step; a knock's for 120.", (WORKING,)
+)
 INTENTS = Records(148, "handshake intents", Intent, _BRIEF)
 JOINS = Records(149, "joins under way", Intent, _BRIEF)
 
@@ -31,6 +37,18 @@ JOINS = Records(149, "joins under way", Intent, _BRIEF)
 @operation
 def intend(shard: Shard, room_id: str, event_id: str, version: str) -> None:
     INTENTS.put(shard, room_id, event_id, value=Intent(event_id, version, now_ms() + LIFE_MS))
+
+
+@operation
+def intend_knock(shard: Shard, room_id: str, knock: Event, version: str, began_from: str) -> None:
+    intent = Intent(knock.event_id, version, now_ms() + KNOCK_LIFE_MS, (knock.sender, began_from))
+    INTENTS.put(shard, room_id, knock.event_id, value=intent)
+
+
+@operation
+def version_of_knock(shard: Shard, room_id: str, user_id: str) -> str | None:
+    knocks = (intent for _, intent in INTENTS.under(shard, room_id))
+    return next((k.version for k in knocks if k.knocker and k.knocker[0] == user_id), None)
 
 
 @operation

@@ -14,7 +14,7 @@ import msgspec
 from cairn.accounts.memberships import membership_in, record_remote, reject_remote
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
-from cairn.federation.errors import Refused, RemoteError, Unreachable
+from cairn.federation.errors import NotConnected, Refused, RemoteError, Unreachable
 from cairn.federation.inbound import joining
 from cairn.federation.inbound.join_ancestors import ancestors_of
 from cairn.federation.inbound.large_answers import (
@@ -42,11 +42,13 @@ from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
 from cairn.protocol.signing import signatures_by
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion, room_version
 from cairn.rooms.remote.admission import complete_invite, prepare_invite
-from cairn.rooms.remote.intents import LIFE_MS, end_join, intend, intend_join
+from cairn.rooms.remote.intents import LIFE_MS, end_join, intend, intend_join, intend_knock
 from cairn.runtime.clock import monotonic_s, now_ms
+from cairn.runtime.errors import Unavailable
 from cairn.runtime.shared_work import SharedWork
 from cairn.runtime.tasks import Tasks
 from cairn.services.federation.previews import stripped_state
+from cairn.services.federation.stale_invites import withdraw_soon
 
 logger = logging.getLogger(__name__)
 
@@ -112,11 +114,17 @@ async def invite_remote(
         "invite_room_state": [decode_object(signer.pdu(e, version)) for e in invitation.preview],
     }
     uri = endpoint("v2/invite/{}/{}", room_id, event.event_id)
-    answer = await remote(front).call(
-        server, "PUT", uri, JsonObject, body, limit=MAX_HANDSHAKE_BYTES
-    )
-    signed = _with_signatures_of(server, event, answer.get("event"), version)
-    await front.cluster.call(complete_invite, room_id, signed)
+    try:
+        answer = await remote(front).call(
+            server, "PUT", uri, JsonObject, body, limit=MAX_HANDSHAKE_BYTES
+        )
+        signed = _with_signatures_of(server, event, answer.get("event"), version)
+        await front.cluster.call(complete_invite, room_id, signed)
+    except (MatrixError, Unavailable) as error:
+        is_declined = isinstance(error, Refused) and error.remote_status < 500
+        if not (is_declined or isinstance(error, NotConnected)):
+            await withdraw_soon(front, event)
+        raise
     return event.event_id
 
 
@@ -156,7 +164,12 @@ class _Handshake:
 
     async def knock_or_leave(self, server: str) -> None:
         event, version = await self._make(server)
-        await self._call(intend, self._room_id, event.event_id, version.identifier)
+        if self._kind == "knock":
+            await self._call(
+                intend_knock, self._room_id, event, version.identifier, self.began_from
+            )
+        else:
+            await self._call(intend, self._room_id, event.event_id, version.identifier)
         template = "v1/send_knock/{}/{}" if self._kind == "knock" else "v2/send_leave/{}/{}"
         uri, body = endpoint(template, self._room_id, event.event_id), self._sign(event, version)
         answer = await remote(self._front).call(

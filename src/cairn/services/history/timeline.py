@@ -3,9 +3,10 @@
 import asyncio
 import logging
 
-from msgspec import Raw
+from msgspec import Raw, json
 from msgspec.structs import replace
 
+from cairn.accounts.memberships import event_of, membership_in
 from cairn.cluster.front import Front
 from cairn.federation.inbound.backfill import backfill
 from cairn.protocol.canonical import JsonObject
@@ -62,6 +63,10 @@ async def event(front: Front, room_id: str, viewer: Viewer, event_id: str) -> by
     found = await front.cluster.call(read_event, room_id, viewer, event_id)
     if isinstance(found, bytes):
         return found
+    # A push names an invite, which the room hides from its invitee or we may not have at all.
+    held = await front.cluster.call(membership_in, viewer.user_id, room_id)
+    if held and held.shown and held.event_id == event_id and held.sender not in viewer.ignored:
+        return json.encode(event_of(held) | {"room_id": room_id})
     raise markers.no_such_event(front, room_id, event_id, found)
 
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cairn.accounts.memberships import is_in_any
+from cairn.accounts.memberships import is_in_any, membership_in
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import RemoteError
@@ -109,7 +109,10 @@ async def preview_room(front: Front, user_id: str | None, room_id: str, via: lis
     answer = await _describe(front, user_id or "@", _Step(room_id, via if user_id else ()), False)
     if answer is None or not await _user_may_see(front, user_id, answer.room):
         raise not_found("That room is unknown, or you may not see it")
-    membership = (answer.room.membership or "leave") if user_id else None
+    membership = None
+    if user_id:  # The user's own shard knows of invites and knocks that no room of ours has.
+        held = await front.cluster.call(membership_in, user_id, room_id)
+        membership = held.membership if held else "leave"
     return replace(answer.room, children_state=None, membership=membership)
 
 

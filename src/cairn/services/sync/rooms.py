@@ -12,10 +12,9 @@ from dataclasses import dataclass, field
 from msgspec.json import encode
 from msgspec.structs import replace
 
-from cairn.accounts.memberships import PENDING, Membership, as_shown
+from cairn.accounts.memberships import PENDING, Membership, as_shown, event_of
 from cairn.cluster.client import CALL_PATIENCE_S, Cluster
 from cairn.cluster.shard.eras import ANY_ERA
-from cairn.protocol.canonical import decode_json
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.catch_up import Answer, Question, Want, catch_up, count_unread
 from cairn.rooms.client.cursors import position_token
@@ -101,13 +100,6 @@ def _gap(room_id: str, fetched: _Fetched) -> News:
 
 def _redactions(tails: list[Tail]) -> int:
     return sum(tail.redactions for tail in tails)
-
-
-def _event_of(held: Membership) -> bytes:
-    """One that no room holds. It ends the timeline of the departure before it, so that a client
-    is left with the right membership in whichever order it reads the two."""
-    known = {"event_id": held.event_id, "origin_server_ts": held.recorded_ms}
-    return encode(known | decode_json(held.shown)[-1])
 
 
 class RoomReader:
@@ -341,7 +333,9 @@ class RoomReader:
             for news in fetched.answer.left:
                 self.unread.pop(news.room_id, None)
                 if (held := fetched.outside.get(news.room_id)) and not held.room_position:
-                    news.timeline = [*news.timeline, _event_of(held)]
+                    # No room holds it. With it at the end, a client is left with the right
+                    # membership in whichever order it reads the two sections.
+                    news.timeline = [*news.timeline, encode(event_of(held))]
                     if held.membership not in PENDING:
                         del fetched.outside[news.room_id]
             harvest.outside |= fetched.outside

@@ -1,0 +1,75 @@
+"""Moving our aliases and listing to the replacement of a room that another server upgrades.
+
+They move once the two rooms name each other and we are in the new one, whichever comes last.
+"""
+
+from cairn.cluster.shard.operations import operation, postable
+from cairn.cluster.shard.outbox import post
+from cairn.cluster.shard.shard import Shard
+from cairn.protocol.identifiers import is_room_id, server_of
+from cairn.protocol.names import MEMBER
+from cairn.rooms.actions.aliases import ALIASES, Alias, aliases_of, swap_alias
+from cairn.rooms.actions.listings import PUBLISHED, set_published
+from cairn.rooms.client.successors import predecessor
+from cairn.rooms.model import StateChange
+from cairn.rooms.registry import open_room
+from cairn.rooms.room import Room
+
+TOMBSTONE_KEY = ("m.room.tombstone", "")
+
+
+def follow_upgrade(room: Room, changes: list[StateChange]) -> None:
+    shard = room.shard
+    for change in changes:
+        if change.key == TOMBSTONE_KEY and (new := _replacement(room)):
+            post(shard, claim, new, room.room_id)
+        elif _is_our_first_join(room, change) and (old := predecessor(room)):
+            post(shard, bequeath, old, room.room_id)
+
+
+def _is_our_first_join(room: Room, change: StateChange) -> bool:
+    (kind, user_id), name = change.key, room.shard.server_name
+    is_join = kind == MEMBER and change.new_membership == "join" != change.old_membership
+    return is_join and server_of(user_id) == name and room.joined_servers.get(name) == 1
+
+
+def _replacement(room: Room) -> str | None:
+    """Our own upgrades move everything before they are answered."""
+    tombstone = room.state_event(TOMBSTONE_KEY)
+    if tombstone is None or server_of(tombstone.sender) == room.shard.server_name:
+        return None
+    named = tombstone.content.get("replacement_room")
+    return named if is_room_id(named) and named != room.room_id else None
+
+
+@postable("rooms.actions.heirs.claim")
+@operation
+def claim(shard: Shard, new: str, old: str) -> None:
+    if (room := open_room(shard, new)) and room.is_joined and predecessor(room) == old:
+        post(shard, bequeath, old, new)
+
+
+@postable("rooms.actions.heirs.bequeath")
+@operation
+def bequeath(shard: Shard, old: str, new: str) -> None:
+    if (room := open_room(shard, old)) is None or _replacement(room) != new:
+        return
+    if PUBLISHED.get(shard, old):
+        set_published(shard, old, False)
+        post(shard, publish_heir, new)
+    for alias in aliases_of(shard, old, None):
+        post(shard, move_alias, alias, old, new)
+        shard.pause()
+
+
+@postable("rooms.actions.heirs.publish_heir")
+@operation
+def publish_heir(shard: Shard, room_id: str) -> None:
+    set_published(shard, room_id, True)
+
+
+@postable("rooms.actions.heirs.move_alias")
+@operation
+def move_alias(shard: Shard, alias: str, old: str, new: str) -> None:
+    if (found := ALIASES.get(shard, alias)) and found.room_id == old:
+        swap_alias(shard, alias, old, Alias(new, found.creator))

@@ -1,0 +1,174 @@
+"""An invite or knock that has ended in its room ends for its user too, and stays ended."""
+
+import asyncio
+import json
+import secrets
+from urllib.parse import quote
+
+import pytest
+
+from sim.matrix.events import Event
+from sim.remote import hosting
+from sim.remote.room import Room
+from sim.remote.server import RemoteServer
+from sim.target import Target
+from sim.wire.client import Response
+from tests.client.readers import Member
+from tests.rigs.waiting import eventually
+
+MEMBER = "m.room.member"
+
+
+class Host:
+    """A scripted server with a room that we are not in."""
+
+    def __init__(self, peers, server):
+        self.server, self.link, self.bob = server, peers.link(server), server.user("bob")
+        self.room = hosting.found(Room, server.signer, self.bob, 11, {})
+        peers.commons.rooms[self.room.id] = self.room
+
+    def member(self, user, membership, **content):
+        content["membership"] = membership
+        return self.room.add(self.server.signer, self.bob, MEMBER, content, user.user_id)
+
+    async def offer(self, invite):
+        path = f"/v2/invite/{quote(self.room.id, safe='')}/{quote(invite.id, safe='')}"
+        (await self.link.request("PUT", path, {"room_version": "11", "event": invite.pdu})).ok()
+        return invite
+
+
+@pytest.fixture
+async def host(peers):
+    return Host(peers, await peers.add_server())
+
+
+@pytest.fixture
+async def alice(cairn):
+    member = await Member(Target.of(cairn)).register(f"alice{secrets.token_hex(4)}")
+    yield member
+    member.close()
+
+
+@pytest.fixture(autouse=True)
+def script(monkeypatch):
+    """Give it answers by endpoint. An answer of None leaves the request to the server."""
+    usual, answers = RemoteServer.answer, {}
+
+    async def answer(self, request):
+        for part, respond in answers.items():
+            if f"/{part}/" in request.path and (given := await respond(request)):
+                return given
+        return await usual(self, request)
+
+    monkeypatch.setattr(RemoteServer, "answer", answer)
+    return answers.update
+
+
+def reply(status, body):
+    return Response(status, json.dumps(body).encode())
+
+
+async def shown_as(user, room_id):
+    rooms = (await user.call("GET", "sync")).get("rooms", {})
+    return next((name for name in ("invite", "knock") if room_id in rooms.get(name, {})), None)
+
+
+async def test_the_invitee_can_read_the_invite(cairn, new_user, alice, host):
+    invite = await host.offer(host.member(alice, "invite", reason="Come"))
+    path = f"/rooms/{quote(host.room.id)}/event/{quote(invite.id)}"
+    event = (await alice.request("GET", path)).ok()
+    assert (event["event_id"], event["room_id"]) == (invite.id, host.room.id)
+    for name in ("type", "state_key", "sender", "content", "origin_server_ts"):
+        assert event[name] == invite.pdu[name]
+    assert (await (await new_user(cairn)).request("GET", path)).status == 404
+    assert (await alice.request("GET", path + "x")).status == 404
+
+
+async def test_the_summary_has_the_invitees_membership(cairn, alice, host, script):
+    async def summarise(_):
+        counts = {"num_joined_members": 1, "world_readable": False, "guest_can_join": False}
+        return reply(200, {"room": {"room_id": host.room.id, **counts}})
+
+    script(hierarchy=summarise)
+    await host.offer(host.member(alice, "invite"))
+    path = f"/_matrix/client/v1/room_summary/{quote(host.room.id)}"
+    assert (await alice.ask("GET", path, via=host.server.name)).ok()["membership"] == "invite"
+
+
+@pytest.mark.parametrize("ended_by", ["the inviter", "the invitee"])
+async def test_a_repeated_old_invite_stays_ended(alice, host, ended_by):
+    invite = await host.offer(host.member(alice, "invite"))
+    withdrawal = host.member(alice, "leave")
+    if ended_by == "the inviter":
+        await host.link.send([withdrawal])
+    else:
+        await alice.call("POST", "rooms", host.room.id, "leave", body={})
+    await host.offer(invite)
+    assert await shown_as(alice, host.room.id) is None
+    await host.offer(host.member(alice, "invite"))
+    assert await shown_as(alice, host.room.id) == "invite"
+
+
+async def test_a_refusal_may_overtake_the_answer_to_a_knock(alice, host, script):
+    async def offer(_):
+        return reply(200, hosting.offer_join(host.room, alice.user_id))
+
+    async def refuse(request):
+        host.room.publish(Event.parse(json.loads(request.body), 11))
+        await host.link.send([host.member(alice, "leave")])
+        return reply(200, {"knock_room_state": []})
+
+    script(make_knock=offer, send_knock=refuse)
+    (await alice.request("POST", f"/knock/{host.room.id}?via={host.server.name}", {})).ok()
+    assert await shown_as(alice, host.room.id) is None
+
+
+async def test_a_third_servers_ban_counts_once_the_inviters_server_agrees(
+    peers, alice, host, script
+):
+    asked = []
+
+    async def make_leave(request):
+        asked.append(request)
+        if has_arrived:
+            return reply(403, {"errcode": "M_FORBIDDEN", "error": "Banned"})
+        return reply(200, hosting.offer_join(host.room, alice.user_id))
+
+    has_arrived, third = False, await peers.add_server()
+    script(make_leave=make_leave)
+    await host.offer(host.member(alice, "invite"))
+    content = {"membership": "ban"}
+    ban = host.room.build(third.signer, third.user("mod"), MEMBER, content, state_key=alice.user_id)
+    await peers.link(third).send([ban])
+    await eventually(lambda: len(asked) > 1)
+    assert await shown_as(alice, host.room.id) == "invite"
+    has_arrived = True
+
+    async def has_ended():
+        return await shown_as(alice, host.room.id) is None
+
+    await eventually(has_ended, 60)
+
+
+@pytest.mark.parametrize("fault", ["its answer is lost", "the room changes"])
+async def test_an_invite_of_ours_that_fails_is_withdrawn(
+    cairn, new_user, peers, alice, script, fault
+):
+    server, carol = await peers.add_server(), await new_user(cairn)
+    room_id = await carol.create_room(room_version="11", power_level_content_override={"invite": 0})
+    invitee, taken = server.user("dan"), asyncio.Future()
+    await alice.join(room_id)
+
+    async def take(request):
+        taken.set_result(Event.parse(json.loads(request.body)["event"], 11))
+        if fault == "its answer is lost":
+            return reply(504, {})
+        await carol.call("POST", "rooms", room_id, "ban", body={"user_id": alice.user_id})
+        return None
+
+    script(invite=take)
+    refusal = await alice.ask("POST", f"/_matrix/client/v3/rooms/{room_id}/invite", {"user_id": invitee})
+    assert refusal.status in (403, 502)
+    leave = await server.wait_for_pdu(lambda pdu: pdu["content"] == {"membership": "leave"})
+    assert (leave["sender"], leave["state_key"]) == (alice.user_id, invitee)
+    assert taken.result().id in leave["auth_events"]
