@@ -167,7 +167,9 @@ async def test_an_invite_of_ours_that_fails_is_withdrawn(
         return None
 
     script(invite=take)
-    refusal = await alice.ask("POST", f"/_matrix/client/v3/rooms/{room_id}/invite", {"user_id": invitee})
+    refusal = await alice.ask(
+        "POST", f"/_matrix/client/v3/rooms/{room_id}/invite", {"user_id": invitee}
+    )
     assert refusal.status in (403, 502)
     leave = await server.wait_for_pdu(lambda pdu: pdu["content"] == {"membership": "leave"})
     assert (leave["sender"], leave["state_key"]) == (alice.user_id, invitee)

@@ -43,6 +43,7 @@ from cairn.protocol.names import MEMBER
 from cairn.protocol.parsing import UnverifiedEvent, claimed_event_id, parse_pdu
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.client.receipts import ByRoom
+from cairn.rooms.remote.intents import version_of_knock
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
@@ -252,14 +253,16 @@ class Receiver:
                 self._versions[room_id] = version
 
     async def _version_of_invite(self, pdu: JsonObject) -> RoomVersion | None:
-        """A room that we were never in can still withdraw an invite."""
+        """A room that we were never in can still withdraw an invite, or refuse a knock."""
         user_id = pdu.get("state_key")
         if pdu.get("type") != MEMBER or not is_user_id(user_id) or not is_room_id(pdu["room_id"]):
             return None
         if not self._front.is_local(user_id):
             return None
         known = await self._cluster.call(membership_in, user_id, pdu["room_id"])
-        return ROOM_VERSIONS.get(known.room_version) if known else None
+        name = known.room_version if known else None
+        name = name or await self._cluster.call(version_of_knock, pdu["room_id"], user_id)
+        return ROOM_VERSIONS.get(name or "")
 
     async def _store(self, index: int, share: _Share, delivery: _Delivery) -> None:
         origin, _, results, ahead, assumed = delivery
