@@ -13,6 +13,9 @@ the SDK drops all before that.
 
 **What remains.** The SDK's own fault, which it has with Synapse too: a device that speaks before it has synced past a real gap, as after a restore. So the test
 of a restore now has the client read a message before it speaks. Starting such a timeline after the device's message would leave a stuck echo in clients that
-use the other ordering.
+use the other ordering, as Element does. `tests/known_bugs/clients/test_js_sdk_hides_messages.py` shows it.
+
+The SDK drops all before any event that it already holds, and holds its own message from the send's reply. So a server can only keep that message out of a `limited` timeline.
+Ending the reply before it would break the promise that `timeout=0` shows every acknowledged write, and sending the whole gap would pass the filter's `limit` without bound. The fix belongs in the SDK.
 
 **Test.** `tests/move/test_syncs_at_a_handover.py`.

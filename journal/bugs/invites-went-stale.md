@@ -8,6 +8,8 @@
 | A repeated old invite replaced a later leave | Any invite replaced any row but a join | A row remembers the last three invites that it replaced. Depth lost: one withdrawal with a huge depth would block every later invite |
 | A ban from a third server left the invite | Without the state, a moderator looks like a stranger | An errand asks the inviter's server for `make_leave`. If that is refused, or cites the ban, the invite is shown as declined |
 | Our invite failed after the invitee's server had taken it | Nothing told that server | An errand sends it a leave that cites the invite |
+| Accepting or declining at once got a 403 from Synapse, or never reached it (a second tester, a model) | We show an invite before its sender has stored it | For 10 s after the invite, a 403 is asked about again |
+| A repeated invite of ours made a second event (the same tester) | Only local invites were compared with the state | The same invite within a minute is a retry. A later one still goes out, since the invitee may have declined the first unheard |
 
 **Cost.** About 50 bytes for each remembered invite. We sign a leave that is in no room. Both errands try for ten minutes, and a shard keeps at most 64 of each, so that dead or hostile servers hold up no other errand.
 

@@ -82,3 +82,11 @@ async def test_a_pusher_that_starts_afresh_knows_what_the_phone_shows(start_cair
     gateway.takes = lambda _: True
     await asyncio.to_thread(server.start)
     await gateway.shows(0)
+
+
+async def test_an_invite_names_its_room_and_sender(ada, bob, gateway):
+    await ada.call("PUT", "profile", ada.user_id, "displayname", body={"displayname": "Ada"})
+    (await add_pusher(bob, gateway.url, bob.user_id)).ok()
+    await ada.create_room(name="Kiln", invite=[bob.user_id])
+    (pushed,) = await eventually(lambda: gateway.taken)
+    assert (pushed["room_name"], pushed["sender_display_name"]) == ("Kiln", "Ada")

@@ -174,3 +174,33 @@ async def test_an_invite_of_ours_that_fails_is_withdrawn(
     leave = await server.wait_for_pdu(lambda pdu: pdu["content"] == {"membership": "leave"})
     assert (leave["sender"], leave["state_key"]) == (alice.user_id, invitee)
     assert taken.result().id in leave["auth_events"]
+
+
+@pytest.mark.parametrize("answer", ["join", "leave"])
+async def test_an_invite_can_be_answered_before_its_sender_has_stored_it(
+    alice, host, script, answer
+):
+    asked = []
+
+    async def make(request):
+        asked.append(request)
+        if len(asked) == 1:
+            return reply(403, {"errcode": "M_FORBIDDEN", "error": "You are not invited"})
+        return reply(200, hosting.offer_join(host.room, alice.user_id))
+
+    async def take_leave(request):
+        host.server.on_pdu(json.loads(request.body))
+        return reply(200, {})
+
+    script(make_join=make, make_leave=make, send_leave=take_leave)
+    await host.offer(host.member(alice, "invite"))
+    await alice.act(host.room.id, answer)
+    assert [pdu["content"]["membership"] for pdu in host.server.pdus] == [answer]
+
+
+async def test_a_repeated_invite_of_ours_makes_no_second_event(alice, peers):
+    room_id, invitee = await alice.create_room(), (await peers.add_server()).user("dan")
+    await alice.invite(room_id, invitee)
+    state = await alice.state(room_id)
+    await alice.invite(room_id, invitee)
+    assert await alice.state(room_id) == state

@@ -1,5 +1,5 @@
 """An invite to a room that we are not in stays, though a moderator on a third server has banned
-the invitee. In the control the moderator is on the inviter's server.
+the invitee, if the inviter's server cannot be asked. In the control the moderator is on that one.
 """
 
 import asyncio

@@ -16,6 +16,13 @@ const LIST_STATE = [
 const OPEN_ROOM = { timeline_limit: 20, required_state: [["*", "*"]] };
 
 let client, crypto, sliding, credentials, storageKey;
+let holdsSyncs = false;
+let releaseSync;
+
+async function fetchFn(url, options) {
+  if (holdsSyncs && String(url).includes("/sync")) await new Promise((go) => (releaseSync = go));
+  return fetch(url, options);
+}
 
 function slidingSync(baseUrl, windowSize) {
   // The SDK names a subscription in one request only, so the list's limit is the one that lasts.
@@ -46,6 +53,7 @@ await serve({
       userId: login.user_id,
       deviceId: login.device_id,
       timelineSupport: true,
+      fetchFn,
       cryptoCallbacks: { getSecretStorageKey: async ({ keys }) => [Object.keys(keys)[0], storageKey] },
     });
     await client.initRustCrypto({ useIndexedDB: false });
@@ -71,6 +79,18 @@ await serve({
     client.syncApi = undefined;
     await client.startClient({ lazyLoadMembers: true });
     await until(() => client.getSyncState() === "SYNCING");
+  },
+
+  // As over a bad link. A message of its own ends the poll that is open.
+  async holdSyncs(roomId) {
+    holdsSyncs = true;
+    await send(roomId, { msgtype: "m.text", body: "hold on" });
+    await until(() => releaseSync);
+  },
+
+  async releaseSyncs() {
+    holdsSyncs = false;
+    releaseSync();
   },
 
   async useServer(baseUrl) {
@@ -172,6 +192,19 @@ await serve({
     const timeline = (await until(() => client.getRoom(roomId))).getLiveTimeline();
     while (await client.paginateEventTimeline(timeline, { backwards: true, limit: 10 }));
     return timeline.getEvents().map((e) => [e.getId(), e.getWireType(), e.getWireContent().body ?? null]);
+  },
+
+  // Once it has this event, it pages back across any gaps. Returns the IDs of all that it shows.
+  async shownUpTo(roomId, eventId) {
+    await until(() => client.getRoom(roomId)?.findEventById(eventId));
+    const shown = [];
+    let timeline = client.getRoom(roomId).getLiveTimeline();
+    for (; timeline; timeline = timeline.getNeighbouringTimeline("b")) {
+      const paginate = () => client.paginateEventTimeline(timeline, { backwards: true, limit: 10 });
+      while (!timeline.getNeighbouringTimeline("b") && (await paginate()));
+      shown.unshift(...timeline.getEvents().map((event) => event.getId()));
+    }
+    return shown;
   },
 
   async awaitRooms(names) {

@@ -11,7 +11,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.protocol import names
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.building import build_event
-from cairn.protocol.canonical import JsonObject
+from cairn.protocol.canonical import JsonObject, is_same_json
 from cairn.protocol.errors import MatrixError, forbidden, not_found
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
@@ -33,6 +33,8 @@ JOIN_PIN_S = 6 * 3600
 """A server that joined with partial state asks for the rest at the join's parents."""
 MAX_ALLOWED_ROOMS = 100
 HEROES = 5
+REPEAT_MS = 60_000
+"""The same invite within this time is a retry. A later one goes out, as the first may be lost."""
 _STILL_ANSWERED = {"join": ("join",), "knock": ("knock", "invite", "join")}
 """The memberships during which a handshake may be repeated."""
 _NAME_KEYS = (("m.room.name", ""), ("m.room.canonical_alias", ""))
@@ -59,6 +61,7 @@ class Invitation(msgspec.Struct):
     version: str
     event: Event
     preview: list[Event]
+    is_done: bool = False
 
 
 class FailedInvite(msgspec.Struct, array_like=True):
@@ -139,6 +142,9 @@ def prepare_invite(
         raise forbidden("You are not in that room")
     with room.writing():
         event = room.build(sender, names.MEMBER, content, invitee)
+        last = room.state_event(event.key)
+    if last and _repeats(event, last):
+        return Invitation(room.version.identifier, last, [], is_done=True)
     preview = _preview(room, [(names.MEMBER, sender)])
     intend(shard, room_id, event.event_id, room.version.identifier)
     return Invitation(room.version.identifier, event, preview)
@@ -201,6 +207,11 @@ def consider_invite(shard: Shard, room_id: str, invite: Event, membership: Membe
         shard.await_effects()  # The user's shard may not have heard yet that they left.
     intend(shard, room_id, invite.event_id, membership.room_version)
     return is_expected
+
+
+def _repeats(invite: Event, last: Event) -> bool:
+    is_soon = abs(invite.origin_server_ts - last.origin_server_ts) < REPEAT_MS
+    return is_soon and last.sender == invite.sender and is_same_json(last.content, invite.content)
 
 
 def _resident_room(shard: Shard, room_id: str, origin: str | None) -> Room:

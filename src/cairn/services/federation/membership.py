@@ -56,6 +56,8 @@ MAX_SERVERS_TRIED = 10
 MAX_HANDSHAKE_BYTES = 1 << 20
 TURN_POLL_S = 0.1
 LEAVE_PATIENCE_MS = 5000
+FRESH_INVITE_MS, FRESH_INVITE_POLL_S = 10_000, 0.5
+"""We show an invite once we have signed it, which is before its sender has stored it."""
 DELIVERY_PATIENCE_S = 10.0
 GAP_PATIENCE_S = 30.0
 _TRY_ANOTHER = ("M_UNABLE_TO_AUTHORISE_JOIN", "M_UNABLE_TO_GRANT_JOIN", "M_UNRECOGNIZED")
@@ -107,6 +109,8 @@ async def invite_remote(
     content = {**content, "membership": "invite"}
     invitation = await front.cluster.call(prepare_invite, room_id, sender, invitee, content)
     event, version = invitation.event, ROOM_VERSIONS[invitation.version]
+    if invitation.is_done:
+        return event.event_id
     signer, server = front.service(Signer), server_of(invitee)
     body = {
         "room_version": version.identifier,
@@ -151,7 +155,7 @@ class _Handshake:
         self._candidates_found = await self._candidates(via)
         for server in self._candidates_found:
             try:
-                return await attempt(server)
+                return await self._once_invited(server, attempt)
             except NoSpace:
                 raise
             except Refused as refusal:
@@ -161,6 +165,27 @@ class _Handshake:
             except RemoteError as error:
                 failure = failure if isinstance(failure, _Unverifiable) else error
         raise failure
+
+    async def _once_invited(self, server: str, attempt: Callable[[str], Awaitable[None]]) -> None:
+        while True:
+            try:
+                return await attempt(server)
+            except Refused as refusal:
+                if (
+                    refusal.remote_status != HTTPStatus.FORBIDDEN
+                    or not await self._is_just_invited()
+                ):
+                    raise
+            await asyncio.sleep(FRESH_INVITE_POLL_S)
+
+    async def _is_just_invited(self) -> bool:
+        known = await self._call(membership_in, self._user_id, self._room_id)
+        return (
+            known is not None
+            and (known.membership, known.event_id) == ("invite", self.began_from)
+            and not known.room_position
+            and abs(now_ms() - known.recorded_ms) < FRESH_INVITE_MS
+        )
 
     async def knock_or_leave(self, server: str) -> None:
         event, version = await self._make(server)

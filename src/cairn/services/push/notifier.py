@@ -11,15 +11,17 @@ import logging
 from dataclasses import dataclass, field
 from math import inf
 
-from cairn.accounts.memberships import Membership, read_memberships
+from cairn.accounts.memberships import Membership, event_of, read_memberships
 from cairn.cluster.front import Front, standing
 from cairn.cluster.subscriptions.topics import key_on_shard
 from cairn.protocol.canonical import decode_json
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.names import MEMBER
 from cairn.rooms.client.catch_up import current_position
 from cairn.rooms.client.filters import EventFilter
 from cairn.rooms.client.news import View
 from cairn.rooms.client.push_rules import SILENT, Actions, Occasion, level_of, rules_of
+from cairn.rooms.client.summary import NAME
 from cairn.rooms.client.unread import read_notifications
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
@@ -233,8 +235,20 @@ class _Sender:
         reader = self._watcher.reader
         if held.membership != "invite" or held.sender in reader.ignored:
             return None
-        event = decode_json(held.shown)[-1] | {"room_id": room_id, "event_id": held.event_id}
+        event = event_of(held) | {"room_id": room_id}
         actions: Actions = rules_of(self._user_id, reader.rules).actions(Occasion(event, 0, False))
         if level_of(actions) == SILENT:
             return None
-        return gateway.Message(event | {"user_is_target": True}, actions)
+        return gateway.Message(event | {"user_is_target": True} | _names_in(held), actions)
+
+
+def _names_in(invite: Membership) -> dict[str, str]:
+    wanted = {
+        (NAME, ""): ("name", "room_name"),
+        (MEMBER, invite.sender): ("displayname", "sender_display_name"),
+    }
+    names = {}
+    for event in decode_json(invite.shown):
+        if fields := wanted.get((event["type"], event["state_key"])):
+            names[fields[1]] = event["content"].get(fields[0])
+    return {name: text for name, text in names.items() if text and isinstance(text, str)}
