@@ -6,6 +6,6 @@
 
 **Cause.** Every endpoint refused an expired token.
 
-**Fix.** `/logout` takes one, as Synapse does. `/logout/all` does not, since an old token should not end other sessions.
+**Fix.** `/logout` takes one, as Synapse does. A second tester, a model, found the twin: a token whose refresh's answer was lost. It too can sign out, until the new one is used. `/logout/all` does not, since an old token should not end other sessions.
 
 **Test.** The last in `tests/conformance/test_refresh_tokens.py`, seen to fail without the fix.

@@ -6,11 +6,10 @@
 
 **Cause.** A retry's timer fired before the view that would have taken the lane away. Synapse had seen that update's `prev_id`, so it believed it.
 
-**Fix.** A front that has not heard from its cluster for 3 s writes no transaction. Bytes that are already in a socket get past any such check, so a sign-out
-also has an empty `prev_id`, which makes its receiver fetch the list and forget which updates it has seen.
+**Fix.** A front that has not heard from its cluster for 3 s writes no transaction.
 
-**Cost.** One request from each interested server for each sign-out.
+**Option that lost.** An empty `prev_id` in every update, which makes its receiver fetch the list. [It hid sign-outs](last-sign-out-unannounced.md), with no fault at all.
 
-**What remains.** An update of cross-signing keys has no such field, and [the last sign-out](last-sign-out-unannounced.md) cannot use it. So an update that a pause catches between the check and the write can still land late. Reasoned, not run.
+**What remains.** An update that a pause catches between the check and the write can still land late. Reasoned, not run.
 
-**Test.** The last in `tests/federation/test_order_of_keys.py`, and the last in `tests/federation/test_transmitting.py`.
+**Test.** The last in `tests/federation/test_transmitting.py`.

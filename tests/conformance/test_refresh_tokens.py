@@ -54,6 +54,12 @@ def test_a_token_whose_refresh_was_not_heard_of_gets_a_soft_logout(cairn):
     assert not is_soft()
 
 
+def test_such_a_token_can_sign_its_device_out(cairn):
+    lost = refresh(cairn, first := refreshable(cairn)).json()
+    holder(cairn, first).ok("POST", "/logout", {})
+    assert refresh(cairn, lost).status_code == 401
+
+
 def test_using_the_new_access_token_revokes_the_old_refresh_token(cairn):
     first = refreshable(cairn)
 

@@ -1,14 +1,23 @@
 """A server whose join reaches us late hears of the devices that changed meanwhile."""
 
+import time
+
+import pytest
+
 from tests.federation.scenes import Scene
 from tests.rigs.waiting import eventually
 
 
-async def test_a_device_that_changed_behind_a_join_is_introduced(cairn, new_user, peers):
+@pytest.mark.parametrize("held", ["the join", "its parent too"])
+async def test_a_device_that_changed_behind_a_join_is_introduced(cairn, new_user, peers, held):
     scene = await Scene.set(alice := await new_user(cairn), peers)
     third = await peers.add_server()
     carol, content = third.user("carol"), {"membership": "join"}
-    join = scene.room.build(third.signer, carol, "m.room.member", content, state_key=carol)
+    parents = [scene.say("late")] if held == "its parent too" else []
+    date = int(time.time() - 60) * 1000 if parents else None
+    join = scene.room.build(
+        third.signer, carol, "m.room.member", content, state_key=carol, timestamp_ms=date
+    )
 
     def versions(server):
         updates = [e["content"] for e in server.edus if e["edu_type"] == "m.device_list_update"]
@@ -18,5 +27,5 @@ async def test_a_device_that_changed_behind_a_join_is_introduced(cairn, new_user
     await alice.call("PUT", "devices", alice.device_id, body={"display_name": "Phone"})
     [version] = await eventually(lambda: versions(scene.peer) - before)
     scene.room.publish(join)
-    assert not await scene.link.send([join])
+    assert not await scene.link.send([*parents, join])
     assert await eventually(lambda: versions(third)) == {version}

@@ -50,8 +50,8 @@ async def test_a_key_that_is_queued_during_a_catch_up_goes_before_the_tips(rig, 
     assert sent[1]["edus"] == ["last"]
 
 
-async def test_a_sign_out_has_the_list_fetched_unless_that_is_empty(rig, monkeypatch):  # noqa: F811
-    """Synapse then drops older updates. But it tells its clients nothing of an empty list."""
+async def test_each_update_of_a_device_cites_the_one_before(rig, monkeypatch):  # noqa: F811
+    """Otherwise Synapse fetches the list, and tells its clients nothing if that is empty."""
     changes = []
     monkeypatch.setattr(device_lists, "LISTENERS", [lambda _, change: changes.append(change)])
     await rig.local.call(create_account, ADA, Account(0), "Ada", device("A"))
@@ -63,4 +63,4 @@ async def test_a_sign_out_has_the_list_fetched_unless_that_is_empty(rig, monkeyp
     await rig.local.call(remove_devices, ADA, ["A"])
     await rig.local.call(remove_devices, ADA, ["B", "C"])
     cited = [change.edu_content["prev_id"] for change in changes]
-    assert cited == [[], [1], [2], [3], [4], [], [6], [7]]
+    assert cited == [[], [1], [2], [3], [4], [5], [6], [7]]

@@ -53,6 +53,7 @@ def device_changed(shard: Shard, user_id: str, device_id: str, details: JsonObje
         "user_id": user_id,
         "device_id": device_id,
         "stream_id": previous + 1,
+        # With none, Synapse fetches the list, and tells its clients nothing if that is empty.
         "prev_id": [previous] if has_predecessor else [],
     }
     publish_change(shard, Change(user_id, DEVICE_UPDATE, update | details))

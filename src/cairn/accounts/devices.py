@@ -9,7 +9,7 @@ from collections.abc import Callable
 import msgspec
 
 from cairn.accounts.cross_signing import is_signing_key
-from cairn.accounts.device_keys import DEVICE_KEYS, device_details, forget_device_keys
+from cairn.accounts.device_keys import device_details, forget_device_keys
 from cairn.accounts.device_lists import device_changed
 from cairn.accounts.one_time_keys import forget_keys
 from cairn.accounts.quotas import limit_reached
@@ -28,7 +28,6 @@ from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
-from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden, not_found
 from cairn.runtime.clock import now_ms
 
@@ -108,18 +107,9 @@ def clear_signed_out(shard: Shard, user_id: str) -> None:
             empty_inbox(shard, user_id, device_id)
             forget_keys(shard, user_id, device_id)
             forget_device_keys(shard, user_id, device_id)
-            device_changed(shard, user_id, device_id, _deletion(shard, user_id))
+            device_changed(shard, user_id, device_id, {"deleted": True})
             SIGNED_OUT.delete(shard, user_id, device_id)
             shard.pause()
-
-
-def _deletion(shard: Shard, user_id: str) -> JsonObject:
-    """With no `prev_id`, Synapse fetches the list, and then believes no older update that is late.
-
-    But it tells its clients nothing of a fetched list that is empty.
-    """
-    has_keys = any(DEVICE_KEYS.get(shard, user_id, each) for each in list_devices(shard, user_id))
-    return {"deleted": True, "prev_id": []} if has_keys else {"deleted": True}
 
 
 @job(600.0)

@@ -28,7 +28,9 @@ def refresh_session(
 
 
 @operation
-def was_refreshed(shard: Shard, user_id: str, token_hash: bytes) -> bool:
-    """Whether a token that has ended was only replaced, and its device is still signed in."""
-    renewals = (device.renewal for _, device in DEVICES.under(shard, user_id))
-    return any(each and token_hash in each.replaced_hashes for each in renewals)
+def refreshed_device(shard: Shard, user_id: str, token_hash: bytes) -> tuple[str, bool] | None:
+    """The device of a token that was only replaced, and whether its new one is still unused."""
+    for key, device in DEVICES.under(shard, user_id):
+        if device.renewal and token_hash in device.renewal.replaced_hashes:
+            return parts_of(key, str)[0], bool(device.renewal.earlier_hash)
+    return None

@@ -8,7 +8,7 @@ import math
 from collections import OrderedDict
 from dataclasses import dataclass, field, replace
 
-from cairn.accounts.refreshing import was_refreshed
+from cairn.accounts.refreshing import refreshed_device
 from cairn.accounts.sessions import SESSIONS, Sessions, note_seen
 from cairn.cluster.front import Front
 from cairn.cluster.shard.restores import Restore
@@ -97,8 +97,14 @@ class Authenticator:
                 self._drop(next(iter(self._users)))
             if session is not None:
                 return session
-            if await self._front.cluster.call(was_refreshed, user_id, hash_token(token)):
-                raise expired_token()  # The answer to its refresh may have been lost.
+            if found := await self._front.cluster.call(
+                refreshed_device, user_id, hash_token(token)
+            ):
+                device_id, may_be_unheard = found
+                if not may_be_unheard:
+                    raise expired_token()
+                # The answer to its refresh may have been lost, so it counts as expired.
+                return Session(Requester(user_id, device_id), wall_s(), 0.0, hash_token(token))
             raise refusal_of(token, self._restore)
         raise unknown_token()
 
@@ -109,7 +115,7 @@ class Authenticator:
             await self._feed.follow([who.user_id])
         user = self._users.get(who.user_id)
         is_signed_in = session.token_hash in self._sessions or await self._front.cluster.call(
-            was_refreshed, who.user_id, session.token_hash
+            refreshed_device, who.user_id, session.token_hash
         )
         if not is_signed_in:
             raise unknown_token()

@@ -23,16 +23,21 @@ from cairn.cluster.shard.shard import Shard
 from cairn.federation.inbound.edus import edu_handler
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.identifiers import is_user_id, server_of
-from cairn.rooms.client.companions import device_changes, on_new_server
+from cairn.rooms.client.companions import DEVICE_CHANGES, on_new_server
 from cairn.rooms.model import Found
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote.outbound import queue_edu
 from cairn.rooms.remote.servers import joined_servers
 from cairn.rooms.room import Room
+from cairn.runtime.clock import now_ms
 from cairn.services.accounts.errands import errand
 from cairn.services.accounts.scatter import scatter
 
 ANNOUNCE_KEYS = "announce keys"
+PROMPT_JOIN_MS = 2000
+"""The parents of an older join may have been held up with it, and so date nothing."""
+MOST_INTRODUCED = 200
+"""The latest changes in a room that a new server is told of. It chooses how late its join looks."""
 
 _decode_edu = msgspec.json.Decoder(tuple[str, JsonObject]).decode
 
@@ -85,9 +90,11 @@ def introduce_changed(shard: Shard, room_id: str, server: str, join: int) -> Non
     if (room := open_room(shard, room_id)) is None:
         return
     entry = room.entry(join)
-    found = [room.lookup(parent) for parent in entry.event.prev_events] if entry else []
+    is_prompt = entry and abs(now_ms() - entry.event.origin_server_ts) < PROMPT_JOIN_MS
+    parents = entry.event.prev_events if entry and is_prompt else ()
+    found = [room.lookup(parent) for parent in parents]
     since = max((each.entry.position for each in found if isinstance(each, Found)), default=0)
-    for change in device_changes(room, since, shard.position):
+    for change in DEVICE_CHANGES.newest(room, since, shard.position, MOST_INTRODUCED):
         if server_of(change.user_id) == shard.server_name and not change.has_left:
             post(shard, queue_introduction, change.user_id, [server])
         shard.pause()
