@@ -114,10 +114,9 @@ class Authenticator:
         if not self._feed.is_current(who.user_id):
             await self._feed.follow([who.user_id])
         user = self._users.get(who.user_id)
-        is_signed_in = session.token_hash in self._sessions or await self._front.cluster.call(
+        if session.token_hash not in self._sessions and not await self._front.cluster.call(
             refreshed_device, who.user_id, session.token_hash
-        )
-        if not is_signed_in:
+        ):
             raise unknown_token()
         if as_admin and not (user and user.is_admin):
             raise not_an_admin()
