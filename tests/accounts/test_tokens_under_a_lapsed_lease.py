@@ -1,4 +1,5 @@
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -29,7 +30,8 @@ class LapsingFeed:
 
 async def test_a_lease_that_lapses_during_a_look_up_does_not_sign_the_user_out():
     token = new_token(ADA)
-    front = SimpleNamespace(feeds=LapsingFeed(token), server_name="cairn.test")
+    cluster = SimpleNamespace(call=AsyncMock(return_value=None))  # No token was refreshed.
+    front = SimpleNamespace(feeds=LapsingFeed(token), server_name="cairn.test", cluster=cluster)
     authenticator = Authenticator(front)
     assert (await authenticator.look_up(token)).requester.device_id == "PHONE"
     assert authenticator.known(token) is None
