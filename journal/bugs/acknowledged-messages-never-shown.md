@@ -15,12 +15,22 @@ If it lived, and gave neither the parent nor a state, its events filled its shar
 | It has a place in the timeline and none in the graph. It is no extremity, no server is given a state there, and its children wait as before. So no state is guessed | `rooms/write/stranded.py` |
 | Our state at its date decides who may read it, so a later member gains nothing | The same |
 | When its state is known it is judged in its place, and is not shown again. If that state rejects it, it goes | `ingest._admit_shown` |
-| Shown messages give up their space when the share is full. If what fills it cannot be shown, and its origin has itself denied the parent, further events that must wait get an error instead of a 429 | `Inbox.refusal` |
+| Shown messages give up their space when the share is full. If what fills it cannot be shown, and its origin has itself denied the parent, that room's further events get an error instead of a 429, and the origin's other rooms may overdraw the share by a quarter | `Inbox.refusal` |
 
 The events that a later state lets the room go past are shown too. They used to stay unseen in their gap.
 
 **Cost.** A record can now have states and no verdict, which format 5 allows. During an outage of our own requests, messages appear behind a gap after a minute, and a `limited` sync follows when it fills.
 One that is compacted before it is judged never becomes an extremity.
+
+## What the first version broke
+
+An independent tester of the fix, a model, found these. Each has a case in `test_stranded_messages.py`.
+
+| Find | Cause | Fix |
+|---|---|---|
+| `rooms/stranded_message_never_synced`: a recent member never got a message from a slow clock | Its date hid it from him, and its verdict was no news | Unless history is open, a verdict that changes its state makes syncs `limited` |
+| `rooms/showable_messages_get_errors` | Behind a message that had given up its space, a new hole waited a minute, and its heirs passed for ones that cannot be shown | That hole is overdue at once, and no error is given while the origin has one that is not |
+| `rooms/stuck_room_kills_healthy_room` | The error went to every room of the origin | Only to the stuck ones. Once the overdraft is used up too, the others get a 429 |
 
 ## Options that lost
 

@@ -31,9 +31,9 @@ async def scene(tmp_path, monkeypatch):
         yield Scene(local)
 
 
-async def branch_in(scene, answer=Answer.REFUSED):
+async def branch_in(scene, answer=Answer.REFUSED, name="a"):
     def build(shard):
-        room = new_room(shard)
+        room = new_room(shard, name=name)
         receive(room, Branch(room).member(CAROL))
         return Branch(room)
 
@@ -63,8 +63,8 @@ def last_events(scene, count):
 
 
 def hold_at_most(monkeypatch, count):
-    def has_space(shard, *_):
-        return len(list(EVENTS.under(shard))) < count
+    def has_space(shard, budget_class=None, origin="", size=0):
+        return size < 0 or len(list(EVENTS.under(shard))) < count
 
     monkeypatch.setattr(inbox, "has_space", has_space)
     monkeypatch.setattr(inbox, "is_quota_full", lambda shard, *_: not has_space(shard))
@@ -134,11 +134,38 @@ async def test_a_later_member_cannot_read_what_was_sent_before_they_came(scene):
     assert await in_room(scene, readers) == [ADA]
 
 
+async def test_whoever_may_read_it_only_by_its_true_state_is_told(scene):
+    def prepare(room):
+        with room.writing():
+            room.send(ADA, "m.room.history_visibility", {"history_visibility": "joined"}, "")
+            room.head.received_s += 10
+            room.send(BEN, "m.room.member", {"membership": "join"}, BEN)
+        return Branch(room), room.current
+
+    def judge(room):
+        end, position = room.end, room.position
+        with room.writing():
+            room.receive(said, {missing.event_id: true})
+        return room.position > position and room.timeline(end, 1, backwards=False).vacated
+
+    await branch_in(scene)
+    branch, true = await in_room(scene, prepare)
+    branch.clock = clock.now_ms() + 1000
+    missing, said = branch.say(CAROL), branch.say(CAROL)
+    await scene.push("a.test", said)
+    await is_shown(scene, said)
+    assert await in_room(scene, judge)
+
+
 async def test_those_that_are_shown_give_up_their_space(scene, monkeypatch):
     hold_at_most(monkeypatch, 4)
     branch = await branch_in(scene)
     missing, *said = (branch.say(CAROL) for _ in range(13))
-    for event in said:
+    await scene.push("a.test", said[0])
+    await is_shown(scene, said[0])
+    # Nothing is asked from now on, so no further hole becomes overdue by waiting.
+    scene.answer = None
+    for event in said[1:]:
         assert await send_until_taken(scene, event) == {}
     await is_shown(scene, said[-1])
     assert await last_events(scene, 12) == (said, [[missing.event_id]])
@@ -152,13 +179,18 @@ async def test_a_share_that_is_full_for_good_gives_errors(scene, monkeypatch, or
     """But not for a silence, which may be our own fault: an event with an error is not repeated."""
     hold_at_most(monkeypatch, 2)
     branch = await branch_in(scene, origin)
-    _, *waiting, last = (branch.member(CAROL, x=number) for number in range(4))
+    _, *waiting, last = (branch.member(CAROL, x=str(number) * 2000) for number in range(4))
     await scene.push("a.test", *waiting)
     await eventually(
         lambda: scene.run(lambda s: s.local(Inbox).backlogs[scene.room_id].offered_at > 0)
     )
     if origin is Answer.REFUSED:
         assert await send_until_taken(scene, last) == {last.event_id: DEAD_END}
+        other = await branch_in(scene, None, "other")
+        missed, waiting = other.say(CAROL), other.say(CAROL)
+        await scene.push("a.test", waiting)
+        assert await scene.pull("a.test", missed, missed)
+        await is_shown(scene, waiting)
     else:
         with pytest.raises(MatrixError, match="Too many"):
             await scene.push("a.test", last)

@@ -94,8 +94,8 @@ class Backlog:
         self.links = 0
         self.dead_ends: set[Hole] = set()
         """Holes that some server has refused to fill. They may have been closed since."""
-        self.shown: dict[Waiter, None] = {}
-        """The waiters that members can read already, in the order in which they were shown."""
+        self.shown: dict[Waiter, Hole] = {}
+        """The waiters that members can read already, oldest first, and what each is behind."""
         self.offered_at = -inf
         """What waited behind an overdue hole by then has been shown, if it can be."""
         self._overdue: set[Hole] = set()
@@ -159,17 +159,20 @@ class Backlog:
         return [child for child in children if not child.lacks]
 
     def note_overdue(self, hole: Hole) -> None:
-        self._overdue.add(hole)
-        self._on_stuck()
+        if hole not in self._overdue:
+            self._overdue.add(hole)
+            self.offered_at = -inf
+            self._on_stuck()
 
     def overdue(self) -> list[Hole]:
-        """Oldest first."""
         self._overdue = {hole for hole in self._overdue if self.holes.get(hole.event_id) is hole}
-        return sorted(self._overdue, key=lambda hole: hole.since)
+        return list(self._overdue)
 
-    def is_refused_by(self, origin: str) -> bool:
-        """Whether that server has itself said that it lacks an overdue hole."""
-        return any(origin in hole.refused_by for hole in self.overdue())
+    def is_dead_end_for(self, origin: str) -> bool:
+        """Whether it has itself denied an overdue hole, and has opened none that is not overdue."""
+        return any(origin in hole.refused_by for hole in self.overdue()) and all(
+            hole in self._overdue for hole in self.holes.values() if hole.origin == origin
+        )
 
     def is_first(self, waiter: Waiter) -> bool:
         """Whether it waits for no other waiter."""

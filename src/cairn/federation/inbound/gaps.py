@@ -21,7 +21,6 @@ from cairn.federation.inbound.releasing import (
     verdict_on,
 )
 from cairn.federation.inbound.restoring import Point
-from cairn.federation.inbound.stranding import was_dropped
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
@@ -214,7 +213,7 @@ def _has_highest_power(room: Room, server: str) -> bool:
 
 
 def _stays_refused(room: Room, event: Event) -> bool:
-    if was_dropped(room, event.event_id):
+    if room.shard.local(Inbox).dropped_behind(room.room_id, event.event_id):
         return True
     is_final = room.shard.local(Inbox).refused.get(event.event_id)
     return is_final is not None and (is_final or not is_built_on(room, [event.event_id]))

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from cairn.cluster.budget.classes import DAY_MS, INBOX, STRANGERS, BudgetClass
-from cairn.cluster.budget.reservations import charge, deletes, held, is_full, release
+from cairn.cluster.budget.reservations import charge, deletes, held, is_full, most_for_one, release
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
@@ -45,6 +45,8 @@ REFUSED = MemoryClass("refused events", 8 * MIB)
 AT_HAND = MemoryClass("events in inboxes", 16 * MIB)
 """In a busy room most events wait here for a moment, behind some parent that is being fetched."""
 HEARD_EVERY_S = 30.0
+OVERDRAFT = 0.25
+"""Of an origin's share."""
 
 DEAD_END = "This server's share is full of events whose parents it does not give"
 NO_ORIGIN = ""
@@ -101,6 +103,7 @@ class Inbox:
         self.passed_over: Cache[tuple[str, str], tuple[StateVersion, bool]] = Cache(REFUSED)
         """By room and ID, refused events that were not stored: the state after each, and whether
         all its ancestors were known."""
+        self._dropped: Cache[tuple[str, str], Hole] = Cache(REFUSED, lambda *_: 300)
         self.has_news = asyncio.Event()
         self._news = News()
         self._at_hand: Cache[tuple[str, str, int, str], tuple[Event, bytes, bytes]] = Cache(AT_HAND)
@@ -120,11 +123,17 @@ class Inbox:
         backlog = self.backlogs.get(hole.room_id)
         return backlog is not None and backlog.holes.get(hole.event_id) is hole
 
+    def dropped_behind(self, room_id: str, event_id: str) -> Hole | None:
+        """For a shown message that gave up its space. It is not taken back while that is open."""
+        hole = self._dropped.get((room_id, event_id)) if self._dropped.used_bytes else None
+        return hole if hole is not None and self.is_open(hole) else None
+
     def has_space(self, room_id: str, origin: str, size: int = 0, share: float = 1.0) -> bool:
         """Within that share of the origin's quota. It may suspend."""
         if self._has_too_many_links(room_id, origin, share):
             return False
-        return has_space(self._shard, *self._claim(room_id, origin, size, share))
+        claim = self._claim(room_id, origin, size, share)
+        return has_space(self._shard, *claim) or self._has_overdraft(room_id, origin, size, share)
 
     def is_full(self, room_id: str, origin: str, size: int, share: float) -> bool:
         """After `has_space` has failed: whether space is short, and not only a loan of it late."""
@@ -145,7 +154,7 @@ class Inbox:
                 self._drop_shown(stuck_id)
             if self.has_space(room_id, origin, size):
                 return None
-            if self._is_stuck_for_good(origin) and self.is_full(room_id, origin, size, 1.0):
+            if room_id in self._dead_bytes(origin) and self.is_full(room_id, origin, size, 1.0):
                 return DEAD_END
         is_stranger = class_for(self._shard, room_id, origin) is STRANGERS
         if is_stranger and is_full(self._shard, STRANGERS, origin, size + ROW_BYTES):
@@ -256,26 +265,33 @@ class Inbox:
         ]
 
     def _drop_shown(self, room_id: str) -> None:
-        """The room has their bodies. One stays, so that the oldest hole is still pursued."""
+        """The room has their bodies. One stays behind each hole, so that it is still pursued."""
         if (backlog := self.backlogs.get(room_id)) is None:
             return
-        kept = {backlog.children[hole.event_id][0] for hole in backlog.overdue()[:1]}
-        for waiter in reversed(list(backlog.shown)):
-            for origin, depth in list(waiter.copies) if waiter.lacks and waiter not in kept else ():
-                backlog.drop(waiter.event_id, origin, depth)
-                self.delete(room_id, origin, depth, waiter.event_id)
+        for waiter, hole in reversed(list(backlog.shown.items())):
+            if self.is_open(hole) and backlog.children[hole.event_id][0] is not waiter:
+                self._dropped[room_id, waiter.event_id] = hole
+                for origin, depth in list(waiter.copies):
+                    backlog.drop(waiter.event_id, origin, depth)
+                    self.delete(room_id, origin, depth, waiter.event_id)
             self._shard.pause()
 
-    def _is_stuck_for_good(self, origin: str) -> bool:
-        """Most of what it has here cannot be shown, and waits for something that it has denied."""
-        trays = {r: of_room[origin] for r, of_room in self._trays.items() if origin in of_room}
-        stuck = sum(
-            tray.size
-            for room_id, tray in trays.items()
-            if (backlog := self.backlogs[room_id]).is_refused_by(origin)
-            and tray.grown_at < backlog.offered_at
-        )
-        return 2 * stuck > sum(tray.size for tray in trays.values())
+    def _dead_bytes(self, origin: str) -> dict[str, int]:
+        """By room, what it has here that cannot be shown, and waits for something it has denied."""
+        return {
+            room_id: tray.size
+            for room_id in self._stuck_rooms(origin)
+            if (tray := self._trays[room_id][origin]).grown_at < self.backlogs[room_id].offered_at
+            and self.backlogs[room_id].is_dead_end_for(origin)
+        }
+
+    def _has_overdraft(self, room_id: str, origin: str, size: int, share: float) -> bool:
+        """So that its other rooms can still wait for a parent, while dead ends fill its share."""
+        dead = self._dead_bytes(origin)
+        if not dead or room_id in dead or class_for(self._shard, room_id, origin) is not INBOX:
+            return False
+        allowed = min(sum(dead.values()), int(most_for_one(self._shard, INBOX) * OVERDRAFT * share))
+        return has_space(self._shard, INBOX, origin, size + ROW_BYTES - allowed)
 
     def _has_too_many_links(self, room_id: str, origin: str, share: float) -> bool:
         tray = self._trays.get(room_id, {}).get(origin)

@@ -16,7 +16,6 @@ from cairn.federation.inbound.releasing import (
     sort_event,
     verdict_on,
 )
-from cairn.federation.inbound.stranding import was_dropped
 from cairn.federation.inbound.withdrawals import pass_on_withdrawal
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.events import Event
@@ -233,7 +232,7 @@ def hold(
 ) -> str | None:
     """Keep an event that a server has sent us, or say why not. Needs `writing()`."""
     inbox = room.shard.local(Inbox)
-    if was_dropped(room, event.event_id):
+    if inbox.dropped_behind(room.room_id, event.event_id):
         return None
     if not is_acknowledged and (refusal := inbox.refusal(room.room_id, origin, len(event.json))):
         return refusal

@@ -4,11 +4,11 @@ They stay in the inbox for their verdicts, unless their origin needs the space.
 """
 
 from cairn.cluster.shard.shard import Shard
+from cairn.federation.inbound.backlog import Backlog, Hole, Waiter
 from cairn.federation.inbound.built_on import copy_of
 from cairn.federation.inbound.edu_barriers import Escorted
 from cairn.federation.inbound.inbox import Inbox
 from cairn.rooms.registry import require_room
-from cairn.rooms.room import Room
 from cairn.runtime import clock
 
 AFTER_REFUSAL_S = 10.0
@@ -20,26 +20,33 @@ def show_stranded(shard: Shard, room_id: str) -> None:
     room, began_s = require_room(shard, room_id), clock.monotonic_s()
     if (backlog := shard.local(Inbox).backlogs.get(room_id)) is None or not room.is_joined:
         return
-    # What is set aside will come by itself, after the room keys that were sent before it.
-    aside, new = shard.local(Escorted).event_ids, []
-    for heir in backlog.heirs(h.event_id for h in backlog.overdue() if h.event_id not in aside):
-        if heir.copies and not heir.was_offered:
-            new.append((heir.copies[0][1], heir))
-        shard.pause()
-    for _, heir in sorted(new, key=lambda each: each[0]):
+    for _, heir, hole in sorted(_not_yet_offered(shard, backlog), key=lambda each: each[0]):
         room = require_room(shard, room_id)
         with room.writing():
             if heir.lacks and (copy := copy_of(room, heir)) is not None:
                 if room.show_stranded(copy[1], copy[0]) and heir.copies:
-                    backlog.shown[heir] = None
+                    backlog.shown[heir] = hole
                 heir.was_offered = True
         shard.pause()
     backlog.offered_at = began_s
 
 
-def was_dropped(room: Room, event_id: str) -> bool:
-    """It is shown, and has given up its space. It is not taken back while the room is stuck."""
-    backlog = room.shard.local(Inbox).backlogs.get(room.room_id)
-    if backlog is None or event_id in backlog.waiters or not backlog.overdue():
-        return False
-    return (record := room.events.find(event_id)) is not None and record.is_stranded
+def _not_yet_offered(shard: Shard, backlog: Backlog) -> list[tuple[int, Waiter, Hole]]:
+    """Each with its depth, and an overdue hole that it is behind. Pauses."""
+    # What is set aside will come by itself, after the room keys that were sent before it.
+    aside, new = shard.local(Escorted).event_ids, []
+    behind = {hole.event_id: hole for hole in backlog.overdue() if hole.event_id not in aside}
+    for hole in list(backlog.holes.values()):
+        if first := shard.local(Inbox).dropped_behind(backlog.room_id, hole.event_id):
+            backlog.note_overdue(hole)
+            behind[hole.event_id] = first
+        shard.pause()
+    for heir in backlog.heirs(list(behind)):
+        if found := next(filter(None, map(behind.get, heir.lacks)), None):
+            behind[heir.event_id] = found
+            if heir in backlog.shown:
+                backlog.shown[heir] = found
+            elif heir.copies and not heir.was_offered:
+                new.append((heir.copies[0][1], heir, found))
+        shard.pause()
+    return new

@@ -8,6 +8,7 @@ from cairn.protocol.auth import check_against_state
 from cairn.protocol.building import MAX_PREV_EVENTS, TOO_MANY_PARENTS
 from cairn.protocol.events import Event
 from cairn.protocol.names import ALIASES
+from cairn.protocol.visibility import visible
 from cairn.rooms.model import (
     ACCEPTED,
     REJECTED,
@@ -35,6 +36,7 @@ from cairn.rooms.write.arrival import (
     state_before,
 )
 from cairn.rooms.write.passed_over import note_passed_over
+from cairn.rooms.write.past_states import PastState
 from cairn.rooms.write.placing import admit, admit_outlier
 from cairn.rooms.write.restored import PASSED_OVER, reconsider
 from cairn.rooms.write.settling import settle
@@ -107,6 +109,9 @@ def receive(
 def _admit_shown(room: StoredRoom, arrival: Arrival, record: Record, is_pushed: bool) -> Received:
     """A stranded message keeps its place. The current state allowed it when it was shown."""
     arrival.cursor = cursor = room.order.cursor_of(record.number)
+    setting = precautions.visibility_in(room, PastState(record.before), record.number)
+    is_open = visible(setting, None, joined_later=True)
+    arrival.has_new_readers = not is_open and arrival.before != record.before
     admit(room, arrival, is_pushed and not room.order.is_behind_cut(cursor))
     return Received(arrival.verdict, record.number, arrival.reason)
 

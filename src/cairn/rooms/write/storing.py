@@ -78,7 +78,7 @@ def commit(room: StoredRoom, arrival: Arrival, outcome: Outcome) -> Record:
     if arrival.cursor is None:
         is_news = is_shown or bool(arrival.absent_parents)
     elif was_stranded:
-        is_news = False
+        is_news = arrival.has_new_readers and not room.order.is_behind_cut(arrival.cursor)
     else:  # Unlike backfill, this reaches no reader who has already paged past its gap.
         is_news = outcome.is_pushed and not room.order.is_behind_cut(arrival.cursor)
     if is_news or outcome.sets_state or outcome.changes or outcome.target is not None:
