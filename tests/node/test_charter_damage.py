@@ -1,5 +1,6 @@
 """A damaged cluster.json is never believed, as its roster would spread to every machine."""
 
+import errno
 import json
 
 import pytest
@@ -98,3 +99,13 @@ async def test_a_removed_machine_forgets_its_node_only_once_another_knows(home):
         access.dialer.call = answer
         await access.remember(Roster(3, [a]), 10**9)
         assert home.read_charter().roster.version == version_on_a
+
+
+async def test_a_node_whose_disk_is_full_still_learns_that_it_is_leaving(home, monkeypatch):
+    def refuse(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(home, "remember", refuse)
+    access = Access(home, "a")
+    await access.remember(Roster(2, [replace(access.entry(), is_leaving=True)]), 10**9)
+    assert access.entry().is_leaving

@@ -58,8 +58,15 @@ class Access:
         if self._drops_this_machine(roster) and not await self._is_known_elsewhere(roster):
             await asyncio.sleep(UNHEARD_REST_S)
         else:
-            with contextlib.suppress(BlockingIOError):
+            try:
                 await asyncio.to_thread(self.home.remember, roster, budget_bytes)
+            except BlockingIOError:
+                pass
+            except OSError:
+                own = roster.find(self.node)
+                if not self.node or (own and not own.is_leaving):
+                    raise
+                self._logged = roster  # A full disk must not keep its node from being removed.
         await self.refresh()
 
     def _drops_this_machine(self, roster: Roster) -> bool:
