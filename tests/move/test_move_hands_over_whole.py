@@ -1,5 +1,6 @@
 """A cutover hands over only to a cluster that can read every blob, and has the server's key."""
 
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -59,6 +60,17 @@ async def test_a_decayed_copy_and_a_stray_key_are_put_right(start_cairn, tmp_pat
     home.key_file.write_bytes(stray)
     refusal = await in_thread(new.run, "backup", "--to", tmp_path / "backups", check=False)
     assert "signing.key is damaged" in refusal.stderr
+
+
+async def test_a_machine_that_missed_the_handover_takes_no_backup(start_cairn, tmp_path):
+    old, new = await start_pair(start_cairn, {"shards": 1})
+    missed = tmp_path / "another machine"
+    shutil.copytree(old.data, missed, ignore=shutil.ignore_patterns("nodes", "run"))
+    await move(old, "start", "--to", new.data)
+    await move(old, "cutover")
+    command = [CAIRN, "backup", "--to", tmp_path / "backups", "--dir", missed]
+    refusal = await in_thread(subprocess.run, command, capture_output=True, text=True, timeout=100)
+    assert "The server has moved" in refusal.stderr
 
 
 def test_no_proof_is_given_for_a_key_that_was_not_sent_ahead():

@@ -25,7 +25,8 @@ from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Head, Manifest, Tenure, ensemble_key
 from cairn.cluster.shard.blobs import catalogue_of, is_listed, may_recur, shard_of_blob
 from cairn.move import pairing, source
-from cairn.move.state import parse_head
+from cairn.move.cutover import Phase
+from cairn.move.state import parse_head, read_standing
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
@@ -159,6 +160,9 @@ class _Backup:
         taken_ms = clock.now_ms()
         rotations, *stored = await read_keys(access.log, directory.ROTATIONS_KEY, *keys)
         heads, manifests, tenures, ensembles = (stored[n * count :][:count] for n in range(4))
+        # After the heads, so that they are from before any handover.
+        if (await read_standing(access.log)).phase is Phase.HANDED_OVER:
+            raise SetupError("The server has moved. Take backups on the new cluster.")
         if any(ensembles):
             raise Unavailable("The newest records are not in the log yet")
         captured = await asyncio.gather(
