@@ -12,7 +12,7 @@ accepts what it signed before the restore, and publishes it (`federation/lost_ke
 
 A key that an earlier release made has no such ID. Its events are unverified: state under it is kept aside, `cairn status` is not healthy, and it takes effect once the key is in `federation.old_keys`.
 
-**Cost.** After a rotation, every event that we send is 48 bytes longer. The ID's 56 characters are what every stored event leaves room for.
+**Cost.** After a rotation, every event that we send is 48 bytes longer. The largest have [no room for that](long-key-ids-made-events-too-large.md), and are signed under a second, short ID.
 A peer can make a room show as unverified with an event in our name, as it could in any other.
 
 **Options that lost.** Taking the key from peers, or precautions from the unverified ban: we sign whatever is stored in our name, and

@@ -56,7 +56,7 @@ def create_account(
     is_by_admin: bool = False,
 ) -> None:
     if not is_by_admin and (restore := check_name(shard, user_id)):
-        account.taken_after_ms = min(restore.restored_ms, account.created_ms)
+        account.taken_after_ms = restore.restored_ms
     if ACCOUNTS.get(shard, user_id) is not None:
         raise user_in_use()
     put_profile(shard, user_id, {"displayname": display_name})

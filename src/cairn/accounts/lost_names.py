@@ -11,6 +11,7 @@ from cairn.accounts.devices import remove_other_devices
 from cairn.accounts.memberships import memberships_of
 from cairn.accounts.users import ACCOUNTS
 from cairn.cluster.shard.operations import operation, postable
+from cairn.cluster.shard.restores import last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import MatrixError
@@ -25,11 +26,13 @@ LOST_NAMES = Records(
 @postable("accounts.lost_names.note_acted")
 @operation
 def note_acted(shard: Shard, user_id: str, at_ms: int) -> None:
-    """An event that we signed shows that an account had this name then."""
-    account = ACCOUNTS.get(shard, user_id)
+    """An event that we signed before the last restore shows that an account had this name."""
+    account, restore = ACCOUNTS.get(shard, user_id), last_restore(shard)
     if account is None:
         LOST_NAMES.put(shard, user_id, value=True)
-    elif at_ms < account.taken_after_ms and not account.is_locked:
+        return
+    is_newer = restore is not None and account.taken_after_ms == restore.restored_ms
+    if (is_newer or 0 < at_ms < account.taken_after_ms) and not account.is_locked:
         account.is_locked, account.password_hash = True, ""
         ACCOUNTS.put(shard, user_id, value=account)
         logger.warning(

@@ -14,7 +14,6 @@ from cairn.cluster.front import Front
 from cairn.federation.errors import RemoteError
 from cairn.federation.key_store import (
     Keys,
-    PublicKey,
     merge_keys,
     note_silence,
     read_keys,
@@ -28,7 +27,6 @@ from cairn.federation.settings import FederationSettings
 from cairn.federation.signer import Signer
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.signing import (
-    decode_base64,
     encode_base64,
     sign_json,
     signatures_by,
@@ -89,7 +87,7 @@ class Keyring:
     def cached(self, server: str, key_id: str, valid_at_ms: int) -> bytes | None:
         if server != self._front.server_name:
             return valid_key(self._keys.get(server), key_id, valid_at_ms)
-        if key_id not in (keys := self._own()):
+        if key_id not in (keys := self._signer.public_keys()):
             keys = self._front.service(LostKeys).find(key_id)
         return valid_key(keys, key_id, valid_at_ms)
 
@@ -147,16 +145,16 @@ class Keyring:
     def published(self) -> JsonObject:
         """This server's signed statement of its own keys."""
         now = now_ms()
-        current = {own.key.key_id: own for own in self._signer.all_keys() if own.expires_ms > now}
-        known = self._own()
+        valid = (own for own in self._signer.all_keys() if own.expires_ms > now)
+        current = {key.key_id: key for own in valid for key in own.names}
+        known = self._signer.public_keys()
         if any(own.follows_restore for own in self._signer.all_keys()):
-            known |= self._front.service(LostKeys).seen() | known
+            known = known | self._front.service(LostKeys).seen() | known
         document: JsonObject = {
             "server_name": self._front.server_name,
             "valid_until_ts": now + OWN_VALIDITY_MS,
             "verify_keys": {
-                key_id: {"key": encode_base64(own.key.public_key)}
-                for key_id, own in current.items()
+                key_id: {"key": encode_base64(key.public_key)} for key_id, key in current.items()
             },
             "old_verify_keys": {
                 key_id: {"key": encode_base64(old.key), "expired_ts": old.valid_until_ms}
@@ -165,18 +163,9 @@ class Keyring:
             },
         }
         # Some servers want a signature by each key that is listed as current.
-        for own in current.values():
-            document = sign_json(document, own.key)
+        for key in current.values():
+            document = sign_json(document, key)
         return document
-
-    def _own(self) -> Keys:
-        return {
-            key_id: PublicKey(decode_base64(old.key) or b"", old.expired_ts)
-            for key_id, old in self._settings.old_keys.items()
-        } | {
-            own.key.key_id: PublicKey(own.key.public_key, own.expires_ms)
-            for own in self._signer.all_keys()
-        }
 
     async def _has_valid_key(self, server: str) -> bool:
         keys = await self._front.cluster.call(stored_keys, server)

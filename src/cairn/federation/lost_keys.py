@@ -11,6 +11,7 @@ from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.federation.key_store import Keys, PublicKey
 from cairn.federation.own_keys import OVERLAP_MS, public_key_in
 from cairn.federation.signer import Signer
+from cairn.protocol.signing import short_key_id
 
 MAX_PUBLISHED = 16
 SHARE_INTERVAL_S = 2.0
@@ -33,10 +34,12 @@ class LostKeys:
         found = self._keys([key_id])
         if found and key_id not in self._seen and len(self._seen) < MAX_PUBLISHED:
             self._seen.append(key_id)
-        return found
+        return found or self.seen()
 
     def seen(self) -> Keys:
-        return self._keys(self._seen)
+        """Each under its short ID too, which says nothing by itself."""
+        keys = self._keys(self._seen)
+        return keys | {short_key_id(key_id): key for key_id, key in keys.items()}
 
     def _keys(self, key_ids: list[str]) -> Keys:
         """None was in use after the last restore, and without one, none is lost."""

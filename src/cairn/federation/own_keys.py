@@ -6,7 +6,8 @@ log alone yields no key; and a cluster that has erased the file can sign with no
 
 A restore loses the salts that are newer than its backup. So a later key's ID holds its public half,
 and a tag that only the first key can make: what it signed can still be verified, and told from a
-forgery, with no help from others.
+forgery, with no help from others. The largest events have no room for that ID, so the key also
+has a short one.
 """
 
 import hmac
@@ -20,13 +21,12 @@ from msgspec.structs import replace
 
 from cairn.cluster.ownership import directory
 from cairn.protocol.canonical import MAX_INTEGER
-from cairn.protocol.signing import KEY_PREFIX, SigningKey
+from cairn.protocol.signing import KEY_PREFIX, SigningKey, short_key_id
 
 OVERLAP_MS = 10 * 60_000
 """How long a key stays valid after the next takes over. It covers clocks and fronts that lag."""
 _DIGITS = string.digits + string.ascii_letters
 _KEY_BYTES, _TAG_BYTES, _NAME_DIGITS = 32, 9, 56
-"""A longer name would not fit the space that every event leaves for its signature."""
 
 
 class Rotation(msgspec.Struct, frozen=True):
@@ -35,6 +35,10 @@ class Rotation(msgspec.Struct, frozen=True):
     began_ms: int | None = None
     """None while the key is only announced, so that every front publishes it before any signs."""
     follows_restore: bool = False
+    has_served: bool = False
+    """After a restore: `began_ms` has been checked against the clock of the server itself."""
+    retires: dict[str, tuple[bytes, int]] = {}
+    """Keys that did not come of the first one: each public half, and the end of its validity."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +47,13 @@ class OwnKey:
     began_ms: int | None
     expires_ms: int
     follows_restore: bool
+
+    @property
+    def names(self) -> list[SigningKey]:
+        """The key under each of its IDs, the shortest last."""
+        key_id = self.key.key_id
+        is_long = len(key_id) == len(KEY_PREFIX) + _NAME_DIGITS and self.began_ms != 0
+        return [self.key, self.key.renamed(short_key_id(key_id))] if is_long else [self.key]
 
 
 def parse_rotations(value: bytes | None) -> list[Rotation]:

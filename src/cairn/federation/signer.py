@@ -4,22 +4,29 @@ from typing import NamedTuple
 
 from cairn.cluster.client import Moved
 from cairn.cluster.front import Front
-from cairn.federation.own_keys import OwnKey, key_in_use, own_keys, parse_rotations
+from cairn.federation.key_store import Keys, PublicKey
+from cairn.federation.own_keys import OwnKey, Rotation, key_in_use, own_keys, parse_rotations
 from cairn.federation.settings import FederationSettings
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.protocol.events import Event, sign_event
 from cairn.protocol.hashes import encode_pdu, reference_bytes
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.names import JOIN_AUTHORISER
+from cairn.protocol.parsing import MAX_EVENT_BYTES
 from cairn.protocol.signing import SigningKey, decode_base64, sign_json, verify_signature
 from cairn.protocol.versions import RoomVersion
 from cairn.rooms.answers import COMPACTED_KEY, sign_answer
+
+LARGE_BYTES = MAX_EVENT_BYTES - 1024
+"""Past this, a long key ID and what other servers add might not fit."""
 
 
 class _Adopted(NamedTuple):
     rotations: bytes | None
     keys: list[OwnKey]
     in_use: SigningKey
+    short: SigningKey
+    public: Keys
 
 
 class Signer:
@@ -46,13 +53,28 @@ class Signer:
     def all_keys(self) -> list[OwnKey]:
         return self._current().keys
 
+    def public_keys(self) -> Keys:
+        """Every key that this server is known to have had. Do not change it."""
+        return self._current().public
+
+    def _public(self, keys: list[OwnKey], rotations: list[Rotation]) -> Keys:
+        listed = {
+            key_id: PublicKey(decode_base64(old.key) or b"", old.expired_ts)
+            for key_id, old in self._old_keys.items()
+        }
+        retired = {name: PublicKey(*key) for r in rotations for name, key in r.retires.items()}
+        held = {k.key_id: PublicKey(k.public_key, o.expires_ms) for o in keys for k in o.names}
+        return listed | retired | held
+
     def _current(self) -> _Adopted:
         rotations = self._cluster.view.rotations
         if self._adopted is None or self._adopted.rotations != rotations:
             if self._first is None:
                 raise Moved("The server has moved")
-            keys = own_keys(self._first, parse_rotations(rotations))
-            self._adopted = _Adopted(rotations, keys, key_in_use(keys))
+            keys = own_keys(self._first, parsed := parse_rotations(rotations))
+            in_use = key_in_use(keys)
+            short = next(own.names[-1] for own in keys if own.key is in_use)
+            self._adopted = _Adopted(rotations, keys, in_use, short, self._public(keys, parsed))
         return self._adopted
 
     def sign_json(self, value: JsonObject) -> JsonObject:
@@ -65,7 +87,12 @@ class Signer:
         return self._without_forgeries(event, version)
 
     def countersign(self, event: Event, version: RoomVersion) -> bytes:
-        return sign_event(self._without_forgeries(event, version), version, self.key)
+        """With one signature of ours, since an event leaves room for no more."""
+        json, keys = event.json, self._current()
+        if self._mark in json and self._server_name in (pdu := event.pdu()).get("signatures", ()):
+            del pdu["signatures"][self._server_name]
+            json = encode_pdu(pdu, version)
+        return sign_event(json, version, keys.short if len(json) > LARGE_BYTES else keys.in_use)
 
     def _without_forgeries(self, event: Event, version: RoomVersion) -> bytes:
         """Anyone can add a signature in our name to an event. Passing it on would lend it ours."""
@@ -74,8 +101,7 @@ class Signer:
         pdu, name = event.pdu(), self._server_name
         if name not in pdu.get("signatures", ()):
             return event.json
-        keys = {key_id: decode_base64(old.key) or b"" for key_id, old in self._old_keys.items()}
-        keys |= {own.key.key_id: own.key.public_key for own in self.all_keys()}
+        keys = {key_id: known.key for key_id, known in self.public_keys().items()}
         reference = reference_bytes(pdu, version)
         made = {
             key_id: signature

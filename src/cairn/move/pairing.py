@@ -27,6 +27,8 @@ FORMAT_VERSION = 1
 DEPARTURE_PORT, ARRIVAL_PORT = 5, 6
 """Offsets from a node's internal port."""
 INVITATION_KEY, TERMS_KEY = b"v/invitation", b"v/terms"
+COMPARES_KEY = b"v/compares"
+"""Present if the release that was paired never signs with a key that it finds in its directory."""
 EPOCHS_PER_CLUSTER = 10**9
 ENGINE_BYTES_PER_ARCHIVED_BYTE = 2
 PAIRING_POLL_S = 0.2
@@ -163,7 +165,7 @@ async def accept(access: Access, terms: Terms, size: Size, new_budget: int | Non
         return
     free = directory.encode(Tenure(terms.first_epoch))
     rows += [(directory.tenure_key(index), free) for index in range(terms.shard_count)]
-    rows.append((TERMS_KEY, directory.encode(terms)))
+    rows += [(TERMS_KEY, directory.encode(terms)), (COMPARES_KEY, b"1")]
     if not await carry_out(log, Swap(None, Arrival(charter.cluster_id)), rows):
         await accept(access, terms, size, new_budget)
 

@@ -15,6 +15,7 @@ from cairn.move.cutover import Arrival, Departure, Handover, Phase
 from cairn.move.driver import Driver
 from cairn.move.pairing import ARRIVAL_PORT, DEPARTURE_PORT, Farewell, Invitation
 from cairn.move.state import HURRIED_POLL_S, Watch
+from cairn.move.taking_up_keys import date_restored_key, retire_stray_keys
 from cairn.move.waking import wake_peers
 from cairn.net.rpc.peers import remote
 from cairn.runtime.errors import Unavailable
@@ -121,6 +122,9 @@ class Usher:
             self._retire(Farewell(invitation, standing.departure.handover))
         else:
             if not self._has_started:
+                if self.stage is Stage.STARTING:
+                    await retire_stray_keys(access, standing.arrival)
+                await date_restored_key(access.log)
                 if await read_key(access.log, ROTATIONS_KEY) != self._front.cluster.view.rotations:
                     raise Unavailable("The view is older than the signing key")
                 self._take_up_service(standing.arrival)

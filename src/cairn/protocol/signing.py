@@ -33,6 +33,11 @@ def decode_base64(text: object) -> bytes | None:
         return None
 
 
+def short_key_id(key_id: str) -> str:
+    """The second name of a key whose ID is long."""
+    return KEY_PREFIX + key_id.removeprefix(KEY_PREFIX)[-8:]
+
+
 class SigningKey:
     """A server's private key."""
 
@@ -54,6 +59,9 @@ class SigningKey:
         if match is None:
             raise ValueError("A signing key is one line: ed25519, a version and a base64 seed")
         return cls(server_name, KEY_PREFIX + match[1], a2b_base64(match[2] + "="))
+
+    def renamed(self, key_id: str) -> Self:
+        return type(self)(self.server_name, key_id, self._secret[:_KEY_BYTES])
 
     def to_text(self) -> str:
         seed = encode_base64(self._secret[:_KEY_BYTES])

@@ -6,6 +6,7 @@ Whatever the shard numbered in that future must not get the same number again.
 import msgspec
 
 from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.outbox import OutboxSender
 from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
@@ -17,6 +18,14 @@ class Restore(msgspec.Struct, frozen=True, omit_defaults=True):
     """Later than `backup_ms`, and than any earlier restore."""
     has_dated_tokens: bool = True
     """Whether the release that made the backup wrote the time into each token."""
+
+
+class _Rotation(msgspec.Struct, frozen=True):
+    """What a shard needs of `cairn.federation.own_keys.Rotation`."""
+
+    key_id: str
+    began_ms: int | None = None
+    follows_restore: bool = False
 
 
 LAST_RESTORE = Records(185, "last restore", Restore, Retention(Keep.FLOOR, "One row a shard."))
@@ -33,7 +42,23 @@ def last_restore(shard: Shard) -> Restore | None:
 
 @operation
 def read_last_restore(shard: Shard, key: str) -> Restore | None:
-    return last_restore(shard)
+    return lost_time(shard)
+
+
+def lost_time(shard: Shard) -> Restore | None:
+    """The last restore, as if it had lasted until the server first served. Its clock may be off."""
+    restore, keys = last_restore(shard), keys_since_restore(shard)
+    if restore is None or not keys:
+        return restore
+    served_ms = max(restore.restored_ms, keys[0].began_ms or 0)
+    return msgspec.structs.replace(restore, restored_ms=served_ms)
+
+
+def keys_since_restore(shard: Shard) -> list[_Rotation]:
+    """The key that the last restore made, and the later ones. Releases before 0.5.0 made none."""
+    stored = shard.local(OutboxSender).cluster.view.rotations
+    keys = msgspec.msgpack.decode(stored, type=list[_Rotation]) if stored else []
+    return keys[max((n for n, key in enumerate(keys) if key.follows_restore), default=len(keys)) :]
 
 
 def unused_from(shard: Shard) -> int:

@@ -10,12 +10,13 @@ from cairn.accounts.lost_names import note_acted
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.outbox import post
-from cairn.cluster.shard.restores import Restore, last_restore
+from cairn.cluster.shard.restores import Restore, keys_since_restore, last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
+from cairn.protocol.signing import short_key_id, signatures_by
 from cairn.rooms.stored_room import StoredRoom
 
 CATCH_UP = "catch up after a restore"
@@ -54,11 +55,17 @@ def mark(room: StoredRoom) -> None:
 
 
 def note_member(room: StoredRoom, event: Event) -> None:
-    """For each member event that is stored, in the timeline or not. The reply waits for it."""
-    shard, at_ms = room.shard, event.origin_server_ts
-    restore = last_restore(shard)
-    if restore and at_ms < restore.restored_ms and server_of(event.sender) == shard.server_name:
-        post(shard, note_acted, event.sender, at_ms)
+    """For each member event that is stored, in the timeline or not. The reply waits for it.
+
+    No clock decides. What is made here is stored unsigned, or has a key from since the restore.
+    """
+    shard = room.shard
+    if last_restore(shard) is None or server_of(event.sender) != shard.server_name:
+        return
+    signers = signatures_by(event.pdu(), shard.server_name)
+    later = {short_key_id(key.key_id) for key in keys_since_restore(shard)}
+    if signers and later and later.isdisjoint(map(short_key_id, signers)):
+        post(shard, note_acted, event.sender, event.origin_server_ts)
 
 
 def refuse_if_held(room: StoredRoom) -> None:

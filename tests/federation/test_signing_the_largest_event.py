@@ -1,0 +1,61 @@
+"""An event of the largest size still fits once a rotated key has signed it."""
+
+import contextlib
+
+import orjson
+import pytest
+from msgspec.structs import replace
+
+from cairn.cluster.client import Cluster
+from cairn.cluster.front import Front
+from cairn.cluster.ownership import directory
+from cairn.cluster.settings import Settings
+from cairn.federation.keyring import Keyring
+from cairn.federation.own_keys import new_rotation
+from cairn.federation.signer import Signer
+from cairn.net.rpc.peers import Dialer
+from cairn.protocol.building import build_event
+from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import sign_event
+from cairn.protocol.hashes import reference_bytes
+from cairn.protocol.parsing import MAX_EVENT_BYTES
+from cairn.protocol.signing import SigningKey, decode_base64, verify_signature
+from cairn.protocol.versions import ROOM_VERSIONS
+
+VERSION = ROOM_VERSIONS["10"]
+ADDED_BY_SYNAPSE = b',"unsigned":{"age_ts":1800000000000}'
+
+
+def largest_event():
+    for size in range(MAX_EVENT_BYTES, 0, -1):
+        with contextlib.suppress(MatrixError):
+            return build_event(
+                VERSION,
+                room_id="!r:a.test",
+                sender="@a:a.test",
+                type="m.room.message",
+                content={"body": "x" * size},
+                prev_events=["$" + "p" * 43],
+                depth=2,
+                origin_server_ts=1,
+                state_id=lambda key: None,
+            )
+    raise AssertionError("No size fits")
+
+
+@pytest.mark.parametrize("has_come_back", [False, True])
+async def test_it_fits_and_verifies(tmp_path, has_come_back):
+    first, event = SigningKey.generate("a.test"), largest_event()
+    (tmp_path / "key").write_text(first.to_text())
+    front = Front("f", "a.test", tmp_path / "key", Settings({}), Cluster("n", 1, Dialer(None)))
+    rotations = [replace(new_rotation(first), began_ms=5)]
+    front.cluster.adopt(directory.View(rotations=directory.encode(rotations)))
+    if has_come_back:
+        event = replace(event, json=sign_event(event.json, VERSION, first))
+
+    sent = front.service(Signer).pdu(event, VERSION)
+    assert len(sent + ADDED_BY_SYNAPSE) <= MAX_EVENT_BYTES
+    pdu = orjson.loads(sent)
+    [(key_id, signature)] = pdu["signatures"]["a.test"].items()
+    key = decode_base64(front.service(Keyring).published()["verify_keys"][key_id]["key"])
+    assert verify_signature(key, reference_bytes(pdu, VERSION), signature)
