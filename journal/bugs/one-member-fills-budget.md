@@ -9,6 +9,9 @@
 **Fix.** Each member has an allowance of bytes (`services/accounts/allowance.py`): a twentieth of the budget, regained over 30 days, and at least 1 MB a day. Every request that makes events
 counts, and a change of name counts once for each room. Redactions, leaves, kicks and bans may overdraw it. It is a rate limit, so `limits.rate = false` lifts it.
 
+**A hole in the first fix.** A second tester, a model, upgraded a room with 0.95 MB of bans in a loop, and was charged 2.4 kB each time (`upgrades_pass_the_allowance`). An upgrade now pays for all that it copies before it begins.
+A new room's state and invites count as events, and a member event's profile counts too. The state that a join fetches is charged to nobody, as it is other servers'.
+
 **Cost.** One table, and a call to the member's shard for each 16 kB. A bot that sends more than that gets a 429. Each front can let 16 kB through uncounted.
 
 **Option that lost.** Cutting the heaviest sender's rooms first. It ends "oldest first", and her messages are the ones that are too young to cut.
@@ -23,4 +26,4 @@ counts, and a change of name counts once for each room. Redactions, leaves, kick
 
 Valid state cannot be refused by a server that stays in the room. The remedy is a ban, or leaving. `tests/known_bugs/known/test_k45_remote_member_fills_the_floor.py` shows it.
 
-**Test.** `tests/budget/test_allowances.py`. Its first case fails without the fix.
+**Test.** `tests/budget/test_allowances.py`. Its first two cases fail without the fix.

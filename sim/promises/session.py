@@ -278,7 +278,9 @@ class Session:
 
     async def _keep_cutting(self, rooms: Sequence[str]) -> None:
         """Around a move, the token may be that of the other cluster."""
-        body = {"keep_newest": self._load.keep_newest, "at_once": True}
+        body = {"keep_newest": self._load.keep_newest}
+        if self._load.min_age_seconds:  # Or else nothing is spared, and a release may lack the key.
+            body["at_once"] = True
         for room in itertools.takewhile(lambda _: self._is_loading, itertools.cycle(rooms)):
             path, token = ADMIN_API + path_of("rooms", room, "compact"), self._operator.token()
             await self.doors.client(token, "POST", path, body, allowed=range(200, 500))

@@ -1,5 +1,6 @@
 """A change to an account reaches a room whose join it overtook."""
 
+from functools import cache
 from types import SimpleNamespace
 
 import pytest
@@ -37,6 +38,7 @@ class Front:
     def __init__(self, local):
         self.local, self.before, self.answers, self.calls = local, {}, {}, []
         self.cluster = SimpleNamespace(call=self.call, by_shard=local.cluster.by_shard)
+        self.settings, self.service = local.settings, cache(lambda kind: kind(self))
 
     def is_local(self, name):
         return name.endswith(self.server_name)

@@ -20,6 +20,7 @@ async def test_the_last_members_repeat_gets_the_same_event(tmp_path, monkeypatch
     monkeypatch.setattr(creation, "member_profile", no_profile)
     async with LocalCluster(tmp_path) as local:
         front = SimpleNamespace(cluster=local.cluster, server_name="cairn.test")
+        front.settings, front.service = local.settings, lambda kind: kind(front)
         room_id = await creation.start_room(front, ADA, room_version("11"), {}, {})
         sender = (await local.shard(room_id)).local(OutboxSender)
         is_held, may_go = asyncio.Event(), asyncio.Event()

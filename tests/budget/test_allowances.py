@@ -39,6 +39,19 @@ async def test_a_member_is_refused_early_in_every_way_and_the_others_are_not(sta
     await ada.send(room, large)
 
 
+async def test_an_upgrade_is_charged_for_what_it_copies(start_cairn):
+    server = start_cairn(budget="20MB", settings={"limits.rate": "true"})
+    eve = await Client(Target.of(server)).register("eve")
+    room = await eve.create_room()
+    for number in range(12):
+        ban = {"user_id": f"@u{number}:{server.server_name}", "reason": "x" * 50_000}
+        await eve.call("POST", "rooms", room, "ban", body=ban)
+    path, http = f"/_matrix/client/v3/rooms/{quote(room)}/upgrade", Target.of(server).connect(0)
+    reply = await http.request("POST", path, b'{"new_version":"12"}', f"Bearer {eve.access_token}")
+    assert (reply.status, b"one member may" in reply.body) == (429, True)
+    assert (await eve.call("GET", "joined_rooms"))["joined_rooms"] == [room]
+
+
 async def test_the_count_outlasts_a_failover_and_falls_with_time(tmp_path, monkeypatch):
     def spend(size, earlier=0):
         return local.call(spend_bytes, "@eve:cairn.test", earlier, size, False)

@@ -37,6 +37,11 @@ class Allowances:
             UNREPORTED, lambda key, _: 200 + len(key[0])
         )
 
+    def count(self, user_id: str, size: int) -> None:
+        """Bytes that we add to an event which has been let in. The next request pays for them."""
+        if self.is_on:
+            self._unreported[user_id] = self._unreported.get(user_id, 0) + size
+
     async def spend(self, user_id: str, size: int, events: int, is_remedy: bool = False) -> None:
         """Count `events` with `size` bytes of content in all, or raise `M_LIMIT_EXCEEDED`.
 

@@ -56,7 +56,10 @@ async def change_profile(
     encoded = None if value is None else encode_checked(value, strict=False)
     if field in MEMBER_FIELDS and not by_admin and (allowances := front.service(Allowances)).is_on:
         events = len(await front.cluster.call(rooms_of, user_id))
-        await allowances.spend(user_id, events * len(encoded or b""), events)
+        size = len(
+            encode_checked(await member_profile(front, user_id) | {field: value}, strict=False)
+        )
+        await allowances.spend(user_id, events * size, events)
     await front.cluster.call(set_profile_field, user_id, field, encoded, by_admin)
 
 

@@ -33,6 +33,7 @@ from cairn.rooms.actions.founding import (
 )
 from cairn.rooms.actions.listings import set_published
 from cairn.runtime.clock import now_ms
+from cairn.services.accounts.allowance import Allowances
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.rooms.aliases import check_first_aliases, checked_alias
 from cairn.services.rooms.membership import change_membership, note_join
@@ -71,6 +72,7 @@ async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
     default = front.settings.of(RoomSettings).default_version
     version = room_version(default if wish.room_version is None else wish.room_version)
     _check_limits(wish)
+    await front.service(Allowances).spend(creator, 0, len(wish.initial_state) + len(wish.invite))
     alias = None
     if wish.room_alias_name:
         alias = checked_alias(f"#{wish.room_alias_name}:{front.server_name}")
@@ -103,6 +105,7 @@ async def start_room(
 ) -> str:
     """Make a room with the creator joined and this state, in order; or refuse and make none."""
     join = await member_profile(front, creator) | {"membership": "join"}
+    front.service(Allowances).count(creator, len(encode_canonical(join)))
     state = {(names.MEMBER, creator): join} | state
     create = _create_event(front, creator, version, create_content, now_ms())
     _rehearse(create, version, state)

@@ -8,11 +8,12 @@ from cairn.accounts.profiles import MEMBER_FIELDS
 from cairn.accounts.users import read_account
 from cairn.cluster.front import Front
 from cairn.protocol import names
-from cairn.protocol.canonical import JsonObject, encode_checked
+from cairn.protocol.canonical import JsonObject, encode_canonical, encode_checked
 from cairn.protocol.errors import bad_json, forbidden, invalid_param, not_found
 from cairn.protocol.identifiers import is_room_id, is_user_id, server_of
 from cairn.rooms.actions import members
 from cairn.rooms.actions.members import Elsewhere, NeedsRooms
+from cairn.services.accounts.allowance import Allowances
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.federation import membership as handshakes
 
@@ -41,7 +42,9 @@ async def change_membership(
             raise not_found(f"There is no user {target}")
         if target == sender and membership == "join":
             await note_join(front, sender, room_id, content)
-        content = await member_profile(front, target) | content
+        profile = await member_profile(front, target)
+        front.service(Allowances).count(sender, len(encode_canonical(profile)))
+        content = profile | content
     if target == sender:
         if "ban" in only_from:
             raise forbidden("You cannot unban yourself")

@@ -12,6 +12,7 @@ from cairn.rooms.actions import founding
 from cairn.rooms.actions.aliases import Alias, aliases_of, read_alias, swap_alias
 from cairn.rooms.actions.founding import Legacy, Setting
 from cairn.rooms.actions.listings import is_published, set_published
+from cairn.services.accounts.allowance import Allowances
 from cairn.services.rooms.creation import start_room
 from cairn.services.rooms.membership import change_membership
 
@@ -60,6 +61,7 @@ async def _make_replacement(
     front: Front, user_id: str, legacy: Legacy, version: RoomVersion, co_creators: list[str]
 ) -> str:
     call, old_id = front.cluster.call, legacy.create.room_id
+    await _pay_for_copies(front, user_id, legacy)
     state = {(s.type, s.state_key): decode_object(s.content) for s in legacy.settings}
     levels = _inherited_levels(state.pop(names.POWER_LEVELS_KEY, {}), legacy, version)
     working = levels
@@ -80,6 +82,18 @@ async def _make_replacement(
     final = Setting(*names.POWER_LEVELS_KEY, encode_canonical(levels))
     await call(founding.apply_settings, new_id, user_id, [final])
     return new_id
+
+
+async def _pay_for_copies(front: Front, user_id: str, legacy: Legacy) -> None:
+    """All at once and first, so that a refusal leaves no half-made room."""
+    if not (allowances := front.service(Allowances)).is_on:
+        return
+    events, size = len(legacy.settings), sum(len(each.content) for each in legacy.settings)
+    after = None
+    while bans := await front.cluster.call(founding.bans_of, legacy.create.room_id, after):
+        after, events = bans[-1].state_key, events + len(bans)
+        size += sum(len(ban.content) for ban in bans)
+    await allowances.spend(user_id, size, events)
 
 
 def _create_content(legacy: Legacy, version: RoomVersion, co_creators: list[str]) -> JsonObject:
