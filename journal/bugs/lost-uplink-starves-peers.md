@@ -8,6 +8,8 @@
 
 **Fix.** Such a front says so when it asks for the view, and lanes and numbered duties go round the others. After a minute it tries them again for 10 s. If every front says so, all keep theirs.
 
+A second tester, a model, showed that servers which took 8 s to answer moved the lanes too, and got each transaction four times. So only attempts that have failed count.
+
 **Cost.** While the fault lasts, those servers wait 10 s in every 70. Three servers that die at once, with none other being asked, move lanes needlessly.
 
 **What remains.** A front notices only by sending to three servers. With fewer, or if it is not a sender, it keeps its duties. Joins and queries through that node fail until its route is back.

@@ -36,3 +36,14 @@ async def test_its_duties_go_to_a_front_that_reaches_others(rig, skip, tmp_path,
     finally:
         for front in fronts:
             front.stop()
+
+
+def test_servers_that_are_only_slow_shut_no_front_in(skip):  # noqa: F811
+    faults = blame.OwnFaults()
+    for server in SERVERS:
+        faults.note_asked(server)
+    skip(2 * blame.SILENCE_S, is_running=True)
+    assert not faults.is_shut_in()
+    for server in SERVERS:
+        faults.note_unreached(server)
+    assert faults.is_shut_in()

@@ -28,6 +28,8 @@ class OwnFaults:
         self._in_touch_at = self._asked_at = monotonic_s()
         self._stalled_at = self._cut_off_at = self._backlog_at = -inf
         self._unanswered: set[str] = set()
+        self._unreached: set[str] = set()
+        """Those of them to which an attempt has failed. The rest may only be slow."""
 
     def note_in_touch(self) -> None:
         """The cluster has renewed this front's view, as it does several times a second."""
@@ -45,13 +47,19 @@ class OwnFaults:
     def note_answer(self) -> None:
         self._cut_off_at = self._silent_at()
         self._unanswered.clear()
+        self._unreached.clear()
+
+    def note_unreached(self, server: str) -> None:
+        if server in self._unanswered:
+            self._unreached.add(server)
 
     def is_in_touch(self) -> bool:
         return monotonic_s() - self._in_touch_at <= FRONT_TIMEOUT_S
 
     def is_shut_in(self) -> bool:
         silent_s = monotonic_s() - self._asked_at - SILENCE_S
-        return self._is_silent() and silent_s % (ASIDE_S + TRIAL_S) < ASIDE_S
+        is_cut_off = self._is_silent() and len(self._unreached) >= SILENT_SERVERS
+        return is_cut_off and silent_s % (ASIDE_S + TRIAL_S) < ASIDE_S
 
     def stalled_at(self) -> float:
         """When this process was last stopped, starved, or cut off from its cluster."""
@@ -93,6 +101,9 @@ class Conduct:
 
     def note_answer(self) -> None:
         self._faults.note_answer()
+
+    def note_unreached(self) -> None:
+        self._faults.note_unreached(self._server)
 
     def end(self) -> None:
         owed_s = self._owed_s + self.waited_s() - PROMPT_S

@@ -98,6 +98,8 @@ class Transmitter:
         for failures in count(1):
             if status := await self._attempt(transaction):
                 self.conduct.note_answer()
+            elif not self._is_abandoned:
+                self.conduct.note_unreached()
             if status == 200:
                 return True
             is_suspect = status in MALFORMED or not (patience_s or status in PASSING)
