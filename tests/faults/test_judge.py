@@ -228,6 +228,12 @@ def outlast_a_limit(record):
     record["fault"].append({"name": "cutover", "began": began + 1, "limit_s": 0.1})
 
 
+def stall_from_the_end_of_a_cutover(record):
+    ended = max(entry["at"] for entry in record["sent"])
+    record["fault"].append({"name": "cutover", "began": ended, "ended": ended + 1, "limit_s": 60})
+    first(record, "load_ended")["at"] = ended + 100
+
+
 def altered(kind, **fields):
     def doctor(record):
         first(record, kind).update(fields)
@@ -368,6 +374,7 @@ DOCTORINGS = {
     "answers": [
         refuse_with_no_time_to_retry,
         outlast_a_limit,
+        stall_from_the_end_of_a_cutover,
         fill_the_share_with_nothing,
         understate_the_share,
     ],

@@ -29,11 +29,15 @@ def time_faults(record: Record) -> list[Json]:
         during = sorted(
             wait for _, wait in waits[bisect.bisect(waits, (start,)) : bisect.bisect(waits, (end,))]
         )
+        if "limit_s" in fault:
+            gaps = [_longest_overlap([*each, ended], start, end) for each in acknowledged]
+        else:
+            gaps = [_longest_gap(each, start, end) for each in acknowledged]
         rows.append(
             {name: value for name, value in fault.items() if name not in _NOT_SHOWN}
             | {
                 "at_s": round(start - began),
-                "outage_s": round(max(_longest_gap(each, start, end) for each in acknowledged), 1),
+                "outage_s": round(max(gaps), 1),
                 "p99_ms": round(1000 * during[len(during) * 99 // 100]) if during else None,
             }
         )
@@ -43,3 +47,9 @@ def time_faults(record: Record) -> list[Json]:
 def _longest_gap(times: list[float], start: float, end: float) -> float:
     inside = times[bisect.bisect(times, start) : bisect.bisect(times, end)]
     return max(later - earlier for earlier, later in pairwise([start, *inside, end]))
+
+
+def _longest_overlap(times: list[float], start: float, end: float) -> float:
+    """A wait that touches the window counts whole."""
+    gaps = pairwise(times)
+    return max((b - a for a, b in gaps if a < end and b > start), default=0.0)
