@@ -14,7 +14,7 @@ from sim.matrix.signing import Json
 from sim.promises.doors import path_of
 from sim.promises.faults import FAULTS
 from sim.promises.holes import ForgetfulRoom
-from sim.promises.host_faults import HOST_FAULTS
+from sim.promises.host_faults import cut_one_link
 from sim.promises.rig import Rig
 from sim.promises.world import Member, World, until
 from sim.remote import hosting
@@ -24,17 +24,17 @@ from sim.servers.processes import send_signal
 
 Aimed = Callable[[Rig, World, RemoteServer], Coroutine[Any, Any, None]]
 
-_WRITERS = 24
+_WRITERS, _CUTS = 24, 4
 _DEVICES, _KEYS = 100, 100
 _TOPIC = "m.room.topic"
 _RESENDING_SECONDS = 30.0
-"""A kernel sends again at doubling intervals, so this long after a cut of 20 s it has done so."""
+"""A kernel sends again at doubling intervals, so this long after a cut of 10 s it has done so."""
 
 
 async def write_across_cuts(rig: Rig, world: World, server: RemoteServer) -> None:
     """A call that changed nothing may wait in a cut link, while its successor goes round."""
     writers = [await world.register() for _ in range(_WRITERS)]
-    cutting = asyncio.ensure_future(asyncio.to_thread(HOST_FAULTS["cut-links"], rig))
+    cutting = asyncio.ensure_future(asyncio.to_thread(_cut_often, rig))
 
     async def keep_writing(who: Member, url: str) -> None:
         backup = {"algorithm": "m.megolm_backup.v1.curve25519-aes-sha2", "auth_data": {}}
@@ -48,13 +48,19 @@ async def write_across_cuts(rig: Rig, world: World, server: RemoteServer) -> Non
             if not (await world.ask(who, "DELETE", path, url=url)).lost_attempts:
                 await world.ask(who, "PUT", path, key | {"session_data": {}}, url=url)
                 written.add(name)
-            await asyncio.sleep(0.1)
+            await asyncio.sleep(0.5)
         await asyncio.sleep(_RESENDING_SECONDS)
         path = path_of("room_keys", "keys", world.places[0].id, version=version)
         kept = (await world.ask(who, "GET", path)).json["sessions"]
         _note(world, "saved", "keys deleted by older requests", [], sorted(written - kept.keys()))
 
     await asyncio.gather(cutting, *map(keep_writing, writers, itertools.cycle(world.doors.urls)))
+
+
+def _cut_often(rig: Rig) -> None:
+    for _ in range(_CUTS):
+        cut_one_link(rig)
+        rig.linger()  # Calls go round for a while after a cut has ended.
 
 
 async def kill_in_a_sign_out(rig: Rig, world: World, server: RemoteServer) -> None:

@@ -41,6 +41,13 @@ def _cut_links(rig: Rig) -> None:
         rig.linger(10, 20)
 
 
+def cut_one_link(rig: Rig) -> None:
+    """Both ways, so that neither end is told that the other has given up."""
+    one, other = _hosts(rig, pair := rig.pick(2))
+    with rig.fault("cut one link", pair), one.unheard_by([other]), other.unheard_by([one]):
+        rig.linger(7, 10)
+
+
 def _slow_links(rig: Rig) -> None:
     victims = rig.minority()
     with rig.fault("slow links", victims), contextlib.ExitStack() as shaping:
