@@ -9,6 +9,9 @@
 **Fix.** A cut copies our own events from the first that any server may lack (`rooms/remote/undelivered.py`), and a catch-up sends them in order. A redaction rewrites the copy.
 The debt moves on with each page, so a catch-up that fails does not start again. Whose outage it was no longer matters.
 
+**A hole in the first fix.** A second tester, a model, had a catch-up fail after one page of redactions. The debt had moved past the messages between them, so the next cut kept no copies (`paid_debt_skips_unsent_messages`).
+It now moves only over pages that lie behind the cut.
+
 **Cost.** Two tables. In a room with an absent server a cut reads its events a second time. The copies are charged to `shares.outbound`, so they cost no history.
 Redacted text leaves them at once, but compacted text can stay for up to 30 days from its arrival.
 
@@ -20,5 +23,6 @@ Redacted text leaves them at once, but compacted text can stay for up to 30 days
 **What stays open.** A dead server looks the same as a long outage, so without a bound the disk fills. Copies last 30 days, a shard's take at most half of the share, and they give way to the log and to room keys.
 The room that holds most loses its oldest first, with a warning. Other servers' events are not copied: a stock server refuses a message of ours whose parent it lacks, and must get both from that parent's server.
 `tests/known_bugs/known/test_cut_outgrows_the_outbound_share.py` shows the bound.
+Messages that are not yet compacted when the server returns are still left for it to fetch, and a later cut can come first. That was found by reading, and no fix was tried: it would mean replaying every missed event to every server that returns.
 
 **Test.** `tests/federation/test_undelivered.py`. It fails without the fix.

@@ -118,3 +118,28 @@ async def test_a_busy_room_stays_in_the_share_and_takes_nothing_from_a_quiet_one
         ),
     )
     assert "shares.outbound" in caplog.text
+
+
+async def test_a_page_of_redactions_pays_for_no_message_before_it(rig, monkeypatch):  # noqa: F811
+    def talk(shard):
+        room = new_room(shard)
+        receive(room, Branch(room).member(f"@bob:{PEER}"))
+        with monkeypatch.context() as patch:
+            patch.setattr(OutboundLog, "add_pdu", lambda *_: True)
+            first = say(room, "never sent")
+            with room.writing():
+                for number in range(60):
+                    room.send(ADA, "m.room.redaction", {"redacts": f"${number}"})
+        return first
+
+    async def attempt(self, transaction):
+        attempts.append(transaction)
+        return 200 if len(attempts) == 1 else 0
+
+    attempts, first = [], await rig.local.on_shard(0, talk)
+    monkeypatch.setattr(Transmitter, "_attempt", attempt)
+    await write_off(rig.local, first)
+    rig.start()
+    await eventually(lambda: len(attempts) > 1)
+    await rig.local.call(compact_room, first.event.room_id)
+    assert (await copies(rig.local, first.event.room_id))[0].number == first.number

@@ -35,6 +35,8 @@ class Missed(Struct, array_like=True):
     pdus: list[Pdu]
     more_after: int = 0
     """If there is more, the number to go on from."""
+    is_whole: bool = False
+    """It passes over none of our events. After the cut, only redactions and removals are listed."""
 
 
 @operation
@@ -46,6 +48,7 @@ def missed_events(shard: Shard, room_id: str, server: str, after: int) -> Missed
     if (room := open_room(shard, room_id)) is None:
         return Missed([])
     viewer, version, pdus = Viewer(room, server), room.version.identifier, []
+    cut = room.head.cut
     essentials = dict(islice(_readable_essentials(room, server, after), MAX_PDUS))
     copies = {
         entry.number: entry
@@ -57,7 +60,7 @@ def missed_events(shard: Shard, room_id: str, server: str, after: int) -> Missed
         if entry := room.entry(number) or copies.get(number):
             pdus.append(Pdu(entry.event if essentials.get(number) else viewer.show(entry), version))
     if len(numbers) == MAX_PDUS:
-        return Missed(pdus, numbers[-1])
+        return Missed(pdus, numbers[-1], is_whole=numbers[-1] <= cut)
     listed = [pdu.event.event_id for pdu in pdus]
     tips = room.extremities[-MAX_CITED_PARENTS:] if server in room.joined_servers else []
     found = (room.lookup(tip) for tip in tips if tip not in listed)
@@ -115,6 +118,7 @@ async def catch_up(
     edus = [edu for _, edu in owed.edus]
     pdus = [removal for removal in owed.rooms.values() if removal]
     unread, unsettled = dict.fromkeys(owed.rooms, 0), set[str]()
+    paid = set(owed.rooms)
     while unread or edus:
         calls = [cluster.call(missed_events, room, server, after) for room, after in unread.items()]
         pages = dict(zip(unread, await asyncio.gather(*calls), strict=True))
@@ -124,7 +128,7 @@ async def catch_up(
             return False
         forget()
         unread = {room_id: page.more_after for room_id, page in pages.items() if page.more_after}
-        paid = unread.keys() - unsettled
+        paid &= {room_id for room_id, page in pages.items() if page.is_whole} - unsettled
         await asyncio.gather(*[cluster.call(pay, room, server, unread[room]) for room in paid])
         edus, pdus = [], []
     settled = owed.rooms.keys() - unsettled
