@@ -8,6 +8,9 @@
 
 **Fix.** When the server first serves, it moves that end forward to its own time, once (`move/taking_up_keys.py`).
 
-**What stays.** If the clock is still behind at that first start, the key still ends early. The manual says to set the clocks first.
+**A twin** (`r2-cluster/fast_clock_keeps_retired_key`): a backup that was dated ahead kept its key valid until that date. The new key is now dated by the clock alone.
 
-**Test.** The first in `tests/backup/test_restores_and_wrong_clocks.py`, seen to fail without the fix.
+**What stays** (`r2-cluster/first_start_after_restore_ends_key`). If the clock is still behind at that first start, the key still ends early, and by reading, one that is ahead ends it late. Moving the end at later starts lost: every
+restart would make a retired key valid again. Waiting until the clock has agreed for a day, as ages do, might mend it, and was not built. The expected failure is `tests/known_bugs/backup/test_slow_first_start_ends_key.py`.
+
+**Test.** The first two in `tests/backup/test_restores_and_wrong_clocks.py`, seen to fail without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** A server that an earlier release restored has no such key, so it locks nobody. It still refuses the names that its rooms list.
 
-**Test.** The second in `tests/backup/test_restores_and_wrong_clocks.py`, seen to fail without the fix.
+**Test.** The last in `tests/backup/test_restores_and_wrong_clocks.py`, seen to fail without the fix.

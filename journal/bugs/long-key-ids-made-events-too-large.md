@@ -6,9 +6,12 @@
 
 **Cause.** The new IDs used all the room that an event leaves for its signature, and Synapse measures an event with an `unsigned` field added. An event that had come back from a peer also kept our earlier signature beside the new one.
 
-**Fix.** Each rotated key is also published under a short ID, as long as those of 0.4.0, which signs events within 1 KiB of the limit. An event is served with one signature of ours.
+**Fix.** Each rotated key is also published under a short ID, as long as those of 0.4.0, which signs events within about 100 bytes of the largest size. An event is served with one signature of ours.
 
-**Cost.** Two entries for each key, so a server's keys are now kept up to 128. After a restore, a lost key's short ID is known only once its long one has been met.
+**Cost.** Two entries for each key, so a server's keys are now kept up to 128.
+
+**What stays** (`r2-cluster/large_state_under_lost_key`). After a restore, a lost key's short ID is known only once its long one has been met, or is listed in `federation.old_keys`. The band was 1 KiB at first.
+Asking peers for our own keys would close it, and was not built. The expected failure is `tests/known_bugs/backup/test_largest_event_under_lost_key.py`.
 
 **An option that lost.** More room in new events: stored ones are signed with the newest key too.
 

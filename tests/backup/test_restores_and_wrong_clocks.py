@@ -15,7 +15,7 @@ from sim.clients import Client
 from sim.servers.cairn import Cairn
 from sim.target import Target
 from tests.accounts.test_account_retention import device
-from tests.backup.backup_rig import back_up
+from tests.backup.backup_rig import back_up, restored
 from tests.move.moving_rig import in_thread
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import set_wall_clock
@@ -47,6 +47,16 @@ async def test_what_was_lost_reaches_up_to_the_first_start(start_cairn, tmp_path
         assert first["expires_ms"] > stopped_ms + OVERLAP_MS
     finally:
         await in_thread(new.stop)
+
+
+async def test_a_backup_that_is_dated_ahead_keeps_no_key_valid(start_cairn, tmp_path):
+    old, backups = await in_thread(start_cairn, shards=2), tmp_path / "backups"
+    command = [sys.executable, "-c", AN_HOUR_BEHIND.replace("- 3600", "+ 86_400"), "backup"]
+    await in_thread(subprocess.run, [*command, "--dir", old.data, "--to", backups], check=True)
+    await in_thread(old.stop)
+    async with restored(old, backups, tmp_path / "new") as new:
+        first = (await in_thread(new.report, "key", "list"))["keys"][0]
+        assert first["expires_ms"] <= now_ms() + OVERLAP_MS
 
 
 async def test_a_join_that_is_dated_before_the_restore_locks_nobody(tmp_path, monkeypatch):

@@ -11,7 +11,7 @@ from cairn.cluster.front import Front
 from cairn.cluster.ownership import directory
 from cairn.cluster.settings import Settings
 from cairn.federation.keyring import Keyring
-from cairn.federation.own_keys import new_rotation
+from cairn.federation.own_keys import new_rotation, public_key_in
 from cairn.federation.signer import Signer
 from cairn.net.rpc.peers import Dialer
 from cairn.protocol.building import build_event
@@ -26,8 +26,8 @@ VERSION = ROOM_VERSIONS["10"]
 ADDED_BY_SYNAPSE = b',"unsigned":{"age_ts":1800000000000}'
 
 
-def largest_event():
-    for size in range(MAX_EVENT_BYTES, 0, -1):
+def largest_event(most=MAX_EVENT_BYTES):
+    for size in range(most, 0, -1):
         with contextlib.suppress(MatrixError):
             return build_event(
                 VERSION,
@@ -43,13 +43,29 @@ def largest_event():
     raise AssertionError("No size fits")
 
 
-@pytest.mark.parametrize("has_come_back", [False, True])
-async def test_it_fits_and_verifies(tmp_path, has_come_back):
-    first, event = SigningKey.generate("a.test"), largest_event()
+def rotated(tmp_path):
+    """A front whose key has been rotated, and its first key."""
+    first = SigningKey.generate("a.test")
     (tmp_path / "key").write_text(first.to_text())
     front = Front("f", "a.test", tmp_path / "key", Settings({}), Cluster("n", 1, Dialer(None)))
     rotations = [replace(new_rotation(first), began_ms=5)]
     front.cluster.adopt(directory.View(rotations=directory.encode(rotations)))
+    return front, first
+
+
+async def test_only_the_very_largest_lack_the_long_id(tmp_path):
+    front, first = rotated(tmp_path)
+    top = len(largest_event().content["body"])
+    for less in range(200):
+        sent = front.service(Signer).pdu(largest_event(top - less), VERSION)
+        [key_id] = orjson.loads(sent)["signatures"]["a.test"]
+        assert len(sent + ADDED_BY_SYNAPSE) <= MAX_EVENT_BYTES
+        assert less < 100 or public_key_in(key_id, first)
+
+
+@pytest.mark.parametrize("has_come_back", [False, True])
+async def test_it_fits_and_verifies(tmp_path, has_come_back):
+    (front, first), event = rotated(tmp_path), largest_event()
     if has_come_back:
         event = replace(event, json=sign_event(event.json, VERSION, first))
 

@@ -74,7 +74,7 @@ async def restore_backup(
     # The governor sets the shares aside again, if this budget holds them without a cut.
     undivide = Change(delete=[(directory.DIVIDED_KEY, directory.DIVIDED_KEY + b"\0")])
     await patiently(lambda: access.log.commit([undivide]))
-    await _activate(access, point, heads, restore)
+    await _activate(access, point, heads)
     return restore
 
 
@@ -117,12 +117,12 @@ async def _restore_shard(
     return head
 
 
-async def _activate(access: Access, point: Point, heads: list[Head], restore: Restore) -> None:
+async def _activate(access: Access, point: Point, heads: list[Head]) -> None:
     """Lift the seal. The key goes through the log, locked, so that every machine gets it."""
     home, log, target = access.home, access.log, access.charter.cluster_id
     first = SigningKey.from_text(point.server_name, point.signing_key.decode())
     earlier = parse_rotations(point.rotations)
-    rotations = directory.encode(after_restore(first, earlier, restore.restored_ms))
+    rotations = directory.encode(after_restore(first, earlier, clock.now_ms()))
     keys = custody.lock_key(point.signing_key, point.server_name, target, rotations)
     handover = Handover(target, tuple((head.sequence, head.digest) for head in heads), keys.grant)
     rows = [(directory.ROTATIONS_KEY, rotations)]

@@ -17,8 +17,8 @@ from cairn.protocol.signing import SigningKey, decode_base64, sign_json, verify_
 from cairn.protocol.versions import RoomVersion
 from cairn.rooms.answers import COMPACTED_KEY, sign_answer
 
-LARGE_BYTES = MAX_EVENT_BYTES - 1024
-"""Past this, a long key ID and what other servers add might not fit."""
+SPARE_BYTES, SPARE_FOR_MEMBER_BYTES = 256, 768
+"""For a signature with a long key ID, and what other servers add. They may sign a member event."""
 
 
 class _Adopted(NamedTuple):
@@ -92,7 +92,9 @@ class Signer:
         if self._mark in json and self._server_name in (pdu := event.pdu()).get("signatures", ()):
             del pdu["signatures"][self._server_name]
             json = encode_pdu(pdu, version)
-        return sign_event(json, version, keys.short if len(json) > LARGE_BYTES else keys.in_use)
+        spare = SPARE_FOR_MEMBER_BYTES if event.membership else SPARE_BYTES
+        fits = len(json) + len(self._server_name) + spare <= MAX_EVENT_BYTES
+        return sign_event(json, version, keys.in_use if fits else keys.short)
 
     def _without_forgeries(self, event: Event, version: RoomVersion) -> bytes:
         """Anyone can add a signature in our name to an event. Passing it on would lend it ours."""
