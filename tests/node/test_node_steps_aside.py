@@ -14,6 +14,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.reports import gather_reports
 from cairn.cluster.deployment.roster import NodeEntry, Roster
+from cairn.cluster.settings import Settings
 from cairn.node import identity
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd import joining, pulse, standing
@@ -21,6 +22,8 @@ from cairn.node.etcd.member import Member
 from cairn.node.etcd.seats import Seat
 from cairn.node.etcd.standing import Phase, Standing
 from cairn.node.etcd.warden import Warden
+from cairn.node.founding import Founding, found
+from cairn.node.supervisor import Supervisor
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
 from cairn.storage.logs.etcd import is_leader
@@ -44,9 +47,9 @@ os.utime = utime
 
 @pytest.fixture
 def directory(tmp_path):
-    found = NodeDirectory(Home(tmp_path), "a")
-    found.etcd.mkdir(parents=True)
-    return found
+    made = NodeDirectory(Home(tmp_path), "a")
+    made.etcd.mkdir(parents=True)
+    return made
 
 
 async def test_a_hung_etcd_is_named_and_then_started_again(start_cairn):
@@ -172,6 +175,32 @@ def test_a_replaced_machine_refuses_to_run_at_every_boot(directory):
     shutil.rmtree(directory.path)
     directory.path.mkdir()
     identity.require_not_replaced(directory, elsewhere)
+
+
+async def test_a_supervisor_makes_that_check_before_it_opens_a_port(tmp_path):
+    elsewhere = NodeEntry("a", "192.0.2.1", free_port(), free_port(), free_port(), generation=1)
+    founding = Founding("a.test", "sqlite", 1, 10**9, [elsewhere], False, False)
+    found(home := Home(tmp_path), founding, {})
+    (directory := NodeDirectory(home, "a")).run.path.mkdir(parents=True)
+    identity.require_not_replaced(directory, NODES[0])
+    with pytest.raises(SetupError, match="has been replaced"):
+        Supervisor(home, "a", directory, Settings({}), None)
+
+
+async def test_a_joiner_makes_sure_of_room_before_it_asks_for_a_seat(directory):
+    roster, member = Roster(1, NODES), object.__new__(Member)
+
+    async def survey():
+        return {"b": Standing(Phase.VOTING, True, True, roster, database_bytes=1 << 60)}
+
+    async def nothing(_):
+        pass
+
+    member._access = SimpleNamespace(charter=SimpleNamespace(roster=roster))
+    member._process = SimpleNamespace(choose_program=nothing)
+    member._joining, member._survey, member._join = joining.Joining(directory), survey, nothing
+    with pytest.raises(Unavailable, match="too full"):
+        await member._enter()
 
 
 async def test_a_second_process_under_a_running_nodes_name_takes_nothing(start_cairn, tmp_path):
