@@ -74,9 +74,10 @@ class DeadServers:
             raise RuntimeError(f"the host's event was refused: {errors}")
         await self._look(who, room, said, about, unchanged)
         if unchanged and gone.server_name != self._dead:
-            # Its owner's word does prove it.
-            self._rekeyed.old_keys, unchanged = [late], {}
+            # Its owner's word does prove it. Other probes are waiting for keys of their own.
+            self._rekeyed.old_keys, unchanged = [*self._rekeyed.old_keys, late], {}
             await self._look(who, room, said, about, unchanged)
+            self._rekeyed.old_keys = [key for key in self._rekeyed.old_keys if key is not late]
             self._unproven.discard(room.id)
         world.last_looks.append(lambda: self._look(who, room, said, about, unchanged, False))
 
