@@ -2,15 +2,17 @@
 
 **Found by** an independent tester, a model: `known/k29_unread_message_not_counted`.
 
-**How it showed.** A message stopped counting once 200 reactions followed it. And 150 unread messages count as 100.
+**How it showed.** A message stopped counting once 200 reactions followed it, so its room looked read. And 150 unread messages count as 100.
 
 **Cause.** Counts came from the newest 200 events, silent ones included, and have a cap.
 
-**Fix.** Partial. If few of those notify, the newest 2,000 are searched for ones that do.
+**Fix.** If few of those notify, the newest 2,000 are searched. That first fix only moved the limit, so each room now also keeps a bit for each event that notifies by the
+predefined rules (`rooms/client/loud.py`), which finds them at any depth. Events from before the upgrade have no bit, and are still found only among the newest 2,000.
 
-**Cost.** A cold count in a room of mostly silent events reads up to ten times as many.
+**Cost.** Every event is classified as it arrives, and one that notifies rewrites a 16-byte row (table 225). A cold count in a room of mostly silent events reads up to 2,200.
 
-**What remains.** The cap of 100, and a message behind 2,000 silent events. An exact count needs an index that every notifying event writes to, with corrections
-for redactions, ignored users and each user's rules. That was not built.
+**What remains.** The cap of 100 a thread, which the manual has always stated. Adding up the bits would be exact only for the main thread of a member with no rules of their own and nobody ignored.
+For anyone else each unread event must be judged by their rules: either at each count, without bound in a busy room, or as it arrives, once for each of the room's local members.
+Neither fits rooms that take 2,000 events a second for 60,000 members. This is an argument, and neither was built.
 
-**Test.** `tests/client/test_unread_counts.py`.
+**Test.** `tests/client/test_unread_counts.py`, and `tests/rooms/test_unread_behind_silence.py`, which was seen to fail without the bits.

@@ -4,6 +4,8 @@ import pytest
 
 from cairn.rooms.client import presence
 from cairn.rooms.client.presence import presence_in, read_presence, set_presence
+from cairn.rooms.client.updates import Presence
+from cairn.rooms.registry import require_room
 from cairn.runtime.clock import monotonic_s
 from sim.target import Target
 from tests.client.readers import SLIDING, Member, ephemeral
@@ -11,7 +13,7 @@ from tests.client.test_push import shows
 from tests.client.test_sync import shared_room
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
-from tests.rooms.room_rig import ADA, new_room
+from tests.rooms.room_rig import ADA, Branch, new_room, receive
 
 
 async def put(member, state, **more):
@@ -124,3 +126,32 @@ async def test_a_rooms_new_owner_finds_it_out(online, state):
     await room_says(state)
     await local.reopen(room_id)
     await room_says(state)
+
+
+async def test_a_remote_users_status_outlasts_a_failover_but_not_our_leave(tmp_path):
+    bob = "@bob:far.test"
+
+    def share(shard):
+        room = new_room(shard, "11")
+        receive(room, Branch(room).member(bob))
+        return room.room_id
+
+    def leave(shard):
+        room = require_room(shard, room_id)
+        with room.writing():
+            room.send(ADA, "m.room.member", {"membership": "leave"}, ADA)
+
+    async def is_shown_as(state, status):
+        known = await local.call(read_presence, bob)
+        copies = await local.on_shard(0, lambda shard: presence_in(shard, room_id, 1))
+        shown = [known, *(each for each in copies if each.user_id == bob)]
+        return [(each.state, each.status) for each in shown] == [(state, status)] * 2
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        room_id = await local.on_shard(0, share)
+        said = [Presence(0, bob, "online", "On call", 1)]
+        await local.on_shard(0, lambda shard: presence.REMOTE_PRESENCE.apply(shard, said))
+        await local.reopen(0)
+        await eventually(lambda: is_shown_as("online", "On call"), 10)
+        await local.on_shard(0, leave)
+        await eventually(lambda: is_shown_as("offline", None), 10)

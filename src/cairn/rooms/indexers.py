@@ -14,6 +14,8 @@ from cairn.rooms.client import (
     leaves,
     listing,
     live,
+    loud,
+    presence,
     previews,
     read_marks,
     receipts,
@@ -38,6 +40,7 @@ _indexers.state_changed.indexers[:0] = [
     avatars.track_avatars,
     receipts.apply_early_receipts,
     typists.silence_departed,
+    presence.track_residence,
     lapsing.revive,
     listings.doubt_listing,
     heirs.follow_upgrade,
@@ -50,6 +53,7 @@ _indexers.event_added.indexers[:0] = [
     relations.adopt_early_edits,
     spans.note_event,
     read_marks.note_speech,
+    loud.note_event,
     live.publish_event,
     live.publish_late_redaction,
     undelivered.follow_redaction,
@@ -80,6 +84,7 @@ _indexers.cut.indexers[:0] = [
     relations.note_cut,
     handed.drop_handed,
     spans.drop_spans,
+    loud.drop_blocks,
 ]
 _indexers.gap_hidden.indexers[:0] = [
     live.publish_start,

@@ -1,9 +1,4 @@
-"""An unread message stops counting once 200 reactions follow it, and 150 unread messages count
-as 100.
-
-An unread message stops counting once 200 silent events follow it, and 150 unread count as 100. In
-the control: 150 silent events, and 90 unread.
-"""
+"""150 unread messages count as 100. In the control there are 90."""
 
 import time
 

@@ -27,8 +27,10 @@ from cairn.protocol.identifiers import server_of
 from cairn.rooms.client.companions import OUTGROWN, on_shared, on_unshared, shared_rooms
 from cairn.rooms.client.failures import contained
 from cairn.rooms.client.updates import ROOM, Presence
+from cairn.rooms.model import StateChange
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote.outbound import broadcast_edu
+from cairn.rooms.room import Room
 from cairn.runtime.cache import Cache
 from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.errors import Unavailable
@@ -58,6 +60,7 @@ class _Stored(Struct, array_like=True):
     devices: dict[str, str]
     """The state of each that is not offline."""
     active_ms: int
+    status: str | None = None
 
 
 STATUS = Records(80, "status messages", str, Retention(Keep.FLOOR, "At most a row a local user."))
@@ -81,6 +84,8 @@ class _Known:
     devices: dict[str, tuple[str, float]] = field(default_factory=dict)
     """The state of each that is not offline, and when it was last heard from."""
     spread_at: float = -inf
+    deserted: frozenset[str] = frozenset()
+    """A remote user's rooms that we have left."""
 
 
 @dataclass(slots=True)
@@ -93,7 +98,10 @@ class _Copies:
 class _Memory:
     def __init__(self, shard: Shard) -> None:
         self.users: Cache[str, _Known] = Cache(
-            OF_USERS, lambda _, known: _size(known.presence) + 300 * len(known.devices)
+            OF_USERS,
+            lambda _, known: (
+                _size(known.presence) + 300 * (len(known.devices) + len(known.deserted))
+            ),
         )
         self.rooms: Cache[str, _Copies] = Cache(IN_ROOMS)
         self.unfetched: dict[str, None] = {}
@@ -134,7 +142,7 @@ def _known(shard: Shard, user_id: str) -> _Known | None:
     stored, status = PRESENT.get(shard, user_id), STATUS.get(shard, user_id)
     if stored is None:
         return None if status is None else _Known(Presence(0, user_id, OFFLINE, status, 0))
-    presence = Presence(0, user_id, _most_present(stored.devices), status, stored.active_ms)
+    presence = Presence(0, user_id, _most_present(stored.devices), stored.status, stored.active_ms)
     devices = {device: (state, monotonic_s()) for device, state in stored.devices.items()}
     known = users[user_id] = _Known(presence, devices)
     return known
@@ -200,8 +208,9 @@ def _update(shard: Shard, known: _Known, said: Presence) -> None:
     devices = {device: state for device, (state, _) in known.devices.items()}
     new = known.presence = replace(said, state=_most_present(devices))
     shard.local(_Memory).users[user_id] = known
-    if (stored := PRESENT.get(shard, user_id)) is None or stored.devices != devices:
-        PRESENT.put(shard, user_id, value=_Stored(devices, new.active_ms))
+    stored = PRESENT.get(shard, user_id)
+    if stored is None or (stored.devices, stored.status) != (devices, new.status):
+        PRESENT.put(shard, user_id, value=_Stored(devices, new.active_ms, new.status))
     is_changed = (old.state, old.status) != (new.state, new.status)
     if is_changed or monotonic_s() >= known.spread_at + REPEAT_S:
         _spread(shard, known)
@@ -244,8 +253,26 @@ def _introduce(shard: Shard, user_id: str, room_id: str) -> None:
 @on_unshared
 def _withdraw(shard: Shard, user_id: str, room_id: str) -> None:
     """From here, so that it follows every update that is still on its way to the room."""
-    if _known(shard, user_id):
+    if known := _known(shard, user_id):
         _ROOM_PRESENCE.post(shard, [(room_id, (room_id, _withdrawal(user_id)))])
+        _end_if_unheard(shard, known)
+
+
+def _note_residence(shard: Shard, changes: list[tuple[str, str, bool]]) -> None:
+    for user_id, room_id, is_resident in changes:
+        if known := _known(shard, user_id):
+            rooms = known.deserted - {room_id} if is_resident else known.deserted | {room_id}
+            known.deserted = rooms.intersection(shared_rooms(shard, user_id))
+            _end_if_unheard(shard, known)
+        shard.pause()
+
+
+def _end_if_unheard(shard: Shard, known: _Known) -> None:
+    """A server that shares no room with us will not say when its user goes."""
+    user_id = known.presence.user_id
+    is_remote = server_of(user_id) != shard.server_name
+    if is_remote and known.deserted.issuperset(shared_rooms(shard, user_id)):
+        _hear(shard, _REMOTE_DEVICE, replace(known.presence, state=OFFLINE, status=None))
 
 
 def _withdrawal(user_id: str) -> Presence:
@@ -275,6 +302,21 @@ def withdrawals_in(shard: Shard, room_id: str) -> list[Presence]:
     """For a reader who has left: all whom the room may have told them of."""
     copies = shard.local(_Memory).rooms.get(room_id) or _Copies()
     return [_withdrawal(user_id) for user_id in copies.members]
+
+
+def track_residence(room: Room, changes: list[StateChange]) -> None:
+    """Tell the shards of the room's remote members when our last one leaves, or our first joins."""
+    shard, name = room.shard, room.shard.server_name
+    if room.joined_servers.get(name, 0) > 1 or not any(_moves_local(room, c) for c in changes):
+        return
+    copies = shard.local(_Memory).rooms.get(room.room_id) or _Copies()
+    if others := [user_id for user_id in copies.members if server_of(user_id) != name]:
+        _RESIDENCE.post(shard, [(user, (user, room.room_id, room.is_joined)) for user in others])
+
+
+def _moves_local(room: Room, change: StateChange) -> bool:
+    has_moved = (change.old_membership == "join") != (change.new_membership == "join")
+    return has_moved and server_of(change.key[1]) == room.shard.server_name
 
 
 @postable("rooms.client.presence.note_presence")
@@ -373,3 +415,5 @@ SYNCING = Hint("syncing", tuple[str, str, str], _note_syncing)
 """A local user, their device, and the state that its sync asked for."""
 REMOTE_PRESENCE = Hint("presence", Presence, _receive_presence)
 _ROOM_PRESENCE = Hint("presence in rooms", tuple[str, Presence], _note_in_rooms)
+_RESIDENCE = Hint("residence", tuple[str, str, bool], _note_residence)
+"""A remote user, a room of theirs, and whether we are in it."""

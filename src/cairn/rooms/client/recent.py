@@ -1,13 +1,18 @@
 """The alerts of a room's newest events, read at little cost even when nothing is cached."""
 
+from itertools import islice
+
 from cairn.protocol import names
 from cairn.rooms.client.alerts import alert_of
+from cairn.rooms.client.loud import loud_before
 from cairn.rooms.client.push_rules import SILENT
 from cairn.rooms.client.sight import is_withheld
 from cairn.rooms.client.updates import Alert
 from cairn.rooms.model import START, Cursor, Verdict
 from cairn.rooms.room import Room
+from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import AUTH, DISPLACED, KIND, REDACTED
+from cairn.rooms.store.schema import NUMBER_BYTES
 
 
 def alerts_after(room: Room, position: int, limit: int) -> list[Alert]:
@@ -18,6 +23,13 @@ def alerts_after(room: Room, position: int, limit: int) -> list[Alert]:
     rows = room.order.rows(max(stop, room.cut), end, limit, backwards=True)
     alerts = (_alert_at(room, cursor, number) for cursor, number in reversed(rows) if number)
     return [alert for alert in alerts if alert and alert.position > position]
+
+
+def loud_alerts_before(room: Room, end: int, limit: int) -> list[Alert]:
+    """Of the last `limit` events before this number that notified when they came, oldest first."""
+    numbers = list(islice(loud_before(room, end), limit))
+    alerts = (_alert_at(room, n.to_bytes(NUMBER_BYTES) + LIVE, n) for n in reversed(numbers))
+    return list(filter(None, alerts))
 
 
 def has_more_after(room: Room, position: int, count: int) -> bool:

@@ -1,6 +1,6 @@
 """A member's unread notifications in a room.
 
-An ordinary event writes nothing here, however many members it notifies. Counts come from the
+An ordinary event writes only one bit, however many members it notifies. Counts come from the
 room's newest events when someone asks, and stop at a hundred, which clients show as "99+". Only
 mentions are stored, so that one still counts when it is further back than that.
 """
@@ -18,10 +18,11 @@ from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol import names
 from cairn.protocol.client_format import client_event
 from cairn.rooms.client.alerts import has_stock_rules, occasion_of
+from cairn.rooms.client.loud import is_loud
 from cairn.rooms.client.news import MAX_UNREAD, Unread, Viewer
 from cairn.rooms.client.push_rules import HIGHLIGHT, SILENT, Actions, level_of, rules_of
 from cairn.rooms.client.read_marks import ALL_THREADS, read_marks
-from cairn.rooms.client.recent import alerts_after, has_more_after
+from cairn.rooms.client.recent import alerts_after, has_more_after, loud_alerts_before
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.summary import NAME, setting
 from cairn.rooms.client.updates import Alert
@@ -33,7 +34,7 @@ from cairn.runtime.memory import MIB, MemoryClass
 
 MAX_SCANNED = 2 * MAX_UNREAD
 MAX_SEARCHED = 10 * MAX_SCANNED
-"""How far back to look for events that notify, if few of the newest do."""
+"""How far back to read events, if few of the newest notify. Further back `loud` finds those."""
 RECENT = MemoryClass("recent alerts", 64 * MIB)
 MAX_MENTIONS_KEPT = 20
 EVERYONE = ""
@@ -216,18 +217,29 @@ def _recent(room: Room, after: int) -> list[Alert]:
         through, redactions = room.position, cache.redactions
         fresh = alerts_after(room, known.through, MAX_SCANNED)
         if len(_loud(fresh)) < MAX_UNREAD and has_more_after(room, known.through, MAX_SCANNED):
-            fresh = alerts_after(room, known.through, MAX_SEARCHED)
+            if has_more_after(room, known.through, MAX_SEARCHED):
+                known, fresh = _Recent(0, 0, []), _search_far(room)
+            else:
+                fresh = alerts_after(room, known.through, MAX_SEARCHED)
         alerts = known.alerts + [alert for alert in fresh if alert.position <= through]
         alerts = _loud(alerts[:-MAX_SCANNED])[-MAX_UNREAD:] + alerts[-MAX_SCANNED:]
-        is_as_far_as_any = has_more_after(room, known.after, MAX_SEARCHED)
-        known = _Recent(0 if is_as_far_as_any else known.after, through, alerts)
+        known = _Recent(known.after, through, alerts)
         if redactions == cache.redactions:
             cache.rooms[room.room_id] = known
     return known.alerts
 
 
+def _search_far(room: Room) -> list[Alert]:
+    """Events from before format 5 are not in `loud`, so the newest are still read."""
+    newest = alerts_after(room, 0, MAX_SEARCHED)
+    if len(_loud(newest)) >= MAX_UNREAD:
+        return newest
+    end = min((alert.number for alert in newest), default=room.last_number + 1)
+    return loud_alerts_before(room, end, MAX_SCANNED) + newest
+
+
 def _loud(alerts: list[Alert]) -> list[Alert]:
-    return [alert for alert in alerts if alert.level != SILENT or alert.mentions]
+    return [alert for alert in alerts if is_loud(alert)]
 
 
 def _actions(viewer: Viewer, entry: Entry, alert: Alert) -> Actions:
