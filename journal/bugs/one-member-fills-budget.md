@@ -10,6 +10,7 @@
 counts, and a change of name counts once for each room. Redactions, leaves, kicks and bans may overdraw it. It is a rate limit, so `limits.rate = false` lifts it.
 
 **A hole in the first fix.** A second tester, a model, upgraded a room with 0.95 MB of bans in a loop, and was charged 2.4 kB each time (`upgrades_pass_the_allowance`). An upgrade now pays for all that it copies before it begins.
+One that is larger than the whole allowance needs half of it, and is repaid afterwards.
 A new room's state and invites count as events, and a member event's profile counts too. The state that a join fetches is charged to nobody, as it is other servers'.
 
 **Cost.** One table, and a call to the member's shard for each 16 kB. A bot that sends more than that gets a 429. Each front can let 16 kB through uncounted.

@@ -65,3 +65,10 @@ async def test_the_count_outlasts_a_failover_and_falls_with_time(tmp_path, monke
         assert round(now_ms / DAY_MS, 3) == 1
         assert await spend(10 * MB) == 0
         assert await spend(MB) > 0
+
+
+async def test_a_request_that_is_larger_than_the_allowance_passes_once(tmp_path):
+    async with LocalCluster(tmp_path, shards=1, budget=100 * MB) as local:
+        request = spend_bytes, "@eve:cairn.test", 3000, 50 * MB, False
+        assert await local.call(*request) == 0
+        assert await local.call(*request) > 40 * DAY_MS

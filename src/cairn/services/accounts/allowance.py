@@ -73,7 +73,8 @@ def spend_bytes(shard: Shard, user_id: str, earlier: int, size: int, is_remedy: 
     per_ms = max(share / RENEWAL_DAYS, LEAST_DAILY_BYTES) / DAY_MS
     spent, at_ms = SPENT.get(shard, user_id) or (0, now_ms)
     spent = max(0, spent - int(max(0, now_ms - at_ms) * per_ms)) + earlier
-    excess = spent + min(size, most) - most
+    # A request may be larger than the whole allowance, as an upgrade is. It is then repaid later.
+    excess = spent + min(size, most / 2) - most
     if excess <= 0 or earlier:
         SPENT.put(shard, user_id, value=(spent + (size if excess <= 0 else 0), now_ms))
     return 0 if excess <= 0 else int(excess / per_ms) + 1
