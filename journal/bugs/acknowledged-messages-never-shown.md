@@ -29,6 +29,7 @@ An independent tester of the fix, a model, found these. Each has a case in `test
 | Find | Cause | Fix |
 |---|---|---|
 | `rooms/stranded_message_never_synced`: a recent member never got a message from a slow clock | Its date hid it from him, and its verdict was no news | Unless history is open, a verdict that changes its state makes syncs `limited` |
+| `rooms/stranded_message_passes_a_held_ban`: a banned member read what followed his ban | The ban was waiting too, and only our own state decided who reads | Nothing is shown past a waiting change of visibility, or removal of one of our members. One that is itself missing cannot be known, and the manual says so |
 | `rooms/showable_messages_get_errors` | Behind a message that had given up its space, a new hole waited a minute, and its heirs passed for ones that cannot be shown | That hole is overdue at once, and no error is given while the origin has one that is not |
 | `rooms/stuck_room_kills_healthy_room` | The error went to every room of the origin | Only to the stuck ones. Once the overdraft is used up too, the others get a 429 |
 
@@ -40,7 +41,7 @@ An independent tester of the fix, a model, found these. Each has a case in `test
 
 ## What stays
 
-**Still open**, as `missing-parent`: a state event, and a message from someone whose join is among the missing, wait unseen. Clients take a state event in a timeline for the room's state,
+**Still open**, as `missing-parent`: a state event waits unseen, and so does a message from someone whose join is among the missing, or whose readers a waiting event may change. Clients take a state event in a timeline for the room's state,
 so showing one is guessing a state, and showing a stranger's message lets any server write into the room. An event whose key nobody supplies cannot be shown either.
 
 ## Tests

@@ -7,7 +7,8 @@
 **Cause.** They were fetched as parents of a live event, and so soft-failed by the current state. When they moved into the gap, only those that scrollback had fetched were judged again.
 
 **Fix.** When an event that we fetched fills a gap, by scrollback or by a walk, it and all that it moves there are judged by the state at that gap's opening (`latecomers.pardon`).
-If the link is sent to us, the specification's soft failure stands, as it does for any event that is sent.
+If the link is sent to us, that holds for the moved events that we fetched, which a new table lists until the next cut. A second tester, a model, found them hidden: `rooms/late_push_hides_fetched_leaver`.
+For the rest the specification's soft failure stands, as for any event that is sent.
 
 **A first fix was undone.** It also judged again when the link was sent. That changed verdicts that `tests/rooms/test_room_twin.py` and `test_room_lag.py` hold to Synapse's rules.
 Showing an event also takes an event number, and nothing behind a cut moves, so the room that compacts took fewer numbers than its twin. Neither test is changed now.
@@ -19,4 +20,4 @@ Showing an event also takes an event number, and nothing behind a cut moves, so 
 
 **Cost.** One check for each soft-failed event that moves. A failover in the middle of a walk forgets that its events were fetched, and they then count as sent.
 
-**Tests.** `test_what_came_live_is_judged_again_once_we_fetch_its_way_into_a_gap` and the next in `tests/rooms/test_bans_hold_across_gaps.py`, and `test_nor_does_a_ban_that_came_after_it` in `test_closing_gaps.py`. Each failed without its fix.
+**Tests.** `test_what_came_live_is_judged_again_once_we_fetch_its_way_into_a_gap` and the next two in `tests/rooms/test_bans_hold_across_gaps.py`, and `test_nor_does_a_ban_that_came_after_it` in `test_closing_gaps.py`. Each failed without its fix.

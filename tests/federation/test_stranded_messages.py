@@ -134,6 +134,24 @@ async def test_a_later_member_cannot_read_what_was_sent_before_they_came(scene):
     assert await in_room(scene, readers) == [ADA]
 
 
+@pytest.mark.parametrize("change", ["a ban of our member", "a new visibility"])
+async def test_none_is_shown_past_a_waiting_event_that_may_shut_a_reader_out(scene, change):
+    branch = await branch_in(scene)
+    missing, before = branch.say(CAROL), branch.say(CAROL)
+    if change == "a new visibility":
+        setting = branch.event(
+            ADA, "m.room.history_visibility", {"history_visibility": "joined"}, ""
+        )
+    else:
+        setting = branch.member(BEN, "ban", ADA)
+    await scene.push("a.test", before, setting, secret := branch.say(CAROL))
+    await is_shown(scene, before)
+    await scene.run(lambda shard: stranding.show_stranded(shard, scene.room_id))
+    assert await verdicts(scene, secret) == [None]
+    await scene.push("a.test", missing)
+    await scene.reaches(secret)
+
+
 async def test_whoever_may_read_it_only_by_its_true_state_is_told(scene):
     def prepare(room):
         with room.writing():

@@ -5,7 +5,9 @@ import pytest
 from cairn.federation.inbound.gaps import cross
 from cairn.federation.inbound.receiving import receive_events
 from cairn.federation.inbound.releasing import verdict_on
+from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.model import Verdict
+from cairn.rooms.store.schema import FETCHED_REFUSED
 from cairn.rooms.write.arrival import WHOLE
 from tests.rooms.room_rig import ADA, Branch, receive, say, state_ids
 from tests.rooms.test_closing_gaps import EVE, MOD, TOPIC, TROLL, across, ban, fill, peopled
@@ -142,6 +144,27 @@ def test_what_came_live_is_judged_again_once_we_fetch_its_way_into_a_gap(on_shar
         is_heard = way != "pushed" and who != "one banned before"
         verdicts = {verdict_of(room, event) for event in (early[1], link)}
         assert verdicts == {Verdict.ACCEPTED if is_heard else Verdict.SOFT_FAILED}
+
+    on_shard(check)
+
+
+def test_so_is_what_we_fetched_though_the_link_is_sent_to_us(on_shard):
+    def check(shard):
+        room = peopled(shard)
+        branch = Branch(room)
+        said, leave, link = branch.say(TROLL), branch.member(TROLL, "leave"), branch.say(MOD)
+        with room.writing():
+            room.add_outliers([leave])
+            true = room.state_from_ids(branch.state.values())
+        across(room, branch.say(EVE), true)
+        with room.writing():
+            for event in (said, leave):
+                verdict_on(room, "peer.test", event, leads_to=[leave.event_id])
+        assert verdict_of(room, said) is Verdict.SOFT_FAILED
+        receive(room, link)
+        assert verdict_of(room, said) is Verdict.ACCEPTED
+        compact_room(shard, room.room_id, 0)
+        assert not list(FETCHED_REFUSED.under(shard))
 
     on_shard(check)
 

@@ -27,6 +27,8 @@ class Waiter:
     """As a way past a dead end."""
     was_offered: bool = False
     """To be shown without a verdict."""
+    shuts_out: bool | None = None
+    """Whether it may keep some reader of ours from what follows it. None until it has been read."""
 
 
 @dataclass(slots=True, eq=False)

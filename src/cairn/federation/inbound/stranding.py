@@ -8,7 +8,10 @@ from cairn.federation.inbound.backlog import Backlog, Hole, Waiter
 from cairn.federation.inbound.built_on import copy_of
 from cairn.federation.inbound.edu_barriers import Escorted
 from cairn.federation.inbound.inbox import Inbox
+from cairn.protocol.identifiers import server_of
+from cairn.protocol.names import HISTORY_VISIBILITY
 from cairn.rooms.registry import require_room
+from cairn.rooms.room import Room
 from cairn.runtime import clock
 
 AFTER_REFUSAL_S = 10.0
@@ -20,7 +23,9 @@ def show_stranded(shard: Shard, room_id: str) -> None:
     room, began_s = require_room(shard, room_id), clock.monotonic_s()
     if (backlog := shard.local(Inbox).backlogs.get(room_id)) is None or not room.is_joined:
         return
-    for _, heir, hole in sorted(_not_yet_offered(shard, backlog), key=lambda each: each[0]):
+    new = _not_yet_offered(shard, backlog)
+    private = _with_unknown_readers(room, backlog) if new else set()
+    for _, heir, hole in sorted((e for e in new if e[1] not in private), key=lambda e: e[0]):
         room = require_room(shard, room_id)
         with room.writing():
             if heir.lacks and (copy := copy_of(room, heir)) is not None:
@@ -50,3 +55,24 @@ def _not_yet_offered(shard: Shard, backlog: Backlog) -> list[tuple[int, Waiter, 
                 new.append((heir.copies[0][1], heir, found))
         shard.pause()
     return new
+
+
+def _with_unknown_readers(room: Room, backlog: Backlog) -> set[Waiter]:
+    """Those that may follow a waiting change of visibility, or removal of our member. Pauses."""
+    inbox, starts = room.shard.local(Inbox), []
+    for waiter in list(backlog.waiters.values()):
+        if waiter.shuts_out is None and (copy := copy_of(room, waiter)) is not None:
+            event = copy[1]
+            is_ours = server_of(event.state_key or "") == room.shard.server_name
+            is_removal = is_ours and event.membership in ("leave", "ban")
+            is_setting = event.type == HISTORY_VISIBILITY and event.state_key == ""
+            waiter.shuts_out = is_removal or is_setting
+        starts += [waiter.event_id] if waiter.shuts_out else []
+        room.shard.pause()
+    if starts:  # What has given up its space may have led back to one.
+        starts += [each for each in backlog.holes if inbox.dropped_behind(room.room_id, each)]
+    found = set()
+    for heir in backlog.heirs(starts):
+        found.add(heir)
+        room.shard.pause()
+    return found

@@ -109,6 +109,11 @@ def sweep(room: Room) -> None:
         if int.from_bytes(schema.FAR_CHILDREN.get(shard, parent) or b"") <= cut:
             schema.FAR_CHILDREN.delete(shard, parent)
         shard.pause()
+    for row, _ in schema.FETCHED_REFUSED.under(shard, prefix):
+        if row > key(cut):
+            break
+        schema.FETCHED_REFUSED.delete(shard, row)
+        shard.pause()
     head.swept = cut
     UNSWEPT.delete(shard, prefix)
     save_head(shard, prefix, head)

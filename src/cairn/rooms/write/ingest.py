@@ -94,11 +94,13 @@ def receive(
     if arrival.children:
         moves = room.head.moves
         take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
-        if is_fetched and arrival.cursor is not None:
-            latecomers.pardon_moved(room, arrival.cursor, moves)
+        if arrival.cursor is not None:
+            latecomers.pardon_moved(room, arrival.cursor, moves, is_fetched)
     record = admit(room, arrival, True, is_own)
-    if is_fetched and arrival.cursor is not None and arrival.verdict is SOFT_FAILED:
-        latecomers.pardon(room, record.number, arrival.cursor, was_live=True)
+    if is_fetched and arrival.verdict is SOFT_FAILED:
+        latecomers.note_fetched(room, record)
+        if arrival.cursor is not None:
+            latecomers.pardon(room, record.number, arrival.cursor, was_live=True)
     if room.head.precautions and arrival.verdict is ACCEPTED:
         precautions.note_accepted(room, event)
     if arrival.children:
@@ -150,8 +152,9 @@ def backfill(
                 moves = room.head.moves
                 take_place(room, arrival, filler, places[event.event_id])
                 if arrival.cursor is not None:
-                    latecomers.pardon_moved(room, arrival.cursor, moves)
+                    latecomers.pardon_moved(room, arrival.cursor, moves, True)
             record = admit(room, arrival, moves_tips=False)
+            latecomers.note_fetched(room, record)
             note_passed_over(room, record, arrival.children)
             results[event.event_id] = Received(arrival.verdict, record.number, arrival.reason)
         else:

@@ -13,7 +13,7 @@ from cairn.protocol.names import MEMBER
 from cairn.rooms.model import ACCEPTED, EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import VERDICT, Record
-from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.rooms.store.schema import FETCHED_REFUSED, NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import precautions
 from cairn.rooms.write.arrival import Arrival, authorities, check_auth_events, state_before
@@ -70,14 +70,25 @@ def has_lost_its_ban(room: StoredRoom, event: Event, then: StateVersion) -> bool
     return bool(now) and ban not in room.auth_chain([room.event(now)])
 
 
-def pardon_moved(room: StoredRoom, place: Cursor, moves_before: int) -> None:
-    """For a place that a fetched event takes. What it has moved is history like itself. Pauses."""
+def pardon_moved(room: StoredRoom, place: Cursor, moves_before: int, is_fetched: bool) -> None:
+    """For the event that takes this place. Pauses.
+
+    What it has moved is history if we fetched either. What was all sent to us keeps its verdict.
+    """
     count = room.head.moves - moves_before
     for _, number in room.order.rows(room.cut, place, count, backwards=True) if count else ():
         room.shard.pause()
         moves = room.order.moves_of(number) if number else None
-        if moves and moves[-1][0] >= moves_before:
+        if not moves or moves[-1][0] < moves_before:
+            continue
+        if is_fetched or FETCHED_REFUSED.get(room.shard, room.events.key(number)):
             pardon(room, number, place, was_live=moves[0][1][NUMBER_BYTES:] == LIVE)
+
+
+def note_fetched(room: StoredRoom, record: Record) -> None:
+    """For an event that we fetched, and have just stored."""
+    if record.verdict is SOFT_FAILED and room.head.gaps:
+        FETCHED_REFUSED.put(room.shard, room.events.key(record.number), b"\1")
 
 
 def pardon(room: StoredRoom, number: int, place: Cursor, was_live: bool) -> None:
