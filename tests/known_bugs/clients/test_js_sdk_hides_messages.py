@@ -10,7 +10,8 @@ from tests.real_clients.conftest import sign_in  # noqa: F401
 from tests.real_clients.people import register
 
 
-@known_bug("js-sdk-hides-messages")
+# A race: a busy front may end the held poll's timeline just before the device's own message.
+@known_bug("js-sdk-hides-messages", strict=False)
 async def test_js_sdk_hides_messages(start_cairn, sign_in):  # noqa: F811
     server = await in_thread(start_cairn)
     user_id, bob = await register(server, "ada"), await Client(Target.of(server)).register("bob")
