@@ -205,6 +205,10 @@ class Server(Cairn):
         host, _, port = url["client_url"].removeprefix("http://").rpartition(":")
         return host, int(port)
 
+    def workers(self, kind):
+        """The processes of `front_worker` or of `shard_worker`."""
+        return [each for each in self.programs.living() if f"cairn.node.{kind}" in each.cmdline()]
+
     def reboot(self, node, variables=None):
         """Stops one node cleanly, and starts it with these in its environment."""
         pid = next(each.pid for each in self.nodes() if each.name == node.name)
