@@ -163,6 +163,17 @@ async def test_a_restore_that_dies_at_its_very_end_is_run_again(start_cairn, tmp
     assert "is not empty" in await refusal(new, "restore", "--from", backups)
 
 
+async def test_a_server_that_has_run_since_is_not_called_restored_again(start_cairn, tmp_path):
+    old, backups = start_cairn(shards=2), tmp_path / "backups"
+    point = await back_up(old, backups)
+    await in_thread(old.stop)
+    async with restored(old, backups, tmp_path / "new") as new:
+        await Client(Target.of(new)).register("newer")
+    (new.data / restore.UNFINISHED).write_text(point["backup"])
+    assert "Nothing was restored now" in await refusal(new, "restore", "--from", backups)
+    assert "is not empty" in await refusal(new, "restore", "--from", backups)
+
+
 async def test_directories_that_do_not_belong_together_are_refused(start_cairn, tmp_path):
     one, other = await asyncio.gather(*[in_thread(start_cairn, shards=2) for _ in range(2)])
     await back_up(one, backups := tmp_path / "backups")

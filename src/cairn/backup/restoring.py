@@ -16,7 +16,7 @@ from cairn.cluster.commit.replica import extend_digest
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import FORMAT_VERSION, SetupError
 from cairn.cluster.ownership import directory
-from cairn.cluster.ownership.directory import Head
+from cairn.cluster.ownership.directory import Head, Tenure
 from cairn.cluster.shard.restores import Restore, restore_writes
 from cairn.federation.own_keys import after_restore, parse_rotations
 from cairn.move import custody, pairing
@@ -25,7 +25,7 @@ from cairn.move.state import ARRIVING, carry_out, read_standing
 from cairn.protocol.signing import SigningKey
 from cairn.runtime import clock
 from cairn.storage.errors import UnknownFormat
-from cairn.storage.log import Change
+from cairn.storage.log import Change, read_key
 from cairn.storage.vault import BlobMissing
 
 DATED_TOKENS_FORMAT = 5
@@ -52,6 +52,20 @@ async def finish_if_restored(access: Access, point: Point) -> bool:
         return False
     custody.install(access.home, arrival)
     return True
+
+
+async def has_served(access: Access) -> bool:
+    """Whether any shard has had an owner, so that the data may no longer be the backup's."""
+
+    async def check() -> bool:
+        if terms := await pairing.stored_terms(access.log):
+            for index in range(terms.shard_count):
+                stored = await read_key(access.log, directory.tenure_key(index))
+                if stored and directory.decode(stored, type=Tenure).epoch > terms.first_epoch:
+                    return True
+        return False
+
+    return await patiently(check)
 
 
 async def restore_backup(

@@ -8,7 +8,7 @@ import uvloop
 from msgspec.structs import replace
 
 from cairn.backup.fitting import loss_on_restore
-from cairn.backup.restoring import check_backup, finish_if_restored, restore_backup
+from cairn.backup.restoring import check_backup, finish_if_restored, has_served, restore_backup
 from cairn.backup.shards import Tell, patiently
 from cairn.backup.store import BlobFiles, Point, Store
 from cairn.cli import options
@@ -140,6 +140,14 @@ async def _fill(
                 charter = access.charter
                 check_budget(budget_bytes, len(charter.roster.storage()), charter.has_etcd)
             if note.exists() and await finish_if_restored(access, point):
+                if await has_served(access):
+                    offer = _offer_settings(home, point)
+                    note.unlink()
+                    raise SetupError(
+                        f"Nothing was restored now. An earlier run restored {point.name} here, "
+                        f"and the server has run since. {offer}"
+                        "To go back to the backup, restore into a new --dir."
+                    )
                 click.echo("The interrupted attempt had copied everything.", err=True)
             else:
                 write_whole(note, point.name.encode())
