@@ -7,7 +7,7 @@ import pytest
 
 from sim.clients import Client
 from sim.target import Target
-from tests.accounts.members import operator
+from tests.accounts.members import Key, operator
 from tests.backup.backup_rig import back_up, restored, say
 from tests.move.moving_rig import in_thread, tracebacks
 from tests.real_clients.people import PASSWORD
@@ -55,6 +55,8 @@ async def test_the_account_is_locked_when_a_room_shows_the_name(start_cairn, tmp
 
             await eventually(is_signed_out)
         else:
+            master = {"master_key": Key(carol.user_id).published("master")}
+            await stranger.call("POST", "keys", "device_signing", "upload", body=master)
             await stranger.request("POST", f"/join/{quote(room_id)}", {})
             assert await status_of(stranger) == 401
             secret = await say(bob, room_id, "for Carol alone")
@@ -66,6 +68,8 @@ async def test_the_account_is_locked_when_a_room_shows_the_name(start_cairn, tmp
         await in_thread(operator(new).ok, "POST", path, {"new_password": "the owner's own"})
         owner = await Client(Target.of(new)).login("carol", "the owner's own")
         await owner.wait_for_event(room_id, secret)
+        keys = await owner.call("POST", "keys", "query", body={"device_keys": {carol.user_id: []}})
+        assert not keys.get("master_keys")
         await let_in(bob, room_id, dora)
         assert [await status_of(owner), await status_of(dora)] == [200, 200]
         assert not tracebacks(new)

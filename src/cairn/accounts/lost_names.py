@@ -7,6 +7,7 @@ earlier is locked. Only an admin can give such a name out again.
 
 import logging
 
+from cairn.accounts.cross_signing import forget_signing_keys
 from cairn.accounts.devices import remove_other_devices
 from cairn.accounts.memberships import memberships_of
 from cairn.accounts.users import ACCOUNTS
@@ -40,6 +41,8 @@ def note_acted(shard: Shard, user_id: str, at_ms: int) -> None:
             "Set a password for its owner with the admin API's reset_password",
             user_id,
         )
+        # Their private halves may be a stranger's, and the owner's devices would be judged by them.
+        forget_signing_keys(shard, user_id)
         remove_other_devices(shard, user_id, None)
 
 
