@@ -9,7 +9,7 @@ from collections import OrderedDict
 from dataclasses import dataclass, field, replace
 
 from cairn.accounts.refreshing import refreshed_device
-from cairn.accounts.sessions import SESSIONS, Sessions, note_seen
+from cairn.accounts.sessions import SESSIONS, Sessions, list_devices, note_seen
 from cairn.cluster.front import Front
 from cairn.cluster.shard.restores import Restore
 from cairn.protocol.errors import MatrixError, forbidden
@@ -109,7 +109,7 @@ class Authenticator:
         raise unknown_token()
 
     async def confirm(self, session: Session, as_admin: bool = False) -> None:
-        """Refuse a request that has outlived its session. A refresh ends no request."""
+        """Refuse a request that has outlived its session. One refresh ends no request."""
         who = session.requester
         if not self._feed.is_current(who.user_id):
             await self._feed.follow([who.user_id])
@@ -117,7 +117,10 @@ class Authenticator:
         if session.token_hash not in self._sessions and not await self._front.cluster.call(
             refreshed_device, who.user_id, session.token_hash
         ):
-            raise unknown_token()
+            devices = await self._front.cluster.call(list_devices, who.user_id)
+            renewal = devices[who.device_id].renewal if who.device_id in devices else None
+            # A second refresh forgets this token, but the client must keep its encryption keys.
+            raise expired_token() if renewal and renewal.replaced_hashes else unknown_token()
         if as_admin and not (user and user.is_admin):
             raise not_an_admin()
 
