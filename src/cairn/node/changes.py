@@ -27,11 +27,14 @@ from cairn.node.founding import check_roster
 from cairn.node.life_signs import find_living
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
+from cairn.storage.files import sync_directory
 from cairn.storage.log import Change, read_key
 from cairn.storage.vault.placement import spares
 
 LOG_PATIENCE_S = 20.0
 POLL_S = 0.3
+UNFINISHED_EXPORT = "exporting"
+"""A file in an export, until the rest is on the disk."""
 
 Progress = Callable[[str], None]
 
@@ -143,9 +146,19 @@ def export_home(home: Home, target: Path) -> None:
     """Copy what a new machine needs: everything but the data."""
     data = {home.nodes, RunDirectory(home.path).path}
     target.mkdir(mode=0o700, parents=True, exist_ok=True)
-    for source in set(home.path.iterdir()) - data - {target.resolve()}:
-        copy = shutil.copytree if source.is_dir() else shutil.copy2
-        copy(source, target / source.name)
+    (note := target / UNFINISHED_EXPORT).touch()
+    sync_directory(target)
+    for source in set(home.path.iterdir()) - data - {target.resolve(), home.path / note.name}:
+        if source.is_dir():
+            shutil.copytree(source, target / source.name, dirs_exist_ok=True)
+        else:
+            shutil.copy2(source, target / source.name)
+    for path in (*target.rglob("*"), target):
+        sync_directory(path)  # It syncs a file just as well.
+    note.unlink()
+    sync_directory(target)
+    with contextlib.suppress(PermissionError):
+        sync_directory(target.parent)
 
 
 async def _await_departure(access: Access, names: list[str], progress: Progress) -> None:

@@ -94,9 +94,13 @@ def add(
         entry = NodeEntry(name, host, internal_port, port, federation_port, not front)
     else:
         raise click.UsageError("Give the new machine's host name.")
-    if charter.has_etcd:
-        _confirm_nodes(directory, yes, lambda nodes: [*nodes, entry])
-    with_access(directory, lambda access: changes.add_node(access, entry))
+    held = charter.roster.find(name)
+    if export and held and _is_same(held, entry, charter.is_local):
+        click.echo(f"{name} was added earlier, so it is only exported.", err=True)
+    else:
+        if charter.has_etcd:
+            _confirm_nodes(directory, yes, lambda nodes: [*nodes, entry])
+        with_access(directory, lambda access: changes.add_node(access, entry))
     _welcome(directory, name, export, wait)
 
 
@@ -161,8 +165,13 @@ def _confirm_nodes(
     confirm_side_effect(yes, lambda: with_access(directory, describe), remedy)
 
 
+def _is_same(held: NodeEntry, wanted: NodeEntry, is_local: bool) -> bool:
+    """Under cairn up, each run picks other ports."""
+    return held.is_storage == wanted.is_storage if is_local else held == wanted
+
+
 def _check_export(export: Path | None) -> None:
-    if export and any(export.glob("*")):
+    if export and any(export.glob("*")) and not (export / changes.UNFINISHED_EXPORT).exists():
         raise SetupError(f"{export} is not empty. Give --export a new directory.")
 
 
