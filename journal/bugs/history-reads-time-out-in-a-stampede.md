@@ -3,6 +3,8 @@
 K42, first seen with 3,000 servers, and reproduced by a developer, a model. **It is open.**
 
 `python -m sim scenario stampede --with askers=600 --with per_process=150`, on four cores that other work shared, had 160 reads time out. Sends went on.
+It depends on the CPU at hand: of four more runs there, with 1,000 or 2,000 servers, only one had timeouts. So the test puts 1,000 and the server on one core.
+The askers share that core, so some of the wait is their own.
 
 **Cause.** One worker serves all of a room's history, and a front queues other servers' reads without refusing any. Past what it can serve in their patience, they time out.
 A 429 would tell them sooner, but would serve no more of them. Serving more is work on speed, so nothing was changed.

@@ -1,9 +1,10 @@
 """When 1,000 servers read one room's history at once, some get no answer in time, not even a 429.
 
-In the control 24 do.
+They share one core with the server. In the control 24 do.
 """
 
 import json
+import os
 import subprocess
 import sys
 
@@ -16,7 +17,8 @@ ASKERS = 24 if CONTROL else 1000
 @known_bug("heavy-requests", slow=True, strict=False)
 def test_history_reads_time_out_in_a_stampede():
     sizes = ["--with", f"askers={ASKERS}", "--with", "per_process=250"]
-    command = [sys.executable, "-m", "sim", "scenario", "stampede", *sizes]
+    one_core = ["taskset", "-c", str(min(os.sched_getaffinity(0)))]
+    command = [*one_core, sys.executable, "-m", "sim", "scenario", "stampede", *sizes]
     wrong = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)["wrong"]
     need(all("TimeoutError" in each for each in wrong), f"right answers: {wrong}")
     bug_if(wrong)
