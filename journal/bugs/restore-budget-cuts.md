@@ -8,6 +8,8 @@
 
 **Fix.** `backup/fitting.py` applies the governor's line, also to the default budget, and names a budget that is enough. A terminal is asked, and a script is refused without `--yes`.
 
+The first version of that left out the room for the largest snapshot, and the same script then lost messages in four runs of five. It now asks the governor's own `Gauge`.
+
 **Cost.** The engines' size is an estimate, so a restore can be refused that would just have fitted.
 
-**Test.** `test_a_restore_names_a_budget_that_keeps_every_message` in `tests/budget/test_no_unasked_cuts.py`.
+**Test.** `test_a_restore_names_a_budget_that_keeps_every_message` and the next in `tests/budget/test_no_unasked_cuts.py`.

@@ -2,7 +2,12 @@
 
 import asyncio
 import re
+from unittest.mock import Mock
 
+from msgspec.structs import replace
+
+from cairn.backup.fitting import loss_on_restore
+from cairn.backup.store import Point
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
 from cairn.cluster.ownership.directory import BUDGET_KEY, DIVIDED_KEY
@@ -54,6 +59,17 @@ async def test_a_restore_names_a_budget_that_keeps_every_message(start_cairn, tm
         report = new.report("budget", "show")
         assert report["disk_bytes"] < report["usable_bytes"]
         assert report["history_since_ms"] is None
+
+
+def test_a_restore_leaves_room_for_its_largest_snapshot(cairn):
+    def loss(shards):
+        point = Mock(Point, archived_by_shard=lambda: shards, archived_bytes=lambda: sum(shards))
+        point.blobs.return_value, point.catalogued_bytes.return_value = set(), 0
+        return loss_on_restore(point, replace(charter, budget_bytes=450 * MB))
+
+    charter = Home(cairn.data).read_charter()
+    assert loss([2 * MB] * 50) is None
+    assert "Keeping them takes" in loss([100 * MB])
 
 
 async def test_a_restore_that_is_refused_leaves_the_budget(start_cairn, tmp_path):

@@ -8,8 +8,8 @@ from cairn.cluster.deployment.allowances import allowances, log_reserve
 from cairn.cluster.deployment.home import Charter
 from cairn.move.pairing import Size, data_bytes
 from cairn.services.budget.loss import least_budget
-from cairn.services.budget.policy import UNDIVIDED_FULL
-from cairn.storage.vault.placement import DISK_BLOCK_BYTES
+from cairn.services.budget.policy import Gauge
+from cairn.storage.vault.placement import DISK_BLOCK_BYTES, spares
 
 
 def loss_on_restore(point: Point, charter: Charter) -> str | None:
@@ -17,11 +17,13 @@ def loss_on_restore(point: Point, charter: Charter) -> str | None:
     nodes = len(charter.roster.storage())
     data = data_bytes(Size(point.archived_bytes(), point.catalogued_bytes()), charter)
     data += len(point.blobs()) * nodes * DISK_BLOCK_BYTES // 2
+    largest = max(point.archived_by_shard(), default=0) * nodes // (nodes - spares(nodes))
 
     def is_enough(budget_bytes: int) -> bool:
         then = replace(charter, budget_bytes=budget_bytes)
         space = budget_bytes - nodes * (log_reserve(then, 0) + allowances(then).process_logs)
-        return data <= UNDIVIDED_FULL * space
+        gauge = Gauge(space, data, data, shares=space, largest_snapshot=largest)
+        return not gauge.undivided().excess()
 
     if is_enough(charter.budget_bytes):
         return None

@@ -70,7 +70,10 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
         return set[str]().union(*(shard.blobs() for shard in self.shards))
 
     def archived_bytes(self) -> int:
-        return sum(s.manifest.snapshot_bytes + s.manifest.segment_bytes() for s in self.shards)
+        return sum(self.archived_by_shard())
+
+    def archived_by_shard(self) -> list[int]:
+        return [s.manifest.snapshot_bytes + s.manifest.segment_bytes() for s in self.shards]
 
     def catalogued_bytes(self) -> int:
         return sum(sum(shard.catalogue.values()) for shard in self.shards)
