@@ -12,7 +12,8 @@ from tests.node.notes import Notes, healthy, says, status_when
 from tests.node.test_node_old_disks import copy_disk, roll_back
 
 
-@known_bug("paused-node-lost")
+# A race: about one run in six keeps the write.
+@known_bug("paused-node-lost", strict=False)
 async def test_node_declared_lost_returns_with_the_only_copy(start_cairn, tmp_path):
     server = start_cairn(nodes=3, shards=2)
     notes = await Notes(server).register()
