@@ -28,3 +28,6 @@ A new room's state and invites count as events, and a member event's profile cou
 Valid state cannot be refused by a server that stays in the room. The remedy is a ban, or leaving. `tests/known_bugs/known/test_k45_remote_member_fills_the_floor.py` shows it.
 
 **Test.** `tests/budget/test_allowances.py`. Its first two cases fail without the fix.
+
+A later tester, a model, found that a large `/createRoom` was charged for its body and then refused by its own second charge. That charge is now left for the next request to pay,
+as `test_a_new_room_is_not_refused_by_its_own_charge` shows. It failed without that.

@@ -1,5 +1,6 @@
 """No one member's events take more than a small part of the budget."""
 
+import json
 from urllib.parse import quote
 
 import orjson
@@ -65,6 +66,15 @@ async def test_the_count_outlasts_a_failover_and_falls_with_time(tmp_path, monke
         assert round(now_ms / DAY_MS, 3) == 1
         assert await spend(10 * MB) == 0
         assert await spend(MB) > 0
+
+
+async def test_a_new_room_is_not_refused_by_its_own_charge(start_cairn):
+    server = start_cairn(budget="20MB", settings={"limits.rate": "true"})
+    eve = await Client(Target.of(server)).register("eve")
+    state = [{"type": "a", "state_key": str(n), "content": {"a": "x" * 16_340}} for n in range(60)]
+    body, token = json.dumps({"initial_state": state}).encode(), f"Bearer {eve.access_token}"
+    http = Target.of(server).connect(0)
+    assert (await http.request("POST", "/_matrix/client/v3/createRoom", body, token)).status == 200
 
 
 async def test_a_request_that_is_larger_than_the_allowance_passes_once(tmp_path):

@@ -33,7 +33,7 @@ from cairn.rooms.actions.founding import (
 )
 from cairn.rooms.actions.listings import set_published
 from cairn.runtime.clock import now_ms
-from cairn.services.accounts.allowance import Allowances
+from cairn.services.accounts.allowance import EVENT_BYTES, Allowances
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.rooms.aliases import check_first_aliases, checked_alias
 from cairn.services.rooms.membership import change_membership, note_join
@@ -72,7 +72,8 @@ async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
     default = front.settings.of(RoomSettings).default_version
     version = room_version(default if wish.room_version is None else wish.room_version)
     _check_limits(wish)
-    await front.service(Allowances).spend(creator, 0, len(wish.initial_state) + len(wish.invite))
+    events = len(wish.initial_state) + len(wish.invite)
+    front.service(Allowances).count(creator, events * EVENT_BYTES)
     alias = None
     if wish.room_alias_name:
         alias = checked_alias(f"#{wish.room_alias_name}:{front.server_name}")
