@@ -137,6 +137,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [load-generator](load-generator.md) | A load that checks every answer without becoming the bottleneck |
 | [rougher-traffic](rougher-traffic.md) | Distances, crowds, bursts and several devices in the simulator, and a cluster after overload |
 | [first-version](first-version.md) | The first whole version beside Synapse, before any work on speed |
+| [known-bugs-of-0.4](known-bugs-of-0.4.md) | What became of each bug and loosened check that the papers of 0.4.0 admitted |
 | [aimed-faults](aimed-faults.md) | Faults that are timed against one request, and which of them the last release fails |
 | [checking-the-promises](checking-the-promises.md) | A checker written from outside, what it found, and where it was wrong |
 | [runs-of-the-benchmarks](runs-of-the-benchmarks.md) | Each benchmark up to 0.3.1, on one machine and on twelve |
