@@ -1,6 +1,6 @@
 # A backup of a retired cluster never ended
 
-**Found by** an independent tester of backups, a model, by reading. It feared that such a backup would become the newest. A fixer ran it.
+**Found by** an independent tester of backups, a model, by reading. It feared that such a backup would become the newest. A developer ran it.
 
 **How it showed.** On a machine that had missed the handover, and so still had the key, `cairn backup` had not ended after 100 s. It took no backup, but it holds the directory's lock, which the new cluster's backups need.
 

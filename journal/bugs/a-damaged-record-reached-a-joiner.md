@@ -1,6 +1,6 @@
 # A record that was damaged on etcd's leader reached a joiner
 
-**Found by** the fixer of [a-flipped-bit-in-one-etcd.md](a-flipped-bit-in-one-etcd.md), a model, by reading. Another showed it on three real nodes.
+**Found by** the developer who fixed [a-flipped-bit-in-one-etcd.md](a-flipped-bit-in-one-etcd.md), a model, by reading. Another showed it on three real nodes.
 
 **How it showed.** A bit of a record was flipped on the leader, and another node restarted. It was sent the leader's database, and the damage had two copies of three. A takeover of that shard could not have replayed it.
 

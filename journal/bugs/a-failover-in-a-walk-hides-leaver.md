@@ -1,6 +1,6 @@
 # A failover in a gap's walk hides a departed member's messages
 
-Open, as `hidden-in-gap`. It is what [an earlier fix](walk-into-gap-hides-leaver.md) left, and was reproduced by a fixer, a model.
+Open, as `hidden-in-gap`. It is what [an earlier fix](walk-into-gap-hides-leaver.md) left, and was reproduced by a developer, a model.
 
 **How it shows.** A gap's last event is sent to us, and the server is killed halfway through fetching its ancestors. After the restart, one of a departed member's three messages is shown. Without the kill, all three are.
 

@@ -1,6 +1,6 @@
 # A node whose disk was full could not be removed
 
-**Found by** an independent storage tester, a model, by reading. A fixer showed it on four nodes, with one node's writes of `cluster.json` made to fail.
+**Found by** an independent storage tester, a model, by reading. A developer showed it on four nodes, with one node's writes of `cluster.json` made to fail.
 
 **How it showed.** `cairn node remove` waited for the node to hand over its shards, for as long as it was watched.
 

@@ -1,6 +1,6 @@
 # A download of a lost file never ended
 
-**Found by** a fixer, a model, while testing `storage/k28_healthy_over_blobs_known_lost`.
+**Found by** a developer, a model, while testing `storage/k28_healthy_over_blobs_known_lost`.
 
 **How it showed.** The reply was a 200, and then the connection broke. A client takes that for the network's fault, and asks again for ever.
 

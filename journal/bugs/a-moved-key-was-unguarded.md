@@ -1,6 +1,6 @@
 # A cluster that was moved or restored into did not guard its key
 
-**Found by** the fixer of [a-damaged-signing-key-was-used.md](a-damaged-signing-key-was-used.md), a model, as what that fix left.
+**Found by** the developer who fixed [a-damaged-signing-key-was-used.md](a-damaged-signing-key-was-used.md), a model, as what that fix left.
 
 **How it showed.** With the key file changed after a cutover, `cairn backup` stored the wrong key. A rotation or the next move would have used it too.
 

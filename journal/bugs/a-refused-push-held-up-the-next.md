@@ -1,6 +1,6 @@
 # A refused push held up the next, and badges stayed too high
 
-**Found by** independent testers, all models: `clients/refused_push_delays_others`, `clients/badge_stays_after_partial_push` and `t2-clients/badge_stays_after_restart`.
+**Found by** independent testers, all models: `clients/refused_push_delays_others`, `clients/badge_stays_after_partial_push` and `clients/badge_stays_after_restart`.
 
 **How it showed.** While a healthy gateway refused one notification, each later one waited up to 16 s. A badge stayed too high if the member read what a gateway had failed on,
 and whenever their pusher had moved to another front.

@@ -11,7 +11,7 @@ The date grants nothing, so it needs no proof.
 
 **Cost.** Tokens are 14 characters longer. Earlier ones still work, but have no date. Those members sign in again. A session that both began and ended in the lost time also gets a soft logout.
 
-**A twin,** found by an independent tester of the operator's tools, a model (`t2-ops/old_tokens_hard_logout_after_restore`): after the restore of an earlier release's backup, no lost token had a date.
+**A twin,** found by an independent tester of the operator's tools, a model (`operations/old_tokens_hard_logout_after_restore`): after the restore of an earlier release's backup, no lost token had a date.
 Such a restore now softens every unknown token that has none, so the real logouts of those tokens are soft too.
 
 **An option that lost.** Softening every unknown token would soften real logouts.

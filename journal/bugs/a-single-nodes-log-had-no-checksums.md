@@ -1,6 +1,6 @@
 # A single node's log had no checksums
 
-**Found by** a fixer, a model, as a twin of `storage/flipped_bit_in_one_log_copy`.
+**Found by** a developer, a model, as a twin of `storage/flipped_bit_in_one_log_copy`.
 
 **How it showed.** A flipped bit in `log.sqlite` changed or hid a row. The log holds each shard's manifest, so a hidden row has the shard's blobs swept away.
 After a crash, a flipped bit in `log.sqlite-wal` silently dropped every later commit.

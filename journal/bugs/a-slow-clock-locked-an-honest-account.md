@@ -1,6 +1,6 @@
 # On a restored server, a slow clock locked an honest account
 
-**Found by** an independent tester of these fixes, a model: `r2-cluster/slow_clock_locks_honest_account`. It came with [the lock on lost names](a-restore-freed-members-names.md), and was never released.
+**Found by** an independent tester of these fixes, a model: `review/slow_clock_locks_honest_account`. It came with [the lock on lost names](a-restore-freed-members-names.md), and was never released.
 
 **How it showed.** A member registered after a restore, and made a room while the clock was an hour behind. Their password and devices were gone.
 

@@ -1,6 +1,6 @@
 # An interrupted restore left out the backup's settings
 
-**Found by** an independent tester of the operator's tools, a model: `t2-ops/interrupted_restore_loses_settings`.
+**Found by** an independent tester of the operator's tools, a model: `operations/interrupted_restore_loses_settings`.
 
 **How it showed.** A restore was killed while it made its directory. Run again, it succeeded with an empty `cairn.toml`, so history that `history.min_age` had protected could be cut.
 

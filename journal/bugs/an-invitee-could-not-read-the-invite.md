@@ -1,6 +1,6 @@
 # An invitee could not read the invite that their push named
 
-**Found by** independent testers, both models: one by comparing with Synapse, and `t2-clients/summary_says_leave_to_invitee`.
+**Found by** independent testers, both models: one by comparing with Synapse, and `clients/summary_says_leave_to_invitee`.
 
 **How it showed.** `/event` gave a 404 for the user's own invite to a room that we are not in, and `/room_summary` gave their membership as `leave`.
 

@@ -1,6 +1,6 @@
 # A passing fault could cost an acknowledged write its effect
 
-K8, from the project's own papers. A fixer, a model, showed it with planted faults.
+K8, from the project's own papers. A developer, a model, showed it with planted faults.
 
 **How it showed.** A message between shards was set aside for good after three tries that met an unreadable blob or a lack of memory. One that met a late loan of space was dropped at once, as if refused.
 

@@ -1,6 +1,6 @@
 # Joins took the disk to several times its budget
 
-K55, admitted in the project's own papers, and reproduced by a fixer, a model.
+K55, admitted in the project's own papers, and reproduced by a developer, a model.
 
 **How it showed.** One member joined five remote rooms with 7 MB of state each. The disk reached 74 MB in a budget of 20 MB.
 

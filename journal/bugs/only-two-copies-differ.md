@@ -1,6 +1,6 @@
 # The only two copies of the log can differ, with nobody to decide
 
-Found by the fixer of [a-flipped-bit-in-one-etcd.md](a-flipped-bit-in-one-etcd.md), a model. **It is open.**
+Found by the developer who fixed [a-flipped-bit-in-one-etcd.md](a-flipped-bit-in-one-etcd.md), a model. **It is open.**
 
 **How it shows.** Of three nodes, one has no copy of the log, and a bit flips in another's while it is stopped. The two that are left differ, and the third is not let in. `cairn status` says so, and nothing is lost.
 

@@ -1,6 +1,6 @@
 # `cairn node replace` erased fragments that were still needed
 
-**Found by** a fixer, a model, reading for twins of `storage/remove_drops_the_only_good_fragment`.
+**Found by** a developer, a model, reading for twins of `storage/remove_drops_the_only_good_fragment`.
 
 **How it showed.** One of three nodes was dead, with a sound disk, and another had damage that nothing had read. `replace` erased the first, and the uploads were gone.
 

@@ -1,6 +1,6 @@
 # An upgrade changed the key under an ID that peers knew
 
-**Found by** an independent tester of the operator's tools, a model: `t2-ops/stray_key_rotation_changes_key`. It came with [another fix](stray-signing-key.md), and was never released.
+**Found by** an independent tester of the operator's tools, a model: `operations/stray_key_rotation_changes_key`. It came with [another fix](stray-signing-key.md), and was never released.
 
 **How it showed.** 0.4.0 had signed with a stray key, and rotated. After the upgrade its peers refused all that it sent.
 

@@ -15,7 +15,7 @@ Sliding sync made nobody online, and an idle laptop hid an active phone.
 - When a room stops carrying a user, or the reader leaves, the room withdraws the copy. The front says `offline` unless the two share another room.
 - Both syncs report by device, also during a long poll. Before, one of five minutes could outlast its report.
 
-A tester of this fix, a model, found two more (`r2-clients/remote_status_cleared_by_restart`, `r2-clients/stale_presence_on_rejoin`). The row lacked a remote user's status, so a restart
+A tester of this fix, a model, found two more (`review/remote_status_cleared_by_restart`, `review/stale_presence_on_rejoin`). The row lacked a remote user's status, so a restart
 announced that they had none: it now has it. And a remote user stayed online after we had left their last room, where their server tells us nothing: they now go offline.
 
 A lease on each room's copy lost. Renewing it costs a hint for every member and room every two minutes, and would not reach running syncs if both shards failed over.

@@ -1,6 +1,6 @@
 # `cairn status` took what it did not know for good news
 
-The rest of K28, from the project's own papers and from a fixer, a model.
+The rest of K28, from the project's own papers and from a developer, a model.
 
 | How it showed | Cause | Fix |
 |---|---|---|

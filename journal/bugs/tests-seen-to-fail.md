@@ -1,6 +1,6 @@
 # One test of the log's and one of the vault's passed without their fixes
 
-A fixer, a model, checked tests that had never been seen to fail.
+A developer, a model, checked tests that had never been seen to fail.
 
 | Tests | How | Result |
 |---|---|---|

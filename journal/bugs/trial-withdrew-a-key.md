@@ -1,6 +1,6 @@
 # A trial withdrew a key that another of its probes was waiting for
 
-**Found by** a fixer, a model, in a run of seed 35, which broke `state` for one room of a dead server.
+**Found by** a developer, a model, in a run of seed 35, which broke `state` for one room of a dead server.
 
 **How it showed.** A ban under a lost key was still not applied 240 s after its owner had published that key.
 

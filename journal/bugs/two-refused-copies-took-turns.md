@@ -1,6 +1,6 @@
 # Two copies that etcd refused took turns, and status never said why
 
-**Found by** a fixer, a model, when `test_copies_that_etcd_refused_for_a_passing_reason_are_tried_again` failed once on a busy machine.
+**Found by** a developer, a model, when `test_copies_that_etcd_refused_for_a_passing_reason_are_tried_again` failed once on a busy machine.
 
 **How it showed.** With etcd's port taken on two of three nodes, status said "waiting for others to start the log" for two minutes, and never gave the reason.
 

@@ -2,7 +2,7 @@
 
 The second half of K12, admitted in the project's own papers. The first half is [lowered-budget-overcuts](lowered-budget-overcuts.md).
 
-**How it showed.** In the governor's rules, by a fixer, a model. It was not run on a cluster. A server that was upgraded or restored with too many messages for the shares had each upload taken from the room for history, which was then cut.
+**How it showed.** In the governor's rules, by a developer, a model. It was not run on a cluster. A server that was upgraded or restored with too many messages for the shares had each upload taken from the room for history, which was then cut.
 
 **Cause.** With nothing set aside, the classes count for what they hold. With the uploads' share full, that could leave even less room than setting every share aside.
 
