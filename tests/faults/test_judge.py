@@ -234,6 +234,13 @@ def stall_from_the_end_of_a_cutover(record):
     first(record, "load_ended")["at"] = ended + 100
 
 
+def keep_one_send_waiting_through_a_cutover(record):
+    send = first(record, "sent")
+    send["began"] = send["ended"] - 61
+    window = {"began": send["ended"] - 2, "ended": send["ended"] - 1}
+    record["fault"].append({"name": "cutover", "limit_s": 60, **window})
+
+
 def altered(kind, **fields):
     def doctor(record):
         first(record, kind).update(fields)
@@ -375,6 +382,7 @@ DOCTORINGS = {
         refuse_with_no_time_to_retry,
         outlast_a_limit,
         stall_from_the_end_of_a_cutover,
+        keep_one_send_waiting_through_a_cutover,
         fill_the_share_with_nothing,
         understate_the_share,
     ],

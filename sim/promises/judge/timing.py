@@ -11,7 +11,10 @@ _NOT_SHOWN = ("kind", "at", "began", "ended")
 
 
 def time_faults(record: Record) -> list[Json]:
-    """A window with no end runs to the start of the next, to include the return of the nodes."""
+    """A window with no end runs to the start of the next, to include the return of the nodes.
+
+    Under a limit, each send's own wait counts as an outage, as does each room's silence.
+    """
     began, ended = record["load_began"][0]["at"], record["load_ended"][0]["at"]
     faults = [{"name": "none", "began": began}, *sorted(record["fault"], key=lambda f: f["began"])]
     acknowledged = [
@@ -30,7 +33,10 @@ def time_faults(record: Record) -> list[Json]:
             wait for _, wait in waits[bisect.bisect(waits, (start,)) : bisect.bisect(waits, (end,))]
         )
         if "limit_s" in fault:
-            gaps = [_longest_overlap([*each, ended], start, end) for each in acknowledged]
+            spans = [span for each in acknowledged for span in pairwise([*each, ended])]
+            spans += [(entry["began"], entry["ended"]) for entry in record["sent"]]
+            spans += [(entry["due"], entry["at"]) for entry in record["pushed"] if entry["due"]]
+            gaps = [_longest_overlap(spans, start, end)]
         else:
             gaps = [_longest_gap(each, start, end) for each in acknowledged]
         rows.append(
@@ -49,7 +55,6 @@ def _longest_gap(times: list[float], start: float, end: float) -> float:
     return max(later - earlier for earlier, later in pairwise([start, *inside, end]))
 
 
-def _longest_overlap(times: list[float], start: float, end: float) -> float:
+def _longest_overlap(spans: list[tuple[float, float]], start: float, end: float) -> float:
     """A wait that touches the window counts whole."""
-    gaps = pairwise(times)
-    return max((b - a for a, b in gaps if a < end and b > start), default=0.0)
+    return max((b - a for a, b in spans if a < end and b > start), default=0.0)

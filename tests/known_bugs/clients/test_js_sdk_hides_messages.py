@@ -9,9 +9,11 @@ from tests.move.moving_rig import in_thread
 from tests.real_clients.conftest import sign_in  # noqa: F401
 from tests.real_clients.people import register
 
+# A busy front may end a timeline just before the device's own message, and that round shows all.
+ROUNDS = 10
 
-# A race: a busy front may end the held poll's timeline just before the device's own message.
-@known_bug("js-sdk-hides-messages", strict=False)
+
+@known_bug("js-sdk-hides-messages")
 async def test_js_sdk_hides_messages(start_cairn, sign_in):  # noqa: F811
     server = await in_thread(start_cairn)
     user_id, bob = await register(server, "ada"), await Client(Target.of(server)).register("bob")
@@ -23,10 +25,11 @@ async def test_js_sdk_hides_messages(start_cairn, sign_in):  # noqa: F811
 
     await ada.accept_invitation(room_id)
     await ada.await_devices(room_id, [ada.address])
-    await ada.hold_syncs(room_id)
-    said = {await say(str(number)) for number in range(30)}
-    if not CONTROL:
-        await ada.say(room_id, "own")
-    last = await say("last")
-    await ada.release_syncs()
-    bug_if(said - set(await ada.shown_up_to(room_id, last)))
+    for _ in range(ROUNDS):
+        await ada.hold_syncs(room_id)
+        said = {await say(str(number)) for number in range(30)}
+        if not CONTROL:
+            await ada.say(room_id, "own")
+        last = await say("last")
+        await ada.release_syncs()
+        bug_if(said - set(await ada.shown_up_to(room_id, last)))
