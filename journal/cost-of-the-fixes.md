@@ -35,6 +35,19 @@ Runs are numbered in the order in which they ran. Every stage held the limits, a
 
 In the set-up, the first load process's 1,000 local joins took 4.9, 5.0 and 4.1 s on `1d82e6c`, and 6.4, 6.5 and 6.1 s on `cc05458`. The cause was not looked for.
 
+## At 1e75615
+
+The same command, with three runs each in turn. At 1,000/s the median CPU for each event is 6% higher, and the ranges just miss each other.
+
+| | `1d82e6c` | `1e75615` |
+|---|---|---|
+| CPU for each event at 500/s, ms | 8.93, 8.28, 8.84 | 8.62, 8.75, 9.16 |
+| The same at 1,000/s | 4.95, 5.14, 5.24 | 5.25, 5.44, 5.48 |
+| Reply at 1,000/s | 11 / 30, 13 / 32, 13 / 32 | 12 / 31, 13 / 35, 14 / 35 |
+| `/sync` at 1,000/s | 53 / 99, 61 / 115, 70 / 125 | 70 / 135, 74 / 165, 78 / 175 |
+| Remote server at 1,000/s | 107 / 486, 146 / 625, 116 / 827 | 182 / 914, 196 / 904, 182 / 690 |
+| 1,000 local joins, s | 4.6, 4.2, 4.5 | 6.6, 6.3, 7.0 |
+
 ## What the figures cannot show
 
 - **A cost of a few percent.** Both commits got 6 to 9% cheaper from their first run to their last. `cc05458` always ran second, so that drift favours it.

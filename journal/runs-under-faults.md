@@ -2,6 +2,20 @@
 
 [The manual](../docs/developers/faults.md) says what is checked and how, and has each fault's time in the latest run.
 
+## The checks of 0.5.0
+
+An independent checker, a model, ran these on one shared machine of 32 cores. The seeds were fixed beforehand.
+
+### Up to 1e75615: the checker's own load failed
+
+| Run | Verdict |
+|---|---|
+| Seeds 201 to 212, of which 209 to 212 ran on 1e75615 | Passed |
+| Seed 213: twelve nodes for ten minutes, `everyday` at 50/s, five lost, and a move | Passed |
+| Its own load and checker, seed 215 | **Failed.** A starting node ran a write whose client had hung up |
+
+Of the four faults that were added for the worst bugs of 0.4.0, three fail at 1d82e6c. `write-across-cuts` does not.
+
 ## The final check of 0.4.0
 
 No run was repeated, and no check was changed after one of these failed.
