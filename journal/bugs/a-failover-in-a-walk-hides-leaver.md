@@ -1,11 +1,20 @@
-# A failover in a gap's walk hides a departed member's messages
+# A failover in a gap's walk hid a departed member's messages
 
-Open, as `hidden-in-gap`. It is what [an earlier fix](walk-into-gap-hides-leaver.md) left, and was reproduced by a developer, a model.
+**Found by** a developer, a model, in what [an earlier fix](walk-into-gap-hides-leaver.md) left.
 
-**How it shows.** A gap's last event is sent to us, and the server is killed halfway through fetching its ancestors. After the restart, one of a departed member's three messages is shown. Without the kill, all three are.
+**How it showed.** A gap's last event was sent to us, and the server was killed halfway through fetching its ancestors. After the restart, one of a departed member's three messages was shown. Without the kill, all three were.
 
-**Cause.** The fetched events wait in the inbox, which is durable. That they were fetched is only in memory (`Waiter.was_fetched`), so they then count as sent, and their soft failure stands.
+**Cause.** The fetched events wait in the inbox, which is durable. That they were fetched was only in memory, so they then counted as sent, and their soft failure stood.
 
-**No fix was tried.** It needs that mark stored with the inbox's rows. Counting every reloaded event as fetched would show sent events that the specification hides.
+**Fix.** A bit in the stamp of the inbox's row says so (`Inbox.was_fetched`).
 
-**Test.** `tests/known_bugs/rooms/test_restart_in_a_walk_hides_leaver.py`.
+| Twin | Fix |
+|---|---|
+| The link first moved all its ancestors into the gap, and then judged them again. After a failover in between, nothing was left to move, so none was judged | Each is judged before it moves, and shown in the same step (`latecomers.pull`) |
+| The link itself was stored, and judged again only after a pause | It is still in the inbox then, and is judged again when it proves a duplicate |
+
+**An option that lost.** Counting every reloaded event as fetched would show sent events that the specification hides.
+
+**Cost.** One more lookup for each event that leaves the inbox, mostly in memory. Rows that 0.4.0 stored count as sent.
+
+**Test.** `tests/federation/test_failover_in_a_walk.py`. Five of its six cases fail without the fix, and the sixth is the control.

@@ -18,6 +18,6 @@ Showing an event also takes an event number, and nothing behind a cut moves, so 
 | Our ban of the sender lost its force inside the gap | It no longer hides their messages there, if resolution dropped it and nobody lifted it (`latecomers.has_lost_its_ban`) |
 | A false state rejected the message, and its sender was put out before the gap closed | It is also tried against what was current when it came (`restating.py`) |
 
-**Cost.** One check for each soft-failed event that moves. A failover in the middle of a walk forgets that its events were fetched, and they then count as sent.
+**Cost.** One check for each soft-failed event that moves.
 
 **Tests.** `test_what_came_live_is_judged_again_once_we_fetch_its_way_into_a_gap` and the next two in `tests/rooms/test_bans_hold_across_gaps.py`, and `test_nor_does_a_ban_that_came_after_it` in `test_closing_gaps.py`. Each failed without its fix.

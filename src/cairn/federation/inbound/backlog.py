@@ -22,7 +22,6 @@ class Waiter:
     copies: list[tuple[str, int]]
     """The origin and depth under which each copy is stored."""
     lacks: list[str]
-    was_fetched: bool = False
     was_tried: bool = False
     """As a way past a dead end."""
     was_offered: bool = False

@@ -59,9 +59,10 @@ EVENTS = Table(150, "inbox", _UNTIL_JUDGED)
 UNVERIFIED = Table(151, "inbox, awaiting keys", _UNTIL_JUDGED)
 TRAY_BYTES = Records(152, "inbox trays", int, _UNTIL_JUDGED)
 
-# A row is a stamp and then MessagePack. The stamp is a byte for its class, and the time of storing.
-# Rows from format 3 have none, and begin with a byte that is no class's.
-_CLASSES = {1: INBOX, 2: STRANGERS}
+# A row is a stamp and then MessagePack. The stamp is a byte for its class, with a bit if we fetched
+# it, and the time of storing. Rows from format 3 have none, and begin with another byte.
+_FETCHED = 4
+_CLASSES = {1: INBOX, 2: STRANGERS, 1 | _FETCHED: INBOX, 2 | _FETCHED: STRANGERS}
 _STAMP_BYTES = 7
 _decode_event = msgspec.msgpack.Decoder(Event).decode
 _decode_json = msgspec.msgpack.Decoder(bytes).decode
@@ -161,16 +162,17 @@ class Inbox:
             return "The sending server is not in the room, and there is no space for its events"
         raise retry_later("Too many of this server's events await their parents or keys", 5000)
 
-    def add(self, origin: str, event: Event) -> Waiter:
+    def add(self, origin: str, event: Event, is_fetched: bool = False) -> Waiter:
         """The caller must go on to note what it lacks, or else to judge it."""
-        self.store(origin, event)
+        self.store(origin, event, is_fetched)
         return self.backlogs[event.room_id].add(event.event_id, origin, event.depth)
 
-    def store(self, origin: str, event: Event) -> None:
+    def store(self, origin: str, event: Event, is_fetched: bool = False) -> None:
         """Leaves it out of the backlog, so the caller must go on to have it sorted."""
         key = _key(*(place := (event.room_id, origin, event.depth, event.event_id)))
         if EVENTS.get(self._shard, key) is None:
-            row = self._put(EVENTS, key, event.room_id, origin, msgspec.msgpack.encode(event))
+            contents = msgspec.msgpack.encode(event)
+            row = self._put(EVENTS, key, event.room_id, origin, contents, is_fetched)
             self._resize(event.room_id, origin, len(event.json))
             self._at_hand.put(place, (event, key, row), 1200 + 3 * len(event.json))
 
@@ -184,6 +186,15 @@ class Inbox:
             return at_hand[0]
         row = EVENTS.get(self._shard, _key(*place))
         return None if row is None else _decode_event(_contents(row))
+
+    def was_fetched(self, room_id: str, waiter: Waiter) -> bool:
+        """Whether we asked for it, rather than being sent it."""
+        for origin, depth in list(waiter.copies):
+            at_hand = self._at_hand.get(place := (room_id, origin, depth, waiter.event_id))
+            row = at_hand[2] if at_hand else EVENTS.get(self._shard, _key(*place))
+            if row and row[0] in _CLASSES and row[0] & _FETCHED:
+                return True
+        return False
 
     def events(self, room_id: str, origin: str) -> Iterator[Event]:
         """By depth. One may have been removed since its page was read."""
@@ -319,8 +330,17 @@ class Inbox:
             )
         return trays.get(origin) or trays.setdefault(origin, _Tray(key_of(room_id, origin)))
 
-    def _put(self, table: Table, key: bytes, room_id: str, origin: str, contents: bytes) -> bytes:
+    def _put(
+        self,
+        table: Table,
+        key: bytes,
+        room_id: str,
+        origin: str,
+        contents: bytes,
+        is_fetched: bool = False,
+    ) -> bytes:
         mark = 1 if class_for(self._shard, room_id, origin) is INBOX else 2
+        mark |= _FETCHED if is_fetched else 0
         row = bytes([mark]) + stamp_ms(self._shard).to_bytes(_STAMP_BYTES - 1) + contents
         charge(self._shard, _CLASSES[mark], origin, len(key) + len(row))
         table.put(self._shard, key, row)

@@ -69,7 +69,7 @@ def verdict_on(
     inbox = room.shard.local(Inbox)
     passed_over, backlog = inbox.passed_over, inbox.backlogs.get(room.room_id)
     waiter = backlog.waiters.get(event.event_id) if backlog else None
-    is_fetched = waiter.was_fetched if waiter else bool(leads_to)
+    is_fetched = inbox.was_fetched(room.room_id, waiter) if waiter else bool(leads_to)
     if passed_over.used_bytes:
         for parent in absent_parents(room, event):
             if known := passed_over.get((room.room_id, parent)):

@@ -5,7 +5,7 @@ later goes into the slot of its earliest child, ahead of that child, under a lon
 """
 
 from bisect import bisect_left, insort
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from math import inf
 from typing import Protocol
 
@@ -288,8 +288,8 @@ class GapFiller:
         records = filter(None, map(self._events.find, event_ids))
         return max((self._events.cursor(record) or START for record in records), default=START)
 
-    def pull_ancestors(self, event: Event, cursor: Cursor, on_move: Callable[[int], None]) -> None:
-        """Move ahead of `cursor` any ancestors that looked unrelated until this event came.
+    def late_ancestors(self, event: Event, cursor: Cursor) -> list[int]:
+        """Those that looked unrelated until this event came, and must be pulled ahead of `cursor`.
 
         They move oldest first, so the order is causal at every pause. If the event goes behind the
         cut, so do they: anywhere else they would follow a descendant that some reader holds.
@@ -300,7 +300,7 @@ class GapFiller:
         """
         slot = int.from_bytes(cursor[:NUMBER_BYTES])
         if slot <= self._timeline.horizon:
-            return
+            return []
         latest_ms = inf
         if self._events.version.event_ids is EventIds.CHOSEN:
             latest_ms = (self._events.kept_record(slot).received_s + 1) * 1000
@@ -316,12 +316,13 @@ class GapFiller:
                 late[record.number] = place
                 ancestor = self._events.event(record.number)
                 if ancestor.origin_server_ts > latest_ms or event.event_id in ancestor.prev_events:
-                    return
+                    return []
                 pending += ancestor.prev_events
-        for number in sorted(late, key=late.__getitem__):
-            self._timeline.move(number, self._before(cursor) if cursor == floor else cursor)
-            on_move(number)
-            self._shard.pause()
+        return sorted(late, key=late.__getitem__)
+
+    def pull(self, number: int, cursor: Cursor) -> None:
+        is_kept = cursor >= self._timeline.cut
+        self._timeline.move(number, self._before(cursor) if is_kept else cursor)
 
     def _before(self, high: Cursor) -> Cursor:
         slot = high[:NUMBER_BYTES]

@@ -2,7 +2,6 @@
 
 import heapq
 from collections.abc import Container, Mapping, Sequence
-from functools import partial
 
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.building import MAX_PREV_EVENTS, TOO_MANY_PARENTS
@@ -21,7 +20,6 @@ from cairn.rooms.model import (
     StateVersion,
 )
 from cairn.rooms.resolution.lag import Lag
-from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import PLACED, Record
 from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
@@ -65,6 +63,8 @@ def receive(
         return Received(REJECTED, 0, TOO_MANY_PARENTS)
     arrival = _judge(room, event, supplied, is_own)
     if not isinstance(arrival, Arrival):
+        if is_fetched and isinstance(arrival, Received) and arrival.verdict is SOFT_FAILED:
+            latecomers.pardon(room, arrival.number)  # A failover came just after it was stored.
         return arrival
     if arrival.record is not None and arrival.record.is_stranded:
         return _admit_shown(room, arrival, arrival.record, True)
@@ -92,15 +92,11 @@ def receive(
         # They would leave a gap, and a reader's backfill would then show what had been refused.
         arrival.absent_parents = _without(arrival.absent_parents, delivery.hidden_parents)
     if arrival.children:
-        moves = room.head.moves
-        take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None)
-        if arrival.cursor is not None:
-            latecomers.pardon_moved(room, arrival.cursor, moves, is_fetched)
+        take_place(room, arrival, GapFiller(room.shard, room.order, room.events), None, is_fetched)
     record = admit(room, arrival, True, is_own)
     if is_fetched and arrival.verdict is SOFT_FAILED:
         latecomers.note_fetched(room, record)
-        if arrival.cursor is not None:
-            latecomers.pardon(room, record.number, arrival.cursor, was_live=True)
+        latecomers.pardon(room, record.number)
     if room.head.precautions and arrival.verdict is ACCEPTED:
         precautions.note_accepted(room, event)
     if arrival.children:
@@ -149,10 +145,7 @@ def backfill(
                 continue
             if not (room.head.horizon and _has_expired(room, arrival)):
                 _check_latecomer(room, arrival, places[event.event_id], depth)
-                moves = room.head.moves
-                take_place(room, arrival, filler, places[event.event_id])
-                if arrival.cursor is not None:
-                    latecomers.pardon_moved(room, arrival.cursor, moves, True)
+                take_place(room, arrival, filler, places[event.event_id], is_fetched=True)
             record = admit(room, arrival, moves_tips=False)
             latecomers.note_fetched(room, record)
             note_passed_over(room, record, arrival.children)
@@ -302,19 +295,20 @@ def _has_expired(room: StoredRoom, arrival: Arrival) -> bool:
 
 
 def take_place(
-    room: StoredRoom, arrival: Arrival, filler: GapFiller, planned: Cursor | None
+    room: StoredRoom,
+    arrival: Arrival,
+    filler: GapFiller,
+    planned: Cursor | None,
+    is_fetched: bool = False,
 ) -> None:
     child = min(map(room.order.cursor_of, arrival.children), default=None)
     if child is not None and (planned is None or planned > child):
         planned = filler.reserve(filler.latest_of(arrival.event.prev_events), child)
     arrival.cursor = planned
     if planned is not None:
-        filler.pull_ancestors(arrival.event, planned, partial(_index_move, room))
-
-
-def _index_move(room: StoredRoom, number: int) -> None:
-    if (entry := room.entry(number)) is not None:
-        INDEXERS.moved.run(room, entry)
+        for number in filler.late_ancestors(arrival.event, planned):
+            latecomers.pull(room, filler, number, planned, is_fetched)
+            room.shard.pause()
 
 
 def _plan_places(room: StoredRoom, ordered: list[Event], filler: GapFiller) -> dict[str, Cursor]:

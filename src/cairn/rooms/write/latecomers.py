@@ -12,8 +12,10 @@ from cairn.protocol.events import Event
 from cairn.protocol.names import MEMBER
 from cairn.rooms.model import ACCEPTED, EMPTY_STATE, SOFT_FAILED, Cursor, StateVersion
 from cairn.rooms.store.event_store import LIVE
+from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import VERDICT, Record
 from cairn.rooms.store.schema import FETCHED_REFUSED, NUMBER_BYTES
+from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import precautions
 from cairn.rooms.write.arrival import Arrival, authorities, check_auth_events, state_before
@@ -70,19 +72,21 @@ def has_lost_its_ban(room: StoredRoom, event: Event, then: StateVersion) -> bool
     return bool(now) and ban not in room.auth_chain([room.event(now)])
 
 
-def pardon_moved(room: StoredRoom, place: Cursor, moves_before: int, is_fetched: bool) -> None:
-    """For the event that takes this place. Pauses.
+def pull(room: StoredRoom, filler: GapFiller, number: int, place: Cursor, is_fetched: bool) -> None:
+    """Move an ancestor ahead of the event that takes this place. Pauses.
 
-    What it has moved is history if we fetched either. What was all sent to us keeps its verdict.
+    It is history if we fetched either. What was all sent to us keeps its verdict. It is shown in
+    the step that moves it, since after a failover it would not be moved again.
     """
-    count = room.head.moves - moves_before
-    for _, number in room.order.rows(room.cut, place, count, backwards=True) if count else ():
-        room.shard.pause()
-        moves = room.order.moves_of(number) if number else None
-        if not moves or moves[-1][0] < moves_before:
-            continue
-        if is_fetched or FETCHED_REFUSED.get(room.shard, room.events.key(number)):
-            pardon(room, number, place, was_live=moves[0][1][NUMBER_BYTES:] == LIVE)
+    moves = room.order.moves_of(number)
+    was_live = (moves[0][1] if moves else room.order.cursor_of(number))[NUMBER_BYTES:] == LIVE
+    is_history = is_fetched or FETCHED_REFUSED.get(room.shard, room.events.key(number))
+    is_pardoned = is_history and _deserves_pardon(room, number, place, was_live)
+    filler.pull(number, place)
+    if (entry := room.entry(number)) is not None:
+        INDEXERS.moved.run(room, entry)
+    if is_pardoned:
+        room.shard.atomically(_show, room, number)
 
 
 def note_fetched(room: StoredRoom, record: Record) -> None:
@@ -91,17 +95,22 @@ def note_fetched(room: StoredRoom, record: Record) -> None:
         FETCHED_REFUSED.put(room.shard, room.events.key(record.number), b"\1")
 
 
-def pardon(room: StoredRoom, number: int, place: Cursor, was_live: bool) -> None:
-    """Show a soft-failed event that has proved to lie in a gap, if it was allowed then. Pauses."""
+def pardon(room: StoredRoom, number: int) -> None:
+    """Show an event that a walk fetched into a gap, if it was allowed then. Pauses."""
+    place = room.order.cursor_of(number)
+    if place[NUMBER_BYTES:] != LIVE and _deserves_pardon(room, number, place, was_live=True):
+        room.shard.atomically(_show, room, number)
+
+
+def _deserves_pardon(room: StoredRoom, number: int, place: Cursor, was_live: bool) -> bool:
     entry = room.entry(number)
     if entry is None or entry.verdict is not SOFT_FAILED or room.order.is_behind_cut(place):
-        return
+        return False
     # One that came live must lie behind an extremity, and this makes none.
     if was_live and not _leads_to_accepted(room, place):
-        return
+        return False
     record = room.events.kept_record(number)
-    if is_excused(room, entry.event, record, state_before_gap(room, place)):
-        room.shard.atomically(_show, room, record)
+    return is_excused(room, entry.event, record, state_before_gap(room, place))
 
 
 def _leads_to_accepted(room: StoredRoom, place: Cursor) -> bool:
@@ -131,7 +140,8 @@ def is_excused(room: StoredRoom, event: Event, record: Record, state: StateVersi
     return not is_out and allows(state_before(room, {state, record.before}))
 
 
-def _show(room: StoredRoom, record: Record) -> None:
+def _show(room: StoredRoom, number: int) -> None:
+    record = room.events.kept_record(number)
     record.flags &= ~VERDICT
     room.events.save(record)
     announce(room, record)
