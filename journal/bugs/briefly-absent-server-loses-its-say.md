@@ -18,9 +18,8 @@ A moderator's server is passed over only after such a day, and once its keys hav
 No check of the answer can stop that. Take two runs: in one a founder died and the host has its true key, and in the other the host made that key up and signed the founder's events again.
 Event IDs do not cover signatures, so the two answers differ only in a key that nobody else can be asked about. Refusing both would close every room whose founder is gone.
 
-**Still open**, as `mute-founder`: an owner that offers joins to the room and shows us nothing counts against its old key. The join's server can bring about just that view, by keeping our join from an honest owner.
-The owner's template names the create event and the power levels, but that proves those events and not the key, since a forger can sign them again. So the promise checker's re-keyed server stays outside the room.
-It now does list a withheld key as retired, and the ban that waited for it must then apply.
+An owner that offers joins and shows us nothing is [handed our join](mute-founder-bars-join.md).
+The promise checker's re-keyed server lists a withheld key as retired, and the ban that waited for it must then apply.
 
 **Tests.** `test_a_server_that_answered_lately_is_waited_for` and the next in `tests/federation/test_keys_from_the_room.py`, which failed without the fix, and one in `test_server_keys.py`.
-The open ones are `tests/known_bugs/limits/test_joins_server_forges_a_dead_servers_event.py` and `rooms/test_mute_founder_bars_join.py`.
+The open one is `tests/known_bugs/limits/test_joins_server_forges_a_dead_servers_event.py`.

@@ -50,4 +50,4 @@ states that a peer gives for that scrollback. Without a notary, a dead server's 
 restriction to act on live events asserted this bug. They now assert the opposite, and those of precautions run on a join's answer.
 
 **The promise checker changed with it** (`sim/promises/dead_servers.py`). It required a ban after the join, signed with a key that only the host knew, to take effect. It now requires that it does not.
-Its re-keyed server refused all history and yet offered joins to the room, as no real server does. It now refuses both, as one that was set up again from nothing.
+Its re-keyed server, which refuses all history and yet offers joins, could not be joined until [a later fix](mute-founder-bars-join.md).

@@ -27,8 +27,7 @@ class DeadServers:
         self._host = host
         self._dead = dead
         self._rekeyed = rekeyed
-        # It was set up again from nothing, so it does not say that it is in these rooms either.
-        rekeyed.refused = {*HISTORY_ENDPOINTS, "make_join"}
+        rekeyed.refused = set(HISTORY_ENDPOINTS)
         # Three, two and five, so that every combination comes round.
         self._roles = itertools.cycle((_MODERATOR, _FOUNDER, _UNVOUCHED))
         self._gone = itertools.cycle((dead, rekeyed.name))

@@ -1,7 +1,7 @@
 """Rooms that a scripted server founds, and the handshake by which another server joins them."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import TypeVar
 
 from sim.matrix.events import CREATE, JOIN_RULES, MEMBER, POWER_LEVELS, Event, server_of
@@ -55,11 +55,13 @@ def offer_join(room: Room, user: str) -> Json:
     return {"room_version": str(room.version), "event": event}
 
 
-def accept_join(room: Room, pdu: Json) -> Json:
+def accept_join(room: Room, pdu: Json, lacks: Container[str] = ()) -> Json:
     join = Event.parse(pdu, room.version)
-    room.publish(join)
+    if join.id not in room.events:
+        room.publish(join)
     state = room.state_before(join.id).values()
+    chain = room.auth_chain([*state, join])
     return {
-        "state": [event.fragment for event in state],
-        "auth_chain": [event.fragment for event in room.auth_chain([*state, join])],
+        "state": [event.fragment for event in state if event.id not in lacks],
+        "auth_chain": [event.fragment for event in chain if event.id not in lacks],
     }

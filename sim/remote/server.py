@@ -57,7 +57,7 @@ class RemoteServer:
         self.refused: set[str] = set()
         """Endpoints that get a 404, by the path segment after the version: `state_ids`, `send`."""
         self.lacks: set[str] = set()
-        """Events that get a 404 at `/event`, although the scripted servers share their rooms."""
+        """Not shown at `/event` or to a join, although the scripted servers share their rooms."""
         self.known_keys: list[Signer] = []
         """Other servers' keys, which it gives to whoever asks it as a notary."""
         self.old_keys: list[Signer] = []
@@ -136,7 +136,7 @@ class RemoteServer:
         if endpoint == "make_join":
             return _json(hosting.offer_join(room, user))
         await self._verify(join)
-        reply = hosting.accept_join(room, join)
+        reply = hosting.accept_join(room, join, self.lacks)
         self.on_pdu(join)
         return _json(self._envelope() | reply)
 

@@ -8,6 +8,7 @@ from sim.matrix.events import countersign
 from sim.matrix.signing import Signer, canonical
 from sim.remote import hosting
 from sim.remote.federation import Federation
+from sim.remote.history import HISTORY_ENDPOINTS
 from sim.remote.room import Room
 from sim.servers.synapse import Synapse
 from sim.target import Target
@@ -126,6 +127,43 @@ async def test_a_joins_answer_cannot_plant_a_key(cairn, peers, new_user, denier)
         cairn.run("key", "retry", old.room.id)
         await eventually(lambda: asked.times > 1, 60)
         assert await alice.state(old.room.id) == expected
+
+
+async def rekeyed_and_mute(old):
+    """It offers joins to the room, and answers no read of it. Gives the key that it dropped."""
+    former, old.gone.signer = old.gone.signer, Signer(old.gone.name, seed=1)
+    old.gone.refused = set(HISTORY_ENDPOINTS)
+    await old.peers.revive(old.gone)
+    return former
+
+
+async def test_a_founder_that_shows_nothing_is_handed_our_join(cairn, peers, new_user):
+    old, alice = await OldRoom.hosted(peers, is_founder_gone=True), await new_user(cairn)
+    old.host.known_keys.append(await rekeyed_and_mute(old))
+    alice.patience_seconds = 0
+    (await old.join(alice)).ok()
+    await old.has_the_state(alice)
+
+
+async def test_so_is_such_a_moderator_whose_key_comes_later(cairn, peers, new_user):
+    old, alice = await OldRoom.hosted(peers), await new_user(cairn)
+    former = await rekeyed_and_mute(old)
+    (await old.join(alice)).ok()
+    assert (MEMBER, old.mod) not in await alice.state(old.room.id)
+    old.host.known_keys.append(former)
+    await old.has_the_state(alice)
+
+
+async def test_an_owner_that_refuses_our_join_too_backs_nothing(cairn, peers, new_user):
+    """So does an honest one, if the join follows a forgery."""
+    old, alice = await OldRoom.hosted(peers), await new_user(cairn)
+    with old.forging() as made_up:
+        old.add(old.mod, "m.room.topic", {"topic": "forged"}, "")
+    old.host.known_keys.append(made_up)
+    old.gone.refused = {*HISTORY_ENDPOINTS, "send_join"}
+    await peers.revive(old.gone)
+    (await old.join(alice)).ok()
+    assert ("m.room.topic", "") not in await alice.state(old.room.id)
 
 
 async def test_a_founder_that_was_set_up_again_from_nothing_has_no_say(cairn, peers, new_user):

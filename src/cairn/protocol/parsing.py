@@ -5,6 +5,7 @@ call `verify`, the only way from another server's JSON to an `Event`.
 """
 
 from collections.abc import Callable
+from hashlib import sha256
 from typing import Annotated, Any
 
 import msgspec
@@ -76,6 +77,12 @@ class UnverifiedEvent(msgspec.Struct, gc=False):
     def is_signed_with(self, server: str, key_id: str, key: bytes) -> bool:
         signature = self._signatures.get(server, {}).get(key_id)
         return signature is not None and verify_signature(key, self._reference, signature)
+
+    @property
+    def copy_id(self) -> bytes:
+        """Equal for two events if one `is_copy_of` the other."""
+        signatures = msgspec.json.encode(self._signatures, order="sorted")
+        return sha256(self._reference + signatures).digest()
 
     def is_copy_of(self, other: "UnverifiedEvent") -> bool:
         """Equal IDs would not show this, as anyone can put other signatures on an event."""

@@ -7,9 +7,12 @@ import msgspec
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.federation.inbound.arrivals import arrival_in
 from cairn.federation.key_store import Keys, merge_keys
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
+from cairn.protocol.names import MEMBER
 from cairn.protocol.power import privileged_creators
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote.servers import is_allowed, shared_room
@@ -66,6 +69,17 @@ def standing_in(shard: Shard, room_id: str) -> Standing:
         return Standing([], {}, "")
     ranks = _moderator_ranks(room)
     return Standing(_best_placed(room, ranks), ranks, room.head.create_id or "")
+
+
+@operation
+def standing_join(shard: Shard, room_id: str) -> Event | None:
+    """The event by which a member of ours is in the room now. The first to come is preferred."""
+    room = open_room(shard, room_id)
+    if room is None or not room.is_joined:
+        return None
+    if room.membership(user_id := arrival_in(room).user_id) != "join":
+        user_id, _ = next(room.members("join", shard.server_name))
+    return room.state_event((MEMBER, user_id))
 
 
 def _best_placed(room: Room, ranks: dict[str, float]) -> list[str]:

@@ -14,7 +14,7 @@ from itertools import compress, islice
 
 from cairn.cluster.front import Front
 from cairn.federation.errors import RemoteError
-from cairn.federation.inbound.inquiry import JOIN_PATIENCE_S, Inquiry
+from cairn.federation.inbound.inquiry import Inquiry
 from cairn.federation.inbound.room_keys import (
     MAX_WITNESSES,
     Standing,
@@ -33,6 +33,7 @@ from cairn.federation.key_store import (
 )
 from cairn.federation.keyring import QUERY_URI, SERVER_KEYS, KeyAnswer, Keyring, key_query
 from cairn.federation.outside import remote
+from cairn.protocol.events import Event
 from cairn.protocol.parsing import UnverifiedEvent
 from cairn.protocol.signing import encode_base64
 from cairn.runtime import clock
@@ -66,7 +67,7 @@ class Provenance:
     """The server that gave them, if that is known."""
     is_state: bool = True
     """They are the state at that join. Only for those are keys looked for."""
-    join_id: str = ""
+    join: Event | None = None
     """Set while the join is under way."""
     others: Sequence[str] = ()
     """Servers to ask, for a room that does not know its own yet."""
@@ -101,14 +102,12 @@ class Witnesses:
         """Look for the keys of these events. False if the search is unfinished, or is resting."""
 
         standing = await self._front.cluster.call(standing_in, room_id)
-        if provenance.join_id:
-            inquiry = Inquiry(self._front, room_id, provenance.join_id, JOIN_PATIENCE_S)
-        else:
-            inquiry = Inquiry(self._front, room_id, standing.create_id)
+        control_id = provenance.join.event_id if provenance.join else standing.create_id
+        inquiry = Inquiry(self._front, room_id, control_id, provenance.join)
 
         async def search(part: Sequence[Signed]) -> bool | None:
             needs = frozenset(need for _, event in part for need in event.needs)
-            key = room_id, provenance.source, provenance.join_id, needs
+            key = room_id, provenance.source, control_id, needs
             return await self._searches.run(
                 key, lambda: self._search(room_id, part, provenance, standing, inquiry), patience_s
             )
@@ -145,7 +144,7 @@ class Witnesses:
         witnesses = [server for server in dict.fromkeys(named) if server not in useless]
         del witnesses[1 + MAX_WITNESSES :]
         offers = await self._collect(room_id, witnesses, samples)
-        leaders, gone = (set(), set()) if provenance.join_id else await self._leaders(standing)
+        leaders, gone = (set(), set()) if provenance.join else await self._leaders(standing)
 
         async def is_upheld(owner: str, event: UnverifiedEvent, backers: set[str]) -> bool:
             if (
@@ -158,7 +157,7 @@ class Witnesses:
             # So it takes the leaders' word, or with none left, those who are away count against.
             if leaders and backers.isdisjoint(leaders):
                 return False
-            is_silence_no = not (provenance.join_id or leaders)
+            is_silence_no = not (provenance.join or leaders)
             voters = {*witnesses, *standing.witnesses} - gone if is_silence_no else set(witnesses)
             others = voters - backers - {owner}
             if len(backers) > len(others):

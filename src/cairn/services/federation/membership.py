@@ -304,7 +304,7 @@ class _Handshake:
         if answer.members_omitted:
             raise Unreachable(server, "It left the members out, though all were asked for")
         others = [*self._candidates_found[:2], *commonest_signers(answer)]
-        verifier = Verifier(self._front, Provenance(server, join_id=join.event_id, others=others))
+        verifier = Verifier(self._front, Provenance(server, join=join, others=others))
         # A room's version is fixed by its first import, so a wrong one would bar every later join.
         if not await proves_version(answer, room_id, version, verifier):
             await self._blame_keys(verifier.keyless_servers)
