@@ -23,6 +23,6 @@ Redacted text leaves them at once, but compacted text can stay for up to 30 days
 **What stays open.** A dead server looks the same as a long outage, so without a bound the disk fills. Copies last 30 days, a shard's take at most half of the share, and they give way to the log and to room keys.
 The room that holds most loses its oldest first, with a warning. Other servers' events are not copied: a stock server refuses a message of ours whose parent it lacks, and must get both from that parent's server.
 `tests/known_bugs/known/test_cut_outgrows_the_outbound_share.py` shows the bound.
-Messages that are not yet compacted when the server returns are still left for it to fetch, and a later cut can come first. `test_cut_soon_after_a_catch_up.py` beside it shows that. No fix was tried: it would mean replaying every missed event to every server that returns.
 
 **Test.** `tests/federation/test_undelivered.py`. It fails without the fix.
+What is not yet compacted on the server's return has [a fix of its own](cut-soon-after-a-return.md).

@@ -116,8 +116,8 @@ async def test_a_server_that_was_written_off_is_caught_up_when_it_speaks(
         await scene.alice_says("live again")
         # The two fronts start one by one, so each may send an event, but only that same event.
         sent = [encode_canonical(p) for p in scene.peer.pdus if p["type"] == "m.room.message"]
-        assert list(dict.fromkeys(scene.heard())) == ["29", "live again"]
-        assert [count <= 2 for count in Counter(sent).values()] == [True, True]
+        assert list(dict.fromkeys(scene.heard())) == [*map(str, range(30)), "live again"]
+        assert [count <= 2 for count in Counter(sent).values()] == [True] * 31
         assert not peers.commons.faults
 
 

@@ -5,7 +5,7 @@ import pytest
 
 from cairn.cluster.budget.classes import OUTBOUND
 from cairn.cluster.budget.reservations import held, most_for_one
-from cairn.federation.outbound import absences
+from cairn.federation.outbound import absences, catch_up, destination
 from cairn.federation.outbound.transmitter import Transmitter
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
 from cairn.rooms.registry import require_room
@@ -138,8 +138,82 @@ async def test_a_page_of_redactions_pays_for_no_message_before_it(rig, monkeypat
 
     attempts, first = [], await rig.local.on_shard(0, talk)
     monkeypatch.setattr(Transmitter, "_attempt", attempt)
+    monkeypatch.setattr(destination, "LONGEST_REPLAY_S", 0)  # A replay would send the message.
     await write_off(rig.local, first)
     rig.start()
     await eventually(lambda: len(attempts) > 1)
     await rig.local.call(compact_room, first.event.room_id)
     assert (await copies(rig.local, first.event.room_id))[0].number == first.number
+
+
+async def uncut(local, bodies, others=0):
+    """With so many events of another server's after each of ours."""
+
+    def talk(shard):
+        room, entries = new_room(shard), []
+        receive(room, Branch(room).member(f"@bob:{PEER}"))
+        for body in bodies:
+            with pytest.MonkeyPatch.context() as patch:
+                patch.setattr(OutboundLog, "add_pdu", lambda *_: True)
+                entries.append(say(room, body))
+            for _ in range(others):
+                receive(room, Branch(room).say(f"@bob:{PEER}", "theirs"))
+        return entries
+
+    return await local.on_shard(0, talk)
+
+
+def is_caught_up(local):
+    return local.on_shard(0, lambda shard: absences.ABSENCES.get(shard, PEER) is None)
+
+
+def ours(heard):
+    return [content["body"] for content in heard if content["body"] != "theirs"]
+
+
+@pytest.mark.parametrize(("count", "others"), [(120, 0), (4, 25)])
+async def test_what_is_not_yet_cut_is_sent_too(rig, heard, monkeypatch, count, others):  # noqa: F811
+    """A cut could come before the server had fetched it."""
+    if others:
+        monkeypatch.setattr(catch_up, "MAX_SCANNED", 10, raising=False)
+    entries = await uncut(rig.local, bodies := [str(number) for number in range(count)], others)
+    await write_off(rig.local, entries[0])
+    rig.start()
+    await eventually(lambda: is_caught_up(rig.local))
+    assert ours(heard) == bodies
+
+
+async def test_a_cut_may_come_while_a_page_is_read(rig, heard, monkeypatch):  # noqa: F811
+    def cut_first(room, first, last, read=undelivered.uncut):
+        if not room.head.cut:
+            compact_room(room.shard, room.room_id, 30)
+        return read(room, first, last)
+
+    entries = await uncut(rig.local, bodies := [str(number) for number in range(70)])
+    monkeypatch.setattr(undelivered, "uncut", cut_first)
+    await write_off(rig.local, entries[0])
+    rig.start()
+    await eventually(lambda: is_caught_up(rig.local))
+    assert ours(heard) == bodies
+
+
+async def test_a_replay_that_takes_too_long_gives_way_to_the_newest(rig, heard, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(destination, "LONGEST_REPLAY_S", 1e-9)
+    entries = await uncut(rig.local, bodies := [str(number) for number in range(120)])
+    await write_off(rig.local, entries[0])
+    rig.start()
+    await eventually(lambda: is_caught_up(rig.local))
+    assert ours(heard) == [*bodies[:50], bodies[-1]]
+
+
+@pytest.mark.parametrize("missed_from", [None, 7])
+async def test_a_refused_event_has_nothing_replayed_that_was_taken(rig, heard, missed_from):  # noqa: F811
+    entries = await uncut(rig.local, bodies := [str(number) for number in range(10)])
+    room_id = entries[0].event.room_id
+    await rig.local.call(owe, 0, PEER, {room_id: entries[0].number}, True)
+    if missed_from:
+        await write_off(rig.local, entries[missed_from])
+    await rig.local.call(absences.write_off, PEER, {room_id: None}, [])
+    rig.start()
+    await eventually(lambda: is_caught_up(rig.local))
+    assert ours(heard) == bodies[missed_from or -1 :]

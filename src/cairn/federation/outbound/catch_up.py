@@ -1,8 +1,9 @@
 """Writing off what a server has not taken, and sending what it is owed when it returns."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Iterator
-from itertools import islice
+from itertools import chain, islice, takewhile
 
 from msgspec import Struct
 
@@ -16,16 +17,23 @@ from cairn.federation.signer import Signer
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, how_many_fit
 from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.versions import ROOM_VERSIONS
-from cairn.rooms.model import Found
+from cairn.rooms.model import Entry, Found
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote import undelivered
-from cairn.rooms.remote.debts import essentials_for, owe, pay, settle
+from cairn.rooms.remote.debts import end_replay, essentials_for, owe, pay, replay_start, settle
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu, SentRow
 from cairn.rooms.remote.reading import Viewer
 from cairn.rooms.remote.servers import readable_up_to
 from cairn.rooms.room import Room
+from cairn.runtime.clock import monotonic_s
+
+logger = logging.getLogger(__name__)
 
 TIP_PIN_S = 3600
+LONGEST_REPLAY_S = 600.0
+"""New events wait behind a replay, and a server that is slower than our members never ends one."""
+MAX_SCANNED = 5000
+"""For one page. Most of a room's events may be other servers'."""
 
 SendingQueued = tuple[list[DurableEdu], Callable[[], None]]
 """The EDUs that are queued now, and what takes them off the queue once they are sent."""
@@ -36,31 +44,35 @@ class Missed(Struct, array_like=True):
     more_after: int = 0
     """If there is more, the number to go on from."""
     is_whole: bool = False
-    """It passes over none of our events. After the cut, only redactions and removals are listed."""
+    """It passes over none of our events, as it would after the cut if there is no replay."""
+
+
+class ReplayTime(Struct):
+    """What is left of it in this absence. Only what the server takes is counted."""
+
+    left_s: float
 
 
 @operation
 def missed_events(shard: Shard, room_id: str, server: str, after: int) -> Missed:
-    """What the server has missed and could not pull, and then the newest extremities.
+    """What the server has missed of ours, and then the newest extremities.
 
     Those descend from all that we owe, and the server pulls the rest.
     """
     if (room := open_room(shard, room_id)) is None:
         return Missed([])
     viewer, version, pdus = Viewer(room, server), room.version.identifier, []
-    cut = room.head.cut
+    start, cut = replay_start(shard, room_id, server), -1
+    while cut != room.head.cut:  # What a cut takes while this pauses is then among the copies.
+        cut = room.head.cut
+        entries, read_to = _own_events(room, server, after, start)
     essentials = dict(islice(_readable_essentials(room, server, after), MAX_PDUS))
-    copies = {
-        entry.number: entry
-        for entry in islice(undelivered.owed_to(shard, room_id, server, after), MAX_PDUS)
-        if entry.number <= readable_up_to(room, server)
-    }
-    numbers = sorted({*essentials, *copies})[:MAX_PDUS]
+    numbers = sorted(n for n in {*essentials, *entries} if n <= (read_to or n))[:MAX_PDUS]
     for number in numbers:
-        if entry := room.entry(number) or copies.get(number):
+        if entry := room.entry(number) or entries.get(number):
             pdus.append(Pdu(entry.event if essentials.get(number) else viewer.show(entry), version))
-    if len(numbers) == MAX_PDUS:
-        return Missed(pdus, numbers[-1], is_whole=numbers[-1] <= cut)
+    if more_after := numbers[-1] if len(numbers) == MAX_PDUS else read_to:
+        return Missed(pdus, more_after, is_whole=bool(start) or more_after <= cut)
     listed = [pdu.event.event_id for pdu in pdus]
     tips = room.extremities[-MAX_CITED_PARENTS:] if server in room.joined_servers else []
     found = (room.lookup(tip) for tip in tips if tip not in listed)
@@ -68,6 +80,19 @@ def missed_events(shard: Shard, room_id: str, server: str, after: int) -> Missed
     with room.writing():
         room.pin([*listed, *tips], TIP_PIN_S)
     return Missed(pdus)
+
+
+def _own_events(room: Room, server: str, after: int, start: int) -> tuple[dict[int, Entry], int]:
+    """A page of copies and then of the replay. Also the last number read, if that is not all."""
+    cut, readable, read_to = room.head.cut, readable_up_to(room, server), 0
+    owed = undelivered.owed_to(room.shard, room.room_id, server, after)
+    if start:
+        first, last = max(start, after + 1, cut + 1), int(min(readable, room.last_number))
+        read_to = first + MAX_SCANNED if first + MAX_SCANNED < last else 0
+        copies = takewhile(lambda entry: entry.number <= cut, owed)
+        owed = chain(copies, undelivered.uncut(room, first, read_to or last))
+    page = islice(owed, MAX_PDUS)
+    return {entry.number: entry for entry in page if entry.number <= readable}, read_to
 
 
 def _readable_essentials(room: Room, server: str, after: int) -> Iterator[tuple[int, bool]]:
@@ -80,24 +105,26 @@ def _readable_essentials(room: Room, server: str, after: int) -> Iterator[tuple[
 async def write_off_rows(
     front: Front, server: str, pdus: list[Pdu], edus: list[DurableEdu]
 ) -> None:
-    rooms: dict[str, Pdu | None] = dict.fromkeys(await _note_debts(front, server, pdus))
+    rooms: dict[str, Pdu | None] = dict.fromkeys(await _note_debts(front, server, pdus, False))
     rooms |= {pdu.event.room_id: pdu for pdu in pdus if pdu.also == server and not pdu.number}
     await front.cluster.call(write_off, server, rooms, edus)
 
 
 async def set_aside_rows(front: Front, server: str, rows: list[SentRow]) -> None:
-    rooms = await _note_debts(front, server, [row for row in rows if isinstance(row, Pdu)])
+    rooms = await _note_debts(front, server, [row for row in rows if isinstance(row, Pdu)], True)
     edus = [row for row in rows if isinstance(row, DurableEdu)]
     await front.cluster.call(set_aside, server, rooms, edus)
 
 
-async def _note_debts(front: Front, server: str, pdus: list[Pdu]) -> list[str]:
+async def _note_debts(front: Front, server: str, pdus: list[Pdu], was_sent: bool) -> list[str]:
     """Gives their rooms."""
     cluster = front.cluster
     first_missed = {pdu.event.room_id: pdu.number for pdu in reversed(pdus)}
     await asyncio.gather(
         *[
-            cluster.call(owe, index, server, {each: first_missed[each] for each in room_ids})
+            cluster.call(
+                owe, index, server, {each: first_missed[each] for each in room_ids}, was_sent
+            )
             for index, room_ids in cluster.by_shard(first_missed).items()
         ]
     )
@@ -105,7 +132,10 @@ async def _note_debts(front: Front, server: str, pdus: list[Pdu]) -> list[str]:
 
 
 async def catch_up(
-    front: Front, transmitter: Transmitter, sending_queued: Callable[[], Awaitable[SendingQueued]]
+    front: Front,
+    transmitter: Transmitter,
+    sending_queued: Callable[[], Awaitable[SendingQueued]],
+    replay: ReplayTime,
 ) -> bool:
     """Send the next part of what the server is owed. False if it does not take that.
 
@@ -120,6 +150,9 @@ async def catch_up(
     unread, unsettled = dict.fromkeys(owed.rooms, 0), set[str]()
     paid = set(owed.rooms)
     while unread or edus:
+        began_s = monotonic_s()
+        if replay.left_s <= 0:
+            await _give_up_replays(front, server, list(unread))
         calls = [cluster.call(missed_events, room, server, after) for room, after in unread.items()]
         pages = dict(zip(unread, await asyncio.gather(*calls), strict=True))
         pdus += [pdu for page in pages.values() for pdu in page.pdus]
@@ -129,12 +162,22 @@ async def catch_up(
         forget()
         unread = {room_id: page.more_after for room_id, page in pages.items() if page.more_after}
         paid &= {room_id for room_id, page in pages.items() if page.is_whole} - unsettled
-        await asyncio.gather(*[cluster.call(pay, room, server, unread[room]) for room in paid])
+        await asyncio.gather(
+            *[cluster.call(pay, room, server, unread[room], room in paid) for room in unread]
+        )
+        replay.left_s -= monotonic_s() - began_s if unread else 0
         edus, pdus = [], []
     settled = owed.rooms.keys() - unsettled
     await asyncio.gather(*[cluster.call(settle, room_id, server) for room_id in settled])
+    await asyncio.gather(*[cluster.call(end_replay, room_id, server) for room_id in unsettled])
     await cluster.call(caught_up, server, list(owed.rooms), [number for number, _ in owed.edus])
     return True
+
+
+async def _give_up_replays(front: Front, server: str, room_ids: list[str]) -> None:
+    for room_id in room_ids:
+        if await front.cluster.call(end_replay, room_id, server):
+            logger.warning("%s must fetch the rest of what it missed in %s", server, room_id)
 
 
 async def _send(

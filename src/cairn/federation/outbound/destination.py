@@ -11,6 +11,8 @@ from msgspec import Struct
 from cairn.cluster.front import Front
 from cairn.federation.outbound.absences import postpone
 from cairn.federation.outbound.catch_up import (
+    LONGEST_REPLAY_S,
+    ReplayTime,
     SendingQueued,
     catch_up,
     set_aside_rows,
@@ -78,6 +80,7 @@ class Destination:
         self._retry_at: float | None = None
         """Set while the server is written off."""
         self._owed_rooms: set[str] = set()
+        self._replay = ReplayTime(LONGEST_REPLAY_S)
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
         self._has_begun = self._is_stopped = False
         self._task: asyncio.Task[None] | None = None
@@ -200,6 +203,7 @@ class Destination:
         self._retry_at = await sightings.retry_time(self.server, has_changed=self._has_begun)
         if self._retry_at is None:
             self._owed_rooms.clear()  # Another sender has caught the server up.
+            self._replay.left_s = LONGEST_REPLAY_S
         self._is_checked = self._has_begun = True
 
     async def _send_queued(self) -> None:
@@ -277,10 +281,13 @@ class Destination:
     async def _catch_up(self) -> None:
         # From here on a new event is queued, since the tips that are about to be read may lack it.
         self._owed_rooms.clear()
-        front = self._context.front
-        has_answered = await self._sending(catch_up(front, self._transmitter, self._queued_edus))
+        front, replay, left_s = self._context.front, self._replay, self._replay.left_s
+        has_answered = await self._sending(
+            catch_up(front, self._transmitter, self._queued_edus, replay)
+        )
         self._is_checked = False
-        if not has_answered:
+        # New events can fill the queue behind a replay that is going well.
+        if not (has_answered or (self._must_write_off and replay.left_s < left_s)):
             await self._postpone()
 
     async def _queued_edus(self) -> SendingQueued:

@@ -1,9 +1,10 @@
 """What a room owes to servers that have been written off.
 
-On its return such a server gets the room's newest events, and fetches what it wants of the rest.
+On its return our events are replayed to it, since a cut could take them before it fetched them.
+For those that were cut meanwhile, see `undelivered`. If the replay is given up, it gets the room's
+newest events, and fetches what it wants of the rest.
 That would not bring it a redaction of something that it holds, or the news that it was put out.
 So a room lists those two kinds, and keeps them through cuts while any server may be owed them.
-Nor could it fetch what has been compacted since, for which see `undelivered`.
 """
 
 from collections.abc import Iterator
@@ -37,26 +38,57 @@ DEBTS = Records(
     129, "debts of rooms", int, Retention(Keep.QUEUE, "Until the server is caught up.", (WORKING,))
 )
 """By room and server: the number of the first event that the server missed."""
+REPLAYS = Records(
+    245, "replays of rooms", int, Retention(Keep.QUEUE, "As long as the debt.", (WORKING,))
+)
+"""Beside a debt: the number from which to replay, or 0 for no replay. With no row, the debt's own.
+
+A debt for an event that the server refuses lasts for weeks, while it takes all the later ones.
+"""
 
 
 @operation
-def owe(shard: Shard, index: int, server: str, first_missed: dict[str, int]) -> None:
+def owe(
+    shard: Shard, index: int, server: str, first_missed: dict[str, int], was_sent: bool = False
+) -> None:
     for room_id, number in first_missed.items():
+        starts = replay_start(shard, room_id, server), 0 if was_sent else max(number, 1)
+        REPLAYS.put(shard, room_id, server, value=min(filter(None, starts), default=0))
         if (known := DEBTS.get(shard, room_id, server)) is None or number < known:
             DEBTS.put(shard, room_id, server, value=number)
 
 
+def replay_start(shard: Shard, room_id: str, server: str) -> int:
+    start = REPLAYS.get(shard, room_id, server)
+    return (DEBTS.get(shard, room_id, server) or 0) if start is None else start
+
+
 @operation
-def pay(shard: Shard, room_id: str, server: str, through: int) -> None:
-    """So that a long catch-up which fails need not start again."""
-    if (first_missed := DEBTS.get(shard, room_id, server)) is not None and first_missed <= through:
+def pay(shard: Shard, room_id: str, server: str, through: int, is_whole: bool) -> None:
+    """So that a long catch-up which fails need not start again.
+
+    `is_whole` says that the server has taken every event of ours up to there.
+    """
+    if 0 < replay_start(shard, room_id, server) <= through:
+        REPLAYS.put(shard, room_id, server, value=through + 1)
+    first_missed = DEBTS.get(shard, room_id, server)
+    if is_whole and first_missed is not None and first_missed <= through:
         DEBTS.put(shard, room_id, server, value=through + 1)
+
+
+@operation
+def end_replay(shard: Shard, room_id: str, server: str) -> bool:
+    """Whether there was one."""
+    if is_replaying := bool(replay_start(shard, room_id, server)):
+        REPLAYS.put(shard, room_id, server, value=0)
+    return is_replaying
 
 
 @postable("rooms.debts.settle")
 @operation
 def settle(shard: Shard, room_id: str, server: str) -> None:
     DEBTS.delete(shard, room_id, server)
+    REPLAYS.delete(shard, room_id, server)
 
 
 def essentials_for(

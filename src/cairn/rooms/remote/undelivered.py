@@ -6,6 +6,7 @@ Those are charged to the room in `shares.outbound`, and so cost no history.
 
 import logging
 from collections.abc import Iterator
+from heapq import merge
 from itertools import islice
 
 import msgspec
@@ -22,6 +23,7 @@ from cairn.cluster.budget.reservations import (
     own_part,
     release,
 )
+from cairn.cluster.sealed import SealedTable
 from cairn.cluster.shard.ages import aged_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
@@ -72,7 +74,7 @@ def keep_through(room: StoredRoom, cut: int) -> None:
     if (first := _first_owed(shard, room.room_id)) is None or first > cut:
         return
     too_old = room.events.last_at_time((aged_ms(shard) - OWED_FOR_MS) // 1000)
-    numbers = sorted(_own_events(room, max(first, room.head.cut + 1, too_old + 1), cut))
+    numbers = list(_own_events(room, max(first, room.head.cut + 1, too_old + 1), cut))
     space = MOST_OF_SHARE * most_for_one(shard, OUTBOUND)
     # If not all fit, the newest serve those servers that have been away for the shortest time.
     while numbers and space >= 0:
@@ -91,6 +93,13 @@ def owed_to(shard: Shard, room_id: str, server: str, after: int) -> Iterator[Ent
             # Read afresh, as it may have been redacted since its page was.
             if copy := COPIES.get(shard, room_id, int.from_bytes(key)):
                 yield copy.entry
+
+
+def uncut(room: StoredRoom, first: int, last: int) -> Iterator[Entry]:
+    """Those that need no copy yet, by rising number. Pauses."""
+    for number in _own_events(room, first, last):
+        if (entry := room.entry(number)) and entry.verdict is ACCEPTED and entry.cursor:
+            yield entry
 
 
 def follow_redaction(room: StoredRoom, redaction: Entry) -> None:
@@ -134,17 +143,20 @@ def _first_owed(shard: Shard, room_id: str) -> int | None:
 
 
 def _own_events(room: StoredRoom, first: int, last: int) -> Iterator[int]:
-    """With the state events, since a server takes no event whose parent it lacks. Pauses."""
+    """In order, and with the state events, since a server needs each event's parents. Pauses."""
     shard = room.shard
-    for table in (schema.MESSAGES, schema.AUTH_EVENTS, schema.OTHER_STATE):
+
+    def own_in(table: SealedTable) -> Iterator[int]:
         start, end = room.events.key(first), room.events.key(last + 1)
         while start < end:
             rows, start = table.leading(shard, start, end, PAGE_ROWS)
-            for key, body in list(rows.items()):
+            for key, body in sorted(rows.items()):
                 sender = _decode_sent(body[2 + body[1] :]).sender if body else ""
                 if sender.partition(":")[2] == shard.server_name:
                     yield int.from_bytes(key[-8:])
             shard.pause()
+
+    return merge(*map(own_in, (schema.MESSAGES, schema.AUTH_EVENTS, schema.OTHER_STATE)))
 
 
 def _make_room(shard: Shard) -> None:
