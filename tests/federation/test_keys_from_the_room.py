@@ -129,6 +129,28 @@ async def test_a_joins_answer_cannot_plant_a_key(cairn, peers, new_user, denier)
         assert await alice.state(old.room.id) == expected
 
 
+@pytest.mark.parametrize("trick", ["hides it", "outnumbers it"])
+async def test_nor_against_another_server_that_the_member_named(cairn, peers, new_user, trick):
+    old, alice = await OldRoom.hosted(peers), await new_user(cairn)
+    honest, accomplice, idle = [await peers.add_server() for _ in range(3)]
+    for server in (honest, accomplice) if trick == "outnumbers it" else ():
+        user = server.user("carol")
+        old.room.add(server.signer, user, MEMBER, {"membership": "join"}, user)
+    with old.forging() as made_up:
+        forged = old.add(old.mod, "m.room.topic", {"topic": "forged"}, "")
+    old.host.known_keys += [old.gone.signer, made_up]
+    honest.lacks.add(forged.id)
+    peers.kill(idle)
+    via = "&".join(f"via={server.name}" for server in (old.host, idle, honest))
+    (await alice.request("POST", f"/join/{old.room.id}?{via}", {})).ok()
+    expected = {key: event.id for key, event in old.room.state.items() if event is not forged}
+    assert await alice.state(old.room.id) == expected
+    asked = honest.lacks = Counted(honest.lacks)
+    cairn.run("key", "retry", old.room.id)
+    await eventually(lambda: asked.times > 1, 60)
+    assert await alice.state(old.room.id) == expected
+
+
 async def rekeyed_and_mute(old):
     """It offers joins to the room, and answers no read of it. Gives the key that it dropped."""
     former, old.gone.signer = old.gone.signer, Signer(old.gone.name, seed=1)

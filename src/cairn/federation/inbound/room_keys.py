@@ -36,6 +36,8 @@ class Standing(msgspec.Struct):
     ranks: dict[str, float]
     """Of moderators' servers: the power of each one's highest."""
     create_id: str
+    named: list[str] = []
+    """See `Arrival`."""
 
     @property
     def leaders(self) -> list[str]:
@@ -68,7 +70,8 @@ def standing_in(shard: Shard, room_id: str) -> Standing:
     if room is None or not room.is_joined:
         return Standing([], {}, "")
     ranks = _moderator_ranks(room)
-    return Standing(_best_placed(room, ranks), ranks, room.head.create_id or "")
+    named = arrival_in(room).named
+    return Standing(_best_placed(room, ranks), ranks, room.head.create_id or "", named)
 
 
 @operation

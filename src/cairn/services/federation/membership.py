@@ -304,7 +304,8 @@ class _Handshake:
         if answer.members_omitted:
             raise Unreachable(server, "It left the members out, though all were asked for")
         others = [*self._candidates_found[:2], *commonest_signers(answer)]
-        verifier = Verifier(self._front, Provenance(server, join=join, others=others))
+        named = tuple(each for each in self._candidates_found if each != server)
+        verifier = Verifier(self._front, Provenance(server, join=join, others=others, named=named))
         # A room's version is fixed by its first import, so a wrong one would bar every later join.
         if not await proves_version(answer, room_id, version, verifier):
             await self._blame_keys(verifier.keyless_servers)
@@ -315,7 +316,7 @@ class _Handshake:
             unstored = await store_state(self._front, answer, room_id, version, verifier, store)
             await keep_unstored(self._front, room_id, version, unstored, verifier, server)
             ancestors = await ancestors_of(self._front, server, join, version)
-            await self._call(joining.finish_import, room_id, name, join, ancestors)
+            await self._call(joining.finish_import, room_id, name, join, ancestors, named)
         except NoSpace:
             raise
         except MatrixError as error:
