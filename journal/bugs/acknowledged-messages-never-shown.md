@@ -43,6 +43,7 @@ An independent tester of the fix, a model, found these. Each has a case in `test
 
 **Still open**, as `missing-parent`: a state event waits unseen, and so does a message from someone whose join is among the missing, or whose readers a waiting event may change. Clients take a state event in a timeline for the room's state,
 so showing one is guessing a state, and showing a stranger's message lets any server write into the room. An event whose key nobody supplies cannot be shown either.
+They are [no longer dropped by age alone](unseen-events-dropped-by-age.md).
 
 ## Tests
 

@@ -212,3 +212,25 @@ async def test_a_share_that_is_full_for_good_gives_errors(scene, monkeypatch, or
     else:
         with pytest.raises(MatrixError, match="Too many"):
             await scene.push("a.test", last)
+
+
+@pytest.mark.parametrize("is_crowded", [False, True])
+async def test_what_nobody_has_seen_outlasts_its_lifetime_unless_space_is_short(
+    scene, monkeypatch, is_crowded
+):
+    branch = await branch_in(scene)
+    aside = await in_room(scene, Branch)
+    missing, name = branch.say(CAROL), branch.member(CAROL, displayname="new")
+    redacted, shown = branch.member(CAROL, displayname="secret"), branch.say(CAROL)
+    redaction = aside.event(CAROL, "m.room.redaction", {"redacts": redacted.event_id})
+    await scene.push("a.test", name, redacted, shown, redaction)
+    await is_shown(scene, shown)
+    monkeypatch.setattr(inbox, "LIFETIME_MS", -3_600_000)
+    if is_crowded:
+        monkeypatch.setattr(inbox, "is_crowded", lambda *_: True)
+    await scene.run(inbox.expire_inbox)
+    left = await scene.run(lambda s: list(s.local(Inbox).events(scene.room_id, "a.test")))
+    assert [event.event_id for event in left] == ([] if is_crowded else [name.event_id])
+    await scene.push("a.test", missing)
+    if not is_crowded:
+        await is_shown(scene, name)

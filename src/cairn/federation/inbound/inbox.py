@@ -12,7 +12,15 @@ from dataclasses import dataclass, field
 import msgspec
 
 from cairn.cluster.budget.classes import DAY_MS, INBOX, STRANGERS, BudgetClass
-from cairn.cluster.budget.reservations import charge, deletes, held, is_full, most_for_one, release
+from cairn.cluster.budget.reservations import (
+    charge,
+    deletes,
+    held,
+    is_crowded,
+    is_full,
+    most_for_one,
+    release,
+)
 from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
@@ -30,6 +38,8 @@ from cairn.federation.inbound.quotas import class_for, has_space, is_quota_full
 from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
 from cairn.rooms.model import Received, StateVersion, Verdict
+from cairn.rooms.registry import open_room
+from cairn.rooms.write.redactions import is_awaited
 from cairn.runtime import clock
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
@@ -53,7 +63,9 @@ NO_ORIGIN = ""
 """Stands for a room's left-out events, where a tray's origin is expected."""
 
 _UNTIL_JUDGED = Retention(
-    Keep.QUEUE, "Until judged, or for 30 days. An origin waits when it is full.", (INBOX, STRANGERS)
+    Keep.QUEUE,
+    "Until judged, or for 30 days if space is short. An origin waits when it is full.",
+    (INBOX, STRANGERS),
 )
 EVENTS = Table(150, "inbox", _UNTIL_JUDGED)
 UNVERIFIED = Table(151, "inbox, awaiting keys", _UNTIL_JUDGED)
@@ -246,15 +258,22 @@ class Inbox:
             self._resize(room_id, origin, -len(_decode_json(_contents(row))))
 
     def expire(self, before_ms: int, only: tuple[BudgetClass, str] | None = None) -> None:
-        """Drop what was stored before then, by anyone or by one origin in one class. Pauses."""
+        """Drop what was stored before then by one origin in one class, or else by anyone if it need
+        not be kept. Pauses."""
         trays = [(r, o) for r, of_room in self._trays.items() for o in of_room]
         for room_id, origin in (tray for tray in trays if only is None or tray[1] == only[1]):
             for table in (EVENTS, UNVERIFIED):
                 for key, _ in table.under(self._shard, key_of(room_id, origin)):
                     row = self._stamped(table, key, room_id, origin)
                     is_old = row is not None and int.from_bytes(row[1:_STAMP_BYTES]) < before_ms
-                    if row and is_old and (only is None or _CLASSES[row[0]] is only[0]):
-                        self._drop(table, key)
+                    if row and is_old:
+                        budget_class = _CLASSES[row[0]]
+                        if (
+                            budget_class is only[0]
+                            if only
+                            else not self._is_kept(table, key, budget_class)
+                        ):
+                            self._drop(table, key)
                     self._shard.pause()
 
     def note_heard(self, room_id: str, origin: str) -> None:
@@ -357,12 +376,24 @@ class Inbox:
             return row
         return self._put(table, key, room_id, origin, row)
 
+    def _is_kept(self, table: Table, key: bytes, budget_class: BudgetClass) -> bool:
+        """Past its lifetime. What was acknowledged, and nobody has seen, goes only for space."""
+        if budget_class is not INBOX or is_crowded(self._shard, INBOX):
+            return False
+        kinds = (str, str, str) if table is UNVERIFIED else (str, str, int, str)
+        room_id, *_, event_id = parts_of(key, *kinds)
+        if (room := open_room(self._shard, room_id)) is None or not room.is_joined:
+            return False
+        record = room.events.find(event_id)
+        return not (record and record.has_place) and not is_awaited(room, event_id)
+
     def _drop(self, table: Table, key: bytes) -> None:
         if table is UNVERIFIED:
             self.remove_unverified(*parts_of(key, str, str, str))
         else:
             room_id, origin, depth, event_id = parts_of(key, str, str, int, str)
-            self.backlogs[room_id].drop(event_id, origin, depth)
+            if (backlog := self.backlogs.get(room_id)) is not None:
+                backlog.drop(event_id, origin, depth)
             self.delete(room_id, origin, depth, event_id)
 
     def _resize(self, room_id: str, origin: str, change: int) -> None:

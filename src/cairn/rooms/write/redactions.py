@@ -70,6 +70,12 @@ def has_effect(room: StoredRoom, redaction: Entry) -> bool:
     return _applies(room, _claim_of(room, redaction), _stored_target(room, record, sender))
 
 
+def is_awaited(room: StoredRoom, event_id: str) -> bool:
+    """Whether a redaction of it has come first."""
+    key = room.prefix + room.events.fingerprint(event_id)
+    return WAITING_REDACTIONS.get(room.shard, key) is not None
+
+
 def take_waiting(room: StoredRoom, arrival: Arrival) -> int:
     """The number of an earlier redaction that applies to a new event, or 0."""
     key = room.prefix + arrival.fingerprint
