@@ -18,7 +18,7 @@ from cairn.federation.errors import RemoteError
 from cairn.federation.inbound.fetch_plans import ERRAND, Answer, Blocked, Bypass, Errand
 from cairn.federation.inbound.fetch_requests import attend
 from cairn.federation.inbound.forgotten_senders import recover_targets
-from cairn.federation.inbound.gaps import Stashed, Step, Survey, cross, stash
+from cairn.federation.inbound.gaps import Stashed, Step, Survey, better_sources, cross, stash
 from cairn.federation.inbound.inbox import NO_ORIGIN
 from cairn.federation.inbound.left_out import retry_left_out
 from cairn.federation.inbound.left_out_store import settle_left_out
@@ -54,6 +54,8 @@ KEY_GRACE_S = 2.5
 """How long to wait for a server's keys before taking a state that lacks its events."""
 HEAD_START_S = 2.0
 """That one server has over the next, where one that hangs must not hold up the room."""
+BETTER_PATIENCE_S = 10.0
+"""For the state at a merge from an administrator's server, when another has given one already."""
 
 _decode_errand = msgspec.msgpack.Decoder(Errand).decode
 
@@ -294,9 +296,9 @@ class _Run:
                 await source.store_auth_chain(blocked.event_id, blocked.missing.auth_events)
                 if self._awaits_keys(blocked, source):
                     return None
-                await source.keep_left_out()
-                crossing = blocked.event_id, states, source.lacking, is_bypass, source.server
-                if await self._call(cross, self._room_id, *crossing):
+                if WHOLE in states and await self._ask_better(blocked, source, is_bypass):
+                    return True
+                if await self._cross(blocked, source, states, is_bypass):
                     return True
                 if source.is_missing_keys:
                     break
@@ -304,6 +306,29 @@ class _Run:
                 logger.info("The gap before %s stays open: %s", blocked.event_id, error.message)
         is_refused = bool(sources) and refusals == len(sources)
         return is_refused and await self._call(take_removal, self._room_id, blocked.event_id)
+
+    async def _ask_better(self, blocked: Blocked, source: Source, is_bypass: bool) -> bool:
+        """Whether a server whose state at a merge is taken as it is has got us across."""
+        if (survey := self._errand.survey) is None:
+            return False
+        event_id = blocked.event_id
+        for server in await self._call(better_sources, self._room_id, event_id, source.server):
+            better = Source(self._front, server, self._room_id, survey)
+            try:
+                async with asyncio.timeout(BETTER_PATIENCE_S):
+                    states = await _parent_states(better, blocked)
+                if states is not None and await self._cross(blocked, better, states, is_bypass):
+                    return True
+            except (MatrixError, TimeoutError) as error:
+                logger.info("%s gives no state at %s: %r", server, event_id, error)
+        return False
+
+    async def _cross(
+        self, blocked: Blocked, source: Source, states: dict[str, StateVersion], is_bypass: bool
+    ) -> bool:
+        await source.keep_left_out()
+        crossing = blocked.event_id, states, source.lacking, is_bypass, source.server
+        return await self._call(cross, self._room_id, *crossing)
 
     def _awaits_keys(self, blocked: Blocked, source: Source) -> bool:
         waited_s = blocked.heard_s + clock.monotonic_s() - self._began_s

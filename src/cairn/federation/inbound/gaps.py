@@ -2,13 +2,14 @@
 
 import enum
 from collections.abc import Mapping
+from itertools import islice
 
 import msgspec
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.inbound.arrivals import arrival_in
-from cairn.federation.inbound.built_on import is_built_on
+from cairn.federation.inbound.built_on import copy_of, is_built_on
 from cairn.federation.inbound.edu_barriers import Escorted
 from cairn.federation.inbound.inbox import ROW_BYTES, Inbox
 from cairn.federation.inbound.left_out_store import completed, note_omissions
@@ -34,6 +35,7 @@ from cairn.rooms.room import Room
 from cairn.rooms.write.arrival import WHOLE
 
 MAX_SOURCES = 5
+MAX_BETTER_SOURCES = 2
 MAX_EARLIEST = 20
 CHANGE_BYTES = 12
 """What a stored state takes for each key in which it differs from another."""
@@ -123,7 +125,7 @@ def cross(
         waiter = backlog.waiters.get(event_id) if backlog else None
         if backlog is None or waiter is None or not (is_bypass or backlog.is_first(waiter)):
             return True
-        if WHOLE in parent_states and not _has_highest_power(room, source):
+        if WHOLE in parent_states and source not in _most_powerful(room):
             parent_states = {p: state for p, state in parent_states.items() if p != WHOLE}
         whole = {}
         for state in set(parent_states.values()):
@@ -132,6 +134,21 @@ def cross(
             note_omissions(room, lacking.get(state, []), point)
         release(room, judge(room, waiter, {p: whole[state] for p, state in parent_states.items()}))
     return not waiter.copies
+
+
+@operation
+def better_sources(shard: Shard, room_id: str, event_id: str, source: str) -> list[str]:
+    """Whom to ask for the state before a waiting merge, if this one's would be resolved again."""
+    room = require_room(shard, room_id)
+    backlog = shard.local(Inbox).backlogs.get(room_id)
+    waiter = backlog.waiters.get(event_id) if backlog else None
+    copy = copy_of(room, waiter) if waiter else None
+    if copy is None or len(absent_parents(room, copy[1])) == len(copy[1].prev_events):
+        return []
+    if source in (servers := _most_powerful(room)):
+        return []
+    others = (each for each in servers if each != shard.server_name and is_allowed(room, each))
+    return list(islice(others, MAX_BETTER_SOURCES))
 
 
 @operation
@@ -192,23 +209,21 @@ def add_history(
     return sum(bool(new.number) and not new.is_duplicate for new in stored), orphans
 
 
-def _has_highest_power(room: Room, server: str) -> bool:
+def _most_powerful(room: Room) -> list[str]:
     """Resolving a merged state again with the parents that we have can give a wrong one.
 
     But taking it as it is lets its server drop whatever those parents hold. So that is done only
-    for a server with a member whom nobody outranks.
+    for these servers, which have a member whom nobody outranks.
     """
     levels, create = room.power_levels(), room.state_event(CREATE_KEY)
     listed = levels.event.content.get("users") if levels.event else None
     named = [*(listed if isinstance(listed, dict) else ())]
     named += [create.sender, *privileged_creators(create, room.version)] if create else []
     highest = max(map(levels.user, named), default=0)
-    return highest > levels.needed("users_default") and any(
-        server_of(user) == server
-        and levels.user(user) == highest
-        and room.membership(user) == "join"
-        for user in named
-    )
+    if highest <= levels.needed("users_default"):
+        return []
+    chiefs = (u for u in named if levels.user(u) == highest and room.membership(u) == "join")
+    return list(dict.fromkeys(map(server_of, chiefs)))
 
 
 def _stays_refused(room: Room, event: Event) -> bool:
