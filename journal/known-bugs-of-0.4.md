@@ -33,7 +33,7 @@ A test in `tests/known_bugs/` is an expected failure, and has its line in the RE
 | K26 | A rollback with memory | Open | `tests/known_bugs/storage/test_rollback_with_memory_keeps_its_era.py` |
 | K27 | A parent is passed over | Not a bug | test_a_parent_with_a_slow_key_is_read_in_its_place; test_a_slow_peer_can_fetch_the_parents_of_its_queue_after_a_cut |
 | K28 | Gaps in status | Fixed, but open for damage that nothing has read | `tests/operations/test_status_over_unknowns.py`; `tests/known_bugs/storage/test_healthy_over_unread_damage.py` |
-| K29 | Unread counts and lazy syncs | Open | Silent events fixed: `tests/rooms/test_unread_behind_silence.py`. The cap of 100 stays: `tests/known_bugs/known/test_k29_unread_message_not_counted.py` |
+| K29 | Unread counts and lazy syncs | Open | Silent events fixed: `tests/rooms/test_unread_behind_silence.py`. The cap of 100 is gone for the default rules: `tests/rooms/test_large_unread_counts.py`. It stays for others: `tests/known_bugs/known/test_k29_unread_message_not_counted.py` |
 | K30 | Real clients' order of events | Open. Nio: fixed | The js-sdk half, the SDK's own fault: `tests/known_bugs/clients/test_js_sdk_hides_messages.py`; `tests/federation/test_order_of_keys.py` |
 | K31 | Complement's failures | Not a bug | `tests/federation/test_what_complement_stops_short_of.py`; [complements-eleven-failures](bugs/complements-eleven-failures.md). Complement itself was not rerun |
 | K32 | A repeated leave | Not reproduced | 18,909 repeated leaves through eight kills of one of three nodes: all 200 |

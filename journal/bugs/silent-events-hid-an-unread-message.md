@@ -11,8 +11,6 @@ predefined rules (`rooms/client/loud.py`), which finds them at any depth. Events
 
 **Cost.** Every event is classified as it arrives, and one that notifies rewrites a 16-byte row (table 225). A cold count in a room of mostly silent events reads up to 2,200.
 
-**What remains.** The cap of 100 a thread, which the manual has always stated. Adding up the bits would be exact only for the main thread of a member with no rules of their own and nobody ignored.
-For anyone else each unread event must be judged by their rules: either at each count, without bound in a busy room, or as it arrives, once for each of the room's local members.
-Neither fits rooms that take 2,000 events a second for 60,000 members. This is an argument, and neither was built.
+**The cap** has [a file of its own](unread-counts-stopped-at-100.md).
 
 **Test.** `tests/client/test_unread_counts.py`, and `tests/rooms/test_unread_behind_silence.py`, which was seen to fail without the bits.

@@ -109,7 +109,7 @@ async def test_counts_rise_with_messages_and_fall_with_receipts(ada, bob, room):
 async def test_a_mention_outlasts_the_newest_events(ada, bob, room):
     await ada.send(room, mention(bob))
     await asyncio.gather(*[ada.say(room, *"0123456789") for _ in range(25)])
-    assert await counts(bob, room) == (100, 1)
+    assert await counts(bob, room) == (251, 1)
 
 
 async def test_threads_are_counted_apart(ada, bob, room):

@@ -134,3 +134,22 @@ async def test_a_count_that_fell_by_a_setting_reaches_a_device_with_no_session(
         assert told["unread_notifications"]["notification_count"] == 0
         assert (await connection.next())["rooms"][room]["notification_count"] == 0
     assert not section(await bob.now(), room)
+
+
+async def test_a_count_that_rises_by_unmuting_is_sent_at_once(ada, bob, room):
+    rule = "pushrules", "global", "room", room
+    await bob.call("PUT", *rule, body={"actions": []})
+    await ada.say(room, "hello")
+    connection = Connection(bob, lists=window(1))
+    assert (await connection.next())["rooms"][room]["notification_count"] == 0
+    assert await counts(bob, room) == (0, 0)
+    await bob.call("DELETE", *rule)
+    assert (await connection.next())["rooms"][room]["notification_count"] == 1
+    assert section(await bob.now(), room)["unread_notifications"]["notification_count"] == 1
+
+
+async def test_a_count_goes_on_past_a_hundred(ada, bob, room):
+    for total in (60, 120, 180):
+        await asyncio.gather(*[ada.say(room, *"012345") for _ in range(10)])
+        told = section(await bob.now(), room)
+        assert told["unread_notifications"]["notification_count"] == total

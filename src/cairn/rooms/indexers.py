@@ -22,6 +22,7 @@ from cairn.rooms.client import (
     rendering,
     spans,
     standing,
+    tallies,
     typists,
     unread,
 )
@@ -73,6 +74,7 @@ _indexers.redacted.indexers[:0] = [
     relations.remove_relation,
     leaves.forget_redacted,
     unread.forget_redacted,
+    tallies.forget_redacted,
     previews.note_redaction,
     listings.doubt_redacted_listing,
     gists.forget_redacted,
@@ -85,6 +87,7 @@ _indexers.cut.indexers[:0] = [
     handed.drop_handed,
     spans.drop_spans,
     loud.drop_blocks,
+    tallies.drop_blocks,
 ]
 _indexers.gap_hidden.indexers[:0] = [
     live.publish_start,

@@ -1,4 +1,4 @@
-"""150 unread messages count as 100. In the control there are 90."""
+"""150 unread messages count as 100 for a member with a keyword. In the control there are 90."""
 
 import time
 
@@ -11,6 +11,7 @@ from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
 def test_k29_unread_message_not_counted(world):
     home = world.cairn(shards=2, budget="1GB").start()
     alice, bob = Local(home), Local(home, "bob")
+    bob.ok("PUT", "/pushrules/global/content/cake", {"pattern": "cake", "actions": ["notify"]})
     quiet, busy = alice.own_room(), alice.own_room()
     for room in quiet, busy:
         bob.ok("POST", f"/join/{q(room.id)}", {})

@@ -137,9 +137,9 @@ def _add_room(shard: Shard, question: Question, want: Want, answer: Answer) -> b
     if news := _joined(sight, question, want, answer.position, shard.local(Typists)):
         answer.joined.append(news)
     if (news or want.needs_count) and question.views[want.view] != QUIET:
-        answer.unread[room.room_id] = unread = Unread(answer.position)
+        answer.unread[room.room_id] = Unread(answer.position)
         with contained(shard, room.room_id):
-            unread.counts = unread_in(sight, answer.position).counts
+            answer.unread[room.room_id] = unread_in(sight, answer.position)
     return True
 
 

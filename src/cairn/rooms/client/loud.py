@@ -6,6 +6,7 @@ With it an unread message is found however many silent events follow it.
 from collections.abc import Iterator
 
 from cairn.cluster.shard.tables import Keep, Retention, Table
+from cairn.rooms.client import tallies
 from cairn.rooms.client.alerts import alert_of
 from cairn.rooms.client.push_rules import SILENT
 from cairn.rooms.client.updates import Alert
@@ -25,7 +26,8 @@ def is_loud(alert: Alert) -> bool:
 
 
 def note_event(room: Room, entry: Entry) -> None:
-    if is_loud(alert_of(room, entry)):
+    if is_loud(alert := alert_of(room, entry)):
+        tallies.note(room, entry, alert)
         key = _key(room, entry.number // BLOCK_EVENTS)
         bits = int.from_bytes(LOUD.get(room.shard, key) or b"") | 1 << entry.number % BLOCK_EVENTS
         LOUD.put(room.shard, key, bits.to_bytes(BLOCK_EVENTS // 8))

@@ -7,6 +7,7 @@ from cairn.protocol.names import StateKey
 from cairn.rooms.client.filters import EVERYTHING, EventFilter
 from cairn.rooms.client.push_rules import HIGHLIGHT, SILENT
 from cairn.rooms.client.updates import (
+    MAIN_THREAD,
     PRIVATE_RECEIPT,
     Alert,
     DeviceChange,
@@ -20,6 +21,8 @@ ANY = "*"
 OWN_MEMBER = (names.MEMBER, "$ME")
 """Left so in a view, which members can then share: only the shard ever tells of that key."""
 MAX_UNREAD = 100
+"""Where counts stop if each event must be read. Clients show it as "99+"."""
+MAX_UNREAD_THREADS = 100
 
 
 class View(msgspec.Struct, array_like=True, frozen=True, cache_hash=True):
@@ -73,16 +76,20 @@ class Unread(msgspec.Struct, array_like=True):
     """Everything up to this position is counted."""
     counts: dict[str, list[int]] = {}
     """For each thread: notifications, highlights, and the position of the newest."""
+    is_capped: bool = True
 
     def add(self, alert: Alert, level: int) -> None:
-        if level == SILENT:
-            return
-        if alert.thread not in self.counts and len(self.counts) >= MAX_UNREAD:
-            del self.counts[min(self.counts, key=lambda thread: self.counts[thread][2])]
-        count = self.counts.setdefault(alert.thread, [0, 0, 0])
-        count[0] = min(count[0] + 1, MAX_UNREAD)
-        count[1] = min(count[1] + (level == HIGHLIGHT), MAX_UNREAD)
-        count[2] = alert.position
+        if level != SILENT:
+            self.add_many(alert.thread, 1, int(level == HIGHLIGHT), alert.position)
+
+    def add_many(self, thread: str, notifications: int, highlights: int, newest: int) -> None:
+        count = self.counts.setdefault(thread, [0, 0, 0])
+        count[:] = count[0] + notifications, count[1] + highlights, max(count[2], newest)
+        if self.is_capped:
+            count[:2] = min(count[0], MAX_UNREAD), min(count[1], MAX_UNREAD)
+        if len(self.counts) > MAX_UNREAD_THREADS:
+            threads = self.counts.keys() - {MAIN_THREAD}
+            del self.counts[min(threads, key=lambda each: self.counts[each][2])]
 
     def totals(self) -> tuple[int, int]:
         notifications = highlights = 0

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
-from sys import maxsize
 
 from msgspec import json
 from xxhash import xxh32_intdigest
@@ -12,7 +11,7 @@ from cairn.cluster.client import Cluster
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client.alerts import has_stock_rules, level_in_line
 from cairn.rooms.client.catch_up import count_unread
-from cairn.rooms.client.news import MAX_UNREAD, News, Unread, View, Viewer
+from cairn.rooms.client.news import News, Unread, View, Viewer
 from cairn.rooms.client.updates import MAIN_THREAD, Line, Receipt
 from cairn.runtime.errors import Unavailable
 from cairn.services.sync.excerpts import Excerpt, position_of
@@ -23,28 +22,31 @@ PATIENCE_S = 1.0
 
 
 class Told:
-    """The counts that a device was last given, to notice one that falls with no other news."""
+    """The counts that a device was last given, to notice one that changes with no other news."""
 
     def __init__(self, user_id: str) -> None:
         self._user_id = user_id
         self._totals: dict[str, tuple[int, int]] = {}
+        self._doubted: set[str] = set()
 
     def forget(self) -> None:
         self._totals.clear()
 
     def doubt(self, room_ids: set[str]) -> None:
-        """These have been counted by other rules, so send any whose old count is not known."""
-        for room_id in room_ids:
-            self._totals.setdefault(room_id, (maxsize, maxsize))
+        """These have been counted by other rules, so send any not known to be as it was."""
+        self._doubted = room_ids
 
-    def may_have_fallen(self, news: News, unread: Unread | None) -> bool:
+    def must_tell(self, news: News, unread: Unread | None) -> bool:
         """The device may have had its counts from another front, so its own receipt is enough."""
         if unread is None:
             return False
-        was = self._totals.get(news.room_id, (0, 0))
+        was = self._totals.get(news.room_id)
         now = self._totals[news.room_id] = unread.totals()
-        has_read = any(receipt.user_id == self._user_id for receipt in news.receipts)
-        return has_read or now[0] < was[0] or now[1] < was[1]
+        if any(receipt.user_id == self._user_id for receipt in news.receipts):
+            return True
+        if news.room_id in self._doubted:
+            return now != was
+        return was is not None and (now[0] < was[0] or now[1] < was[1])
 
 
 def mark_of_preferences(viewer: Viewer) -> int:
@@ -87,9 +89,7 @@ def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer, known
         if not _count_one_by_one(unread, tail, viewer):
             return False
     elif excerpt.notifying:
-        count = unread.counts.setdefault(MAIN_THREAD, [0, 0, 0])
-        count[0] = min(count[0] + excerpt.notifying, MAX_UNREAD)
-        count[2] = excerpt.last_notifying
+        unread.add_many(MAIN_THREAD, excerpt.notifying, 0, excerpt.last_notifying)
     unread.through = tail.position
     return True
 

@@ -104,7 +104,7 @@ class Reply:
             if excerpt.rendered is None:
                 excerpt.rendered = self._shared_fields(news)
             count = unread.get(news.room_id)
-            if self._style.counts.may_have_fallen(news, count) or excerpt.rendered:
+            if self._style.counts.must_tell(news, count) or excerpt.rendered:
                 fields = (excerpt.rendered or self._timeline(news)) + self._own_fields(news)
                 self.joined[news.room_id] = fields + _counts(count, wanted.timeline)
 

@@ -183,8 +183,7 @@ class RoomReader:
     def _recount_all(self) -> None:
         watcher = self._watcher
         if self._counted_by is not None:
-            all_read = {room_id for room_id, count in self.unread.items() if not count.counts}
-            self._miscounted |= watcher.reader.joined_rooms() - all_read
+            self._miscounted |= watcher.reader.joined_rooms()
             watcher.moved.update(map(watcher.hub.front.cluster.shard_of, self._miscounted))
         self._counted_by = self._mark
         self.unread.clear()

@@ -267,10 +267,7 @@ class _Connection(Session):
             lists.add(news := excerpt.news)
             if (view := views.get(news.room_id)) and news.room_id not in unsent:
                 fields = results.room_fields(front, excerpt, view, request.user_id, is_live)
-                if (
-                    self._counts.may_have_fallen(news, self._rooms.unread.get(news.room_id))
-                    or fields
-                ):
+                if self._counts.must_tell(news, self._rooms.unread.get(news.room_id)) or fields:
                     told[news.room_id] = fields or results.NO_EVENTS
                 if news.is_snapshot:
                     new_rooms.append(news.room_id)
