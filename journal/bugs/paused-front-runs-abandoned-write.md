@@ -8,6 +8,8 @@
 
 **Fix.** The kernel is asked whether the client has hung up before a write begins, and before each call once the request is a second old.
 
+[A later fix](abandoned-write-at-start.md) replaced that second with a rule.
+
 **Cost.** One system call for each write.
 
 **Option that lost.** Asking before every call. Handlers that make several would stop halfway whenever a phone hung up, with no fault at all.

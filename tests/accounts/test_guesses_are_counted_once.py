@@ -8,6 +8,7 @@ import pytest
 from cairn.accounts.lifecycle import create_account
 from cairn.accounts.users import Account
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.tasks import Tasks
 from cairn.services.accounts import limits
 from cairn.services.accounts.passwords import check_password, hash_password
 from tests.rigs.local import LocalCluster
@@ -16,7 +17,7 @@ ADA = "@ada:cairn.test"
 
 
 def new_front(local):
-    front = SimpleNamespace(cluster=local.cluster, settings=local.settings)
+    front = SimpleNamespace(cluster=local.cluster, settings=local.settings, tasks=Tasks())
     front.service = cache(lambda factory: factory(front))
     return front
 

@@ -3,50 +3,19 @@
 import asyncio
 import socket
 import sys
-import time
 from types import SimpleNamespace
 
 import pytest
 
-from cairn.cluster.abandonment import PROMPT_S, abandoned_if, is_abandoned
-from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.shard import Shard
 from cairn.federation.client import FederationClient
 from cairn.protocol.signing import SigningKey
+from cairn.runtime.abandonment import Abandoned, abandoned_if, is_abandoned
 from cairn.runtime.errors import Unavailable
 from tests.cluster import ledger
+from tests.cluster.held_up import GATES, CutLink, put_note_after_a_read
 from tests.rigs.http import bare_server
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
-
-GATES: list[asyncio.Event] = []
-
-
-@operation
-def put_note_after_a_read(shard: Shard, name: str, note: bytes) -> None:
-    """The first to come is held up, as by a slow read of the vault."""
-    if GATES:
-        shard.wait(GATES.pop().wait())
-    ledger.put_note(shard, name, note)
-
-
-class CutLink:
-    """Holds what is written to a connection, its end included, as a network may."""
-
-    def __init__(self, connection):
-        self.held, self._real, connection._transport = [], connection._transport, self
-        self.write = self.held.append
-
-    def __getattr__(self, name):
-        return getattr(self._real, name)
-
-    def abort(self):
-        pass
-
-    async def heal(self):
-        self._real.write(b"".join(self.held))
-        await asyncio.sleep(0.3)  # Nothing is to happen, so there is no condition to wait for.
-        self._real.abort()
 
 
 async def give_up_a_write(local, front):
@@ -164,7 +133,6 @@ async def test_a_paused_front_runs_no_write_whose_client_has_hung_up(tmp_path, p
         async def write(request):
             if paused == "between its calls":
                 client.close()
-                time.sleep(1.1 * PROMPT_S)
             await front.call(ledger.put_note, "a", b"late")
             return {}
 
@@ -187,8 +155,12 @@ async def test_nor_is_one_given_up_that_has_changed_another_server():
 
     key = SigningKey.generate("a.test")
     client = FederationClient(lambda: key, None, SimpleNamespace(connect=connect))
+    has_left = False
+    with abandoned_if(lambda: has_left):
+        await client.call("b.test", "PUT", "/invite", dict, {})
+        has_left = True
+        assert not is_abandoned()
     with abandoned_if(lambda: True):
         await client.call("b.test", "GET", "/profile", dict)
-        assert is_abandoned()
-        await client.call("b.test", "PUT", "/invite", dict, {})
-        assert not is_abandoned()
+        with pytest.raises(Abandoned):
+            await client.call("b.test", "PUT", "/invite", dict, {})

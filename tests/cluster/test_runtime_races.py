@@ -95,7 +95,8 @@ async def test_a_caller_paused_between_tries_does_not_outlive_its_receipt(monkey
         raise Unavailable("The reply was lost")
 
     monkeypatch.setattr(client, "elapsed_s", lambda: clock[0])
-    dialer = SimpleNamespace(connections={"w0": SimpleNamespace(is_open=True, call=call)})
+    connection = SimpleNamespace(is_open=True, call_for_client=call)
+    dialer = SimpleNamespace(connections={"w0": connection})
     cluster = client.Cluster("f0", 1, dialer)
     cluster._addresses = ["w0"]
     with pytest.raises(Unavailable):

@@ -26,6 +26,7 @@ from cairn.move.usher import Stage, Usher
 from cairn.net.http.request import PATIENCE_S
 from cairn.net.http.responses import Answer
 from cairn.protocol.errors import MatrixError, retry_later, too_large
+from cairn.runtime.abandonment import Abandoned, is_abandoned, stop_if_abandoned
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 
@@ -98,7 +99,7 @@ class Gate:
             return answer
         if request.path == HEALTH:
             return await dispatch(self._router, request)
-        while monotonic_s() < request.deadline_s:
+        while monotonic_s() < request.deadline_s and not is_abandoned():
             if usher.stage is Stage.SERVING:
                 answer = await self._serve(request)
             elif usher.stage in (Stage.STANDING_BY, Stage.RETIRED):
@@ -201,7 +202,9 @@ class Gate:
             try:
                 await self._usher.announce()
                 return await self._usher.peer.call(target.relay, index, name, body)
-            except Unavailable:
+            except Unavailable as error:
+                if isinstance(error, Abandoned):
+                    await stop_if_abandoned()
                 if monotonic_s() > deadline:
                     raise
             await asyncio.sleep(RETRY_S)

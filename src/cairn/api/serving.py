@@ -4,12 +4,12 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from cairn.api.http import Request
-from cairn.cluster.abandonment import abandoned_if
 from cairn.cluster.front import Front
 from cairn.net.http.admission_queue import Lane
 from cairn.net.http.request import HttpRequest
 from cairn.net.http.responses import Answer
 from cairn.net.http.server import HttpServer
+from cairn.runtime.abandonment import abandoned_if
 
 LONG_POLL = "/sync"
 _FEDERATION = "/_matrix/federation/"
@@ -32,11 +32,12 @@ def http_server(owner: Front, answer: Callable[[Request], Awaitable[Answer]]) ->
         return reads if request.method == "GET" else sends
 
     async def serve(request: FrontRequest) -> Answer:
-        if request.lane is not sends:
+        if request.method == "GET" or request.lane is syncs:
             return await answer(request)
         if request.connection.has_hung_up():  # As after a pause of this process.
             return 408, (), b""
-        with abandoned_if(request.connection.has_hung_up):
+        with abandoned_if(request.connection.has_hung_up) as withdraw_calls:
+            request.on_hang_up = withdraw_calls
             return await answer(request)
 
     return HttpServer(FrontRequest, serve, (sends, transactions, syncs, reads), lane_of)

@@ -8,12 +8,12 @@ from typing import Concatenate, ParamSpec, TypeVar
 
 from msgspec import Raw
 
-from cairn.cluster.abandonment import is_abandoned, is_overdue_and_abandoned, see_through
 from cairn.cluster.admission_queue import HELD
 from cairn.cluster.ownership.directory import View
 from cairn.cluster.shard.operations import OPERATIONS, Operation, shard_of
 from cairn.net.rpc.connection import LONGEST_CALL_S, pack
 from cairn.net.rpc.peers import Dialer
+from cairn.runtime.abandonment import Abandoned, see_through, stop_if_abandoned
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import elapsed_s, monotonic_s
 from cairn.runtime.errors import Unavailable
@@ -103,7 +103,7 @@ class Cluster:
         call_id = os.urandom(12) if operation.is_once else b""
         body = pack((index, call_id, operation.encode_arguments(args, kwargs)))
         reply = await self.send(index, operation.name, body)
-        if operation.is_once:
+        if operation.binds_request:
             see_through()
         return operation.decode_result(reply)
 
@@ -111,9 +111,8 @@ class Cluster:
         """The body holds the call's ID, so a command happens once wherever it is sent."""
         now, failures = elapsed_s(), 0
         deadline = now + CALL_PATIENCE_S
-        is_awaited = name in HELD or OPERATIONS[name].is_once
-        if is_overdue_and_abandoned():
-            raise Unavailable("The client has hung up")
+        is_once, may_have_run = OPERATIONS[name].is_once, False
+        is_awaited = is_once or name in HELD
         while True:
             try:
                 if not (address := self._addresses[index]):
@@ -121,18 +120,24 @@ class Cluster:
                 connection = self.dialer.connections.get(address)
                 if connection is None or not connection.is_open:
                     connection = await self.dialer.connect(address)
-                    if (now := elapsed_s()) > deadline or is_abandoned():
+                    if (now := elapsed_s()) > deadline:
                         raise Unavailable(f"Shard {index} was not reached in time")
                 patience_s = deadline - now if is_awaited else LONGEST_CALL_S
-                return await connection.call(name, body, patience_s=patience_s)
-            except Unavailable:
+                may_have_run = True
+                return await connection.call_for_client(name, body, patience_s)
+            except Unavailable as error:
+                if isinstance(error, Abandoned):
+                    await stop_if_abandoned()
                 if self._successor is not None:
                     return await self._successor(index, name, body)
                 self._failed_at = monotonic_s()
                 await RETRY.wait(failures := failures + 1)
                 # After the rest: a process that was paused in it may have outlived its receipt.
-                if (now := elapsed_s()) > deadline or is_abandoned():
+                if (now := elapsed_s()) > deadline:
                     raise
+                # A withdrawn command still gets its stored reply, which tells that it has written.
+                if not (is_once and may_have_run):
+                    await stop_if_abandoned()
 
     async def call_all(
         self, operation: Operation[Concatenate[int, P], R], /, *args: P.args, **kwargs: P.kwargs

@@ -325,9 +325,9 @@ class Worker:
 
         def work() -> Raw:
             try:
-                shard.call.check_caller()
                 if call_id:
                     return run_once(shard, call_id, operation, args)
+                shard.call.check_caller()
                 return pack(operation.function(shard, *args))
             finally:
                 has_run()
@@ -338,4 +338,4 @@ class Worker:
             else:
                 caller.refuse(number, error)
 
-        shard.start(Call(work, done, caller))
+        shard.start(Call(work, done, caller, number))

@@ -12,13 +12,13 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from cairn.cluster.abandonment import see_through
 from cairn.federation.discovery import Discovery, Route
 from cairn.federation.errors import Refused, Unreachable
 from cairn.federation.request_signing import authorisation
 from cairn.federation.web import WebClient, read_body
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.protocol.signing import SigningKey
+from cairn.runtime.abandonment import see_through, stop_if_abandoned
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.shared_work import SharedWork
@@ -100,6 +100,7 @@ class FederationClient:
         request = server, method, uri, content, limit
 
         if method == "PUT":  # It changes the other server, so our own part must follow.
+            await stop_if_abandoned()
             see_through()
 
         async def attempt(route: Route) -> bytes:

@@ -21,7 +21,7 @@ from cairn.move.follower import prove_shard, report_progress
 from cairn.move.mirror import Progress
 from cairn.move.source import owner_address
 from cairn.move.state import carry_out, read_standing
-from cairn.net.rpc.peers import remote
+from cairn.net.rpc.peers import for_client, remote
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
@@ -162,6 +162,7 @@ async def _held(target: Target, request: Request) -> Heads | None:
     return tuple(await asyncio.gather(*proofs))
 
 
+@for_client
 @remote
 async def relay(target: Target, index: int, name: str, body: Raw) -> Raw:
     """Finish a call that an old front began before the handover."""

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 import msgspec
 
 from cairn.net.http.responses import Answer
-from cairn.net.rpc.peers import Dialer, remote
+from cairn.net.rpc.peers import Dialer, for_client, remote
 from cairn.runtime.errors import Unavailable
 
 PIECE_PATIENCE_S = 120.0
@@ -53,6 +53,7 @@ async def _drain(queue: asyncio.Queue[bytes | None]) -> AsyncIterator[bytes]:
         raise Unavailable("The body did not arrive whole") from None
 
 
+@for_client
 @remote
 async def submit(
     end: Exit, stream: bytes, envelope: Envelope, body: bytes | None

@@ -5,6 +5,7 @@ from collections.abc import Callable, Coroutine, Hashable
 from typing import Any
 
 from cairn.runtime import clock
+from cairn.runtime.abandonment import unguarded
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
@@ -34,8 +35,9 @@ class PacedWork:
         if key not in self._running:
             if clock.monotonic_s() < self._failures.get(key, (0, 0.0))[1]:
                 return None
-            self._running[key] = asyncio.create_task(work()), clock.monotonic_s()
-            self._running[key][0].add_done_callback(lambda _: self._finish(key))
+            task = asyncio.create_task(work(), context=unguarded())
+            self._running[key] = task, clock.monotonic_s()
+            task.add_done_callback(lambda _: self._finish(key))
         task, began_s = self._running[key]
         left_s = None if patience_s is None else began_s + patience_s - clock.monotonic_s()
         if left_s is None or left_s > 0:

@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
 
+from cairn.runtime.abandonment import unguarded
+
 T = TypeVar("T")
 
 
@@ -18,7 +20,7 @@ class SharedWork(Generic[T]):
         """
         task = self._running.get(key)
         if task is None:
-            task = self._running[key] = asyncio.create_task(work())
+            task = self._running[key] = asyncio.create_task(work(), context=unguarded())
             task.add_done_callback(lambda done: self._finish(key, done))
         return await asyncio.shield(task)
 

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.abandonment import unguarded
 from cairn.runtime.errors import Explained, Unavailable
 
 logger = logging.getLogger(__name__)
@@ -18,7 +19,7 @@ class Tasks:
         self._running: set[asyncio.Task[Any]] = set()
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-        task = asyncio.create_task(work)
+        task = asyncio.create_task(work, context=unguarded())
         self._running.add(task)
         task.add_done_callback(self._finished)
         return task

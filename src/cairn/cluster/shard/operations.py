@@ -27,6 +27,8 @@ class Operation(Signature[R], Generic[P, R]):
     def __init__(self, function: Callable[Concatenate[Shard, P], R], is_once: bool) -> None:
         super().__init__(function)
         self.is_once = is_once
+        self.binds_request = is_once
+        """Once it has run, a request is seen through though its client hangs up."""
         self.stored_name: str | None = None
         OPERATIONS[self.name] = self
 

@@ -35,6 +35,7 @@ def run_once(
         if stored is not None:
             shard.await_effects()
             return Raw(stored)
+        shard.call.check_caller()
         writes_before = shard.store.write_count
         reply = pack(operation.function(shard, *args))
         if shard.store.write_count != writes_before:

@@ -24,6 +24,7 @@ from cairn.cluster.settings import Settings
 from cairn.cluster.shard.overlay import Overlay, Writes
 from cairn.net.rpc.connection import Connection
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.abandonment import Abandoned
 from cairn.runtime.background import background_queue
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
@@ -78,6 +79,7 @@ class Call:
     work: Callable[[], Any]
     done: Outcome
     caller: Connection | None = None
+    number: int = 0
     effects: list[asyncio.Future[None]] = field(default_factory=list)
     """The reply waits for these."""
     cleanups: list[Callable[[], None]] = field(default_factory=list)
@@ -87,8 +89,8 @@ class Call:
 
     def check_caller(self) -> None:
         """One who has hung up repeats the call, and may since have made newer ones."""
-        if self.caller is not None and not self.caller.is_open and not self.has_written:
-            raise Unavailable("The caller has given up")
+        if self.caller and not self.has_written and not self.caller.is_awaited(self.number):
+            raise Abandoned("The caller has given up")
 
 
 @dataclass(slots=True)

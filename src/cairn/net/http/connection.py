@@ -70,6 +70,16 @@ def party_of(address: str) -> str:
     return address
 
 
+def has_hung_up(transport: asyncio.Transport) -> bool:
+    """The kernel is asked, since the loop reads a request a turn before the close behind it."""
+    if transport.is_closing():
+        return True
+    poll = select.poll()
+    if link := transport.get_extra_info("socket"):  # A forwarded client has none here.
+        poll.register(link.fileno(), select.POLLRDHUP)
+    return bool(poll.poll(0))
+
+
 class Connection(asyncio.Protocol):
     is_secure = False
     is_open = False
@@ -105,13 +115,12 @@ class Connection(asyncio.Protocol):
         self.transport.close()
 
     def has_hung_up(self) -> bool:
-        """The kernel is asked, since the loop reads a request a turn before the close behind it."""
-        if not self.is_open or self.transport.is_closing():
-            return True
-        poll = select.poll()
-        if link := self.transport.get_extra_info("socket"):  # A forwarded client has none here.
-            poll.register(link.fileno(), select.POLLRDHUP)
-        return bool(poll.poll(0))
+        return not self.is_open or has_hung_up(self.transport)
+
+    def note_hang_up(self) -> None:
+        for request in self.requests:
+            if request.on_hang_up is not None:
+                request.on_hang_up()
 
     def wind_up(self) -> None:
         """Close once the request under way is answered, or now if nothing would be lost."""
@@ -208,6 +217,7 @@ class Connection(asyncio.Protocol):
         self.is_open = self.is_full = False
         self.parser = None
         self._host.connections.discard(self)
+        self.note_hang_up()
         self._stop_reading()
         for request in self.requests:
             if request.task is None:

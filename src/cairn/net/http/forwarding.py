@@ -14,7 +14,7 @@ from typing import Any, cast
 import msgspec
 from msgspec import Raw
 
-from cairn.net.http.connection import CONNECTIONS, Connection, party_of
+from cairn.net.http.connection import CONNECTIONS, Connection, has_hung_up, party_of
 from cairn.net.http.request import PIECE_PATIENCE_S
 from cairn.net.rpc import connection as rpc
 from cairn.runtime.memory import KIB, Reservation
@@ -100,6 +100,9 @@ class NearEnd(_End, asyncio.Protocol):
         self._signal(_WIND_UP)
 
     def data_received(self, data: bytes) -> None:
+        if has_hung_up(self.transport):  # The far end would learn of it only after the request.
+            self.transport.abort()
+            return
         self._send(data)
         if self._unsent and not self._is_deaf:
             self._is_deaf = True
@@ -205,6 +208,7 @@ class _FarEnd(_End):
             self._is_closing = self._is_over = True
             self._unsent.clear()
             self._done()
+            self._served.note_hang_up()  # Now, so that a call and its withdrawal leave together.
             asyncio.get_running_loop().call_soon(self._served.connection_lost, None)
 
     def _deliver(self, data: bytes) -> None:

@@ -28,6 +28,7 @@ class HttpRequest:
     """The user or server that it is from, once the handler knows."""
     is_dispensable = False
     """Its handler is cancelled if the client leaves."""
+    on_hang_up: Callable[[], None] | None = None
     is_whole = False
     is_answered = False
     failure: Callable[[], MatrixError] | None = None

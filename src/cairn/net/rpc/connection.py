@@ -3,7 +3,7 @@
 A frame is a version byte, a 4-byte length and a MessagePack list of messages. Everything sent in
 one turn of the event loop shares a frame, and messages arrive in the order they were sent.
 Under load, notices and unhurried calls are batched: see `batcher`. Such a call has a negative
-number, which lets its reply wait too.
+number, which lets its reply wait too. A caller may withdraw a call: see `runtime.abandonment`.
 """
 
 import asyncio
@@ -12,12 +12,14 @@ import socket
 import struct
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from functools import partial
 from typing import Any, cast
 
 import msgspec
 from msgspec import Raw
 
 from cairn.protocol.errors import MatrixError, too_large
+from cairn.runtime.abandonment import Abandoned, await_reply, is_abandoned
 from cairn.runtime.batcher import gatherer
 from cairn.runtime.errors import Unavailable
 
@@ -37,6 +39,7 @@ PING_AFTER, SILENT_PINGS = 2, 6
 Counted, so that our own stall blames no peer."""
 
 _CALL, _REPLY, _REFUSAL, _UNAVAILABLE, _PING, _PONG = range(6)
+_WITHDRAWAL, _WITHDRAWN_CALL, _ABANDONED = range(6, 9)
 _HEADER = struct.Struct(">BI")
 _LINGER = struct.Struct("ii")
 NOTHING = Raw(msgspec.msgpack.encode(None))
@@ -77,6 +80,8 @@ class Connection(asyncio.Protocol):
         self._gatherer = gatherer(self._loop)
         self._calls: dict[int, tuple[asyncio.Future[Raw], float]] = {}
         """Each with its deadline, on the scale of `_watched_s`."""
+        self._awaited: dict[int, Callable[[], None] | None] = {}
+        """The far end's calls that are neither answered nor withdrawn, and whom to tell if so."""
         self._watched_s = 0.0
         self._last_call = 0
         self._silent_pings = 0
@@ -92,21 +97,43 @@ class Connection(asyncio.Protocol):
         self, name: str, body: Raw, can_wait: bool = False, patience_s: float = LONGEST_CALL_S
     ) -> asyncio.Future[Raw]:
         """The reply, or `Unavailable` if the peer goes away, falls silent or is too late."""
+        return self._call(_CALL, name, body, can_wait, patience_s)[1]
+
+    async def call_for_client(
+        self, name: str, body: Raw, patience_s: float = LONGEST_CALL_S
+    ) -> Raw:
+        """A call that is withdrawn if this request is abandoned. Its handler must heed that."""
+        kind = _WITHDRAWN_CALL if is_abandoned() else _CALL
+        number, reply = self._call(kind, name, body, False, patience_s)
+        return await await_reply(reply, partial(self._send, _WITHDRAWAL, number, "", NOTHING))
+
+    def is_awaited(self, number: int) -> bool:
+        """Whether the far end still wants a call of its own to be run."""
+        return self.is_open and (not number or number in self._awaited)
+
+    def on_withdrawal(self, number: int, callback: Callable[[], None]) -> None:
+        """Call back when the far end withdraws this call, or goes away."""
+        if number in self._awaited:
+            self._awaited[number] = callback
+
+    def _call(
+        self, kind: int, name: str, body: Raw, can_wait: bool, patience_s: float
+    ) -> tuple[int, asyncio.Future[Raw]]:
         reply: asyncio.Future[Raw] = self._loop.create_future()
         if not self.is_open:
             reply.set_exception(Unavailable("The connection is closed"))
-            return reply
+            return 0, reply
         if len(body) > MAX_MESSAGE_BYTES:
             reply.set_exception(too_large("The request is too large"))
-            return reply
+            return 0, reply
         self._last_call += 1
         number = -self._last_call if can_wait or name in UNHURRIED else self._last_call
         self._calls[number] = reply, self._watched_s + patience_s
-        self._send(_CALL, number, name, body, number < 0)
+        self._send(kind, number, name, body, number < 0)
         if not self._is_watching:
             self._is_watching, self._silent_pings = True, 0
             self._loop.call_later(PING_INTERVAL_S, self._watch_peer)
-        return reply
+        return number, reply
 
     def notify(self, name: str, body: Raw, can_wait: bool = True) -> None:
         self._send(_CALL, 0, name, body, can_wait)
@@ -119,11 +146,14 @@ class Connection(asyncio.Protocol):
         if len(body) > MAX_MESSAGE_BYTES:
             self.refuse(number, RuntimeError(f"A reply of {len(body)} bytes is too large to send"))
         elif number:
+            self._awaited.pop(number, None)
             self._send(_REPLY, number, "", body, number < 0)
 
     def refuse(self, number: int, error: BaseException) -> None:
+        self._awaited.pop(number, None)
         if isinstance(error, Unavailable):
-            self._send(_UNAVAILABLE, number, str(error), NOTHING)
+            kind = _ABANDONED if isinstance(error, Abandoned) else _UNAVAILABLE
+            self._send(kind, number, str(error), NOTHING)
             return
         if not isinstance(error, MatrixError):
             logger.error("A call failed", exc_info=error)
@@ -169,6 +199,8 @@ class Connection(asyncio.Protocol):
         for reply, _ in calls.values():
             if not reply.done():
                 reply.set_exception(Unavailable("The connection was lost"))
+        for number in list(self._awaited):
+            self._note_withdrawal(number)
         for callback in self.on_close:
             callback(self)
 
@@ -177,31 +209,49 @@ class Connection(asyncio.Protocol):
             self._onward._write(data)
             return
         self._silent_pings = 0
+        self._received += data
+        messages: list[tuple[int, int, str, Raw]] = []
+        is_sound = self._take_frames(messages)
+        # First, or a call that was held up would run though its withdrawal has come with it.
+        for kind, number, _, _ in messages:
+            if kind == _CALL and number:
+                self._awaited[number] = None
+            elif kind == _WITHDRAWAL:
+                self._note_withdrawal(number)
+        for message in messages:
+            if self.is_open:
+                self._dispatch(*message)
+        if not is_sound:
+            self.close()
+
+    def _take_frames(self, messages: list[tuple[int, int, str, Raw]]) -> bool:
+        """False if a bad frame follows those that were taken."""
         received = self._received
-        received += data
         while self.is_open and len(received) >= _HEADER.size:
             version, size = _HEADER.unpack_from(received)
             if version != WIRE_VERSION or size > MAX_FRAME_BYTES:
                 logger.error("Refused a frame of version %d and %d bytes", version, size)
-                self.close()
-                return
+                return False
             end = _HEADER.size + size
             if len(received) < end:
-                return
+                break
             frame = bytes(memoryview(received)[_HEADER.size : end])
             del received[:end]
             try:
-                messages = _decode_frame(frame)
+                messages += _decode_frame(frame)
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
                 logger.error("Refused a malformed frame")
-                self.close()
-                return
-            for message in messages:
-                if self.is_open:
-                    self._dispatch(*message)
+                return False
+        return True
+
+    def _note_withdrawal(self, number: int) -> None:
+        if callback := self._awaited.pop(number, None):
+            callback()
 
     def _dispatch(self, kind: int, number: int, name: str, body: Raw) -> None:
-        if kind == _CALL:
+        if kind == _WITHDRAWAL:
+            return
+        if kind in (_CALL, _WITHDRAWN_CALL):
             try:
                 self._handlers[name](self, number, body)
             except Exception as error:
@@ -214,7 +264,7 @@ class Connection(asyncio.Protocol):
             elif kind == _REFUSAL:
                 reply.set_exception(_refusal(body))
             else:
-                reply.set_exception(Unavailable(name))
+                reply.set_exception(Abandoned(name) if kind == _ABANDONED else Unavailable(name))
 
     def _send(self, kind: int, number: int, name: str, body: Raw, can_wait: bool = False) -> None:
         if can_wait:

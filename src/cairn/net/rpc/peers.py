@@ -26,6 +26,7 @@ from msgspec import Raw
 from cairn.net.rpc.connection import NOTHING, Connection, Handler, pack
 from cairn.net.rpc.signature import Signature
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.abandonment import abandoned_if
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 
@@ -44,9 +45,17 @@ _UNIX = "unix:"
 class Remote(Signature[R], Generic[S, P, R]):
     """An async function that other processes may call. Its first argument stays at home."""
 
+    is_for_client = False
+
 
 def remote(function: Callable[Concatenate[S, P], Awaitable[R]]) -> Remote[S, P, R]:
     return Remote(function)
+
+
+def for_client(declared: Remote[S, P, R]) -> Remote[S, P, R]:
+    """It carries on a client's request, and so is abandoned with that, or with its connection."""
+    declared.is_for_client = True
+    return declared
 
 
 class Server:
@@ -100,8 +109,14 @@ class Server:
             except Exception as error:
                 connection.refuse(number, error)
 
+        async def answer_for_client(connection: Connection, number: int, body: Raw) -> None:
+            with abandoned_if(lambda: not connection.is_awaited(number)) as withdraw_calls:
+                connection.on_withdrawal(number, withdraw_calls)
+                await answer(connection, number, body)
+
         def handle(connection: Connection, number: int, body: Raw) -> None:
-            self._tasks.spawn(answer(connection, number, body))
+            run = answer_for_client if function.is_for_client else answer
+            self._tasks.spawn(run(connection, number, body))
 
         return handle
 
@@ -127,7 +142,8 @@ class Dialer:
         """Raises `Unavailable` if the peer is down, or silent for three seconds. Never retries."""
         connection = await self.connect(address)
         body = function.encode_arguments(args, kwargs)
-        return function.decode_result(await connection.call(function.name, body))
+        call = connection.call_for_client if function.is_for_client else connection.call
+        return function.decode_result(await call(function.name, body))
 
     async def connect(self, address: str) -> Connection:
         connection = self.connections.get(address)

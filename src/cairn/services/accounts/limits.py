@@ -84,7 +84,8 @@ async def limit_everywhere(front: Front, rate: Rate, caller: str) -> None:
 
 async def refund_everywhere(front: Front, rate: Rate, caller: str) -> None:
     if front.settings.of(LimitSettings).rate:
-        await front.cluster.call(refund_shared, caller, _SHARED.index(rate))
+        # A task of its own, as it is owed though the client has hung up.
+        await front.tasks.spawn(front.cluster.call(refund_shared, caller, _SHARED.index(rate)))
 
 
 @operation
