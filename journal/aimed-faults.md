@@ -14,7 +14,7 @@ Each ran on three nodes with seed 5, against 1d82e6c (`--program`) and against 0
 | `kill-in-sign-out` | Failed `fresh` twice in two: 64 and 35 of 100 devices stayed signed in |
 | `contest-gap` | Failed `state`: the topic went back |
 | `raise-and-restart` | Failed `saved`: the budget was halved again |
-| `write-across-cuts` | **Passed**, in four runs: with cuts one way and both ways, and with and without rests between writes |
+| `write-across-cuts` | **Passed**, in eight runs: with cuts one way and both ways, with and without rests between writes, with one way healing first, and with one room at `--rate 1` |
 
 So the checker still cannot see [the call that ran again](bugs/given-up-call-runs-again.md), which only `tests/cluster/test_given_up_calls.py` guards.
 The unproven guess is that under load the far end also has bytes to send again, which the closed socket answers with a reset.
