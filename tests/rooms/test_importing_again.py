@@ -82,6 +82,7 @@ def test_an_answer_brings_in_what_a_false_state_had_rejected(on_shard, is_cut):
             compact_room(shard, room.room_id, 0)
         resident.state[leave.key] = leave.event_id
         resident.parents.append(leave.event_id)
+        resident.clock = max(resident.clock, leave.origin_server_ts)  # The join comes after it.
         answer, join = list(resident.state.values()), resident.member(ADA)
         joining.begin_import(shard, room.room_id, "11", join.event_id)
         joining.import_events(shard, room.room_id, "11", join.event_id, honest, answer)
