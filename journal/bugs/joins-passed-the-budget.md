@@ -10,8 +10,7 @@ K55, admitted in the project's own papers, and reproduced by a developer, a mode
 The same five joins now peak at 17 MB.
 
 **Cost.** A large state is stored in pages of 256 kB, where they had 2 MB. What a refused join has stored stays in the floor, and serves its retry.
-The room's servers have taken the join by then, so they list the member until that retry, as after any import that fails. That is open, as `half-joined`: `tests/known_bugs/federation/test_refused_join_stays_on_the_resident.py` shows it.
-No fix was tried. The size of the state is known only once the join is taken, so a fix must owe those servers a leave, durably, and order it before any retry.
+The room's servers have taken the join by then, so it is [taken back](failed-join-stayed-on-the-resident.md).
 
 **Twins checked.** A standby's copy stops at its budget (`test_a_standby_stops_at_its_budget_and_takes_over_only_once_it_is_raised`), and [small uploads](small-uploads-cut-history.md) are charged in full.
 By reading, debts to dead servers need no reservation: there are two small rows for a room and a server, whose member event is larger and was reserved.

@@ -8,6 +8,7 @@ from cairn.federation.inbound.inbox import NO_ORIGIN, Inbox
 from cairn.federation.inbound.left_out_store import forget_left_out
 from cairn.federation.inbound.receiving import hold
 from cairn.federation.inbound.releasing import release_children, sort_trays
+from cairn.federation.inbound.unfinished_joins import UNFINISHED, could_lose_to_leave
 from cairn.federation.inbound.unverified_report import REFUSED_JOINS
 from cairn.protocol.errors import forbidden, retry_later
 from cairn.protocol.events import Event
@@ -29,8 +30,10 @@ def join_status(shard: Shard, room_id: str, user_id: str) -> tuple[bool, bool, b
 
 
 @operation
-def begin_join(shard: Shard, room_id: str, join_id: str, version: str) -> bool:
-    """Take the room's join lock. False if another join holds it."""
+def begin_join(shard: Shard, room_id: str, join_id: str, version: str, made_ms: int = 0) -> bool:
+    """Take the room's join lock. False if another join holds it, or this one must be made anew."""
+    if could_lose_to_leave(shard, room_id, made_ms):
+        return False
     if open_room(shard, room_id) is not None:
         room_for_import(shard, room_id, room_version(version))
     else:
@@ -97,6 +100,7 @@ def finish_import(
         arrival = Arrival(join.depth, parent_states, join.sender, list(named))
         ARRIVALS.put(shard, room_id, value=arrival)
         REFUSED_JOINS.delete(shard, room_id)
+        UNFINISHED.delete(shard, room_id, join.sender)
         end_join(shard, room_id, join.event_id)
     shard.local(Inbox).ask_to_sort(room_id)
     shard.local(Inbox).ask_to_verify(room_id, NO_ORIGIN)

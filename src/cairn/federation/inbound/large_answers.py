@@ -24,7 +24,7 @@ from cairn.federation.inbound.verifier import Verifier
 from cairn.federation.outside import remote
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import is_server_name, server_of
-from cairn.protocol.names import CREATE, CREATE_KEY
+from cairn.protocol.names import CREATE, CREATE_KEY, JOIN_RULES, JOIN_RULES_KEY
 from cairn.protocol.parsing import UnverifiedEvent
 from cairn.protocol.versions import RoomVersion
 
@@ -58,7 +58,14 @@ class _Outline(msgspec.Struct, gc=False):
     signatures: dict[str, dict[str, Raw]]
 
 
+class _Rule(msgspec.Struct):
+    type: str
+    state_key: str
+    content: dict[str, object]
+
+
 _decode_outline = msgspec.json.Decoder(_Outline).decode
+_decode_rule = msgspec.json.Decoder(_Rule).decode
 
 
 async def fetch_state(front: Front, server: str, method: str, uri: str, body: Body) -> StateAnswer:
@@ -81,6 +88,18 @@ async def proves_version(
             is_founder = version.hashed_room_ids or server_of(event.sender) == server_of(room_id)
             if (event.type, event.state_key) == CREATE_KEY and is_founder:
                 return bool(event.content.get("room_version", "1") == version.identifier)
+        await asyncio.sleep(0)
+    return False
+
+
+async def claims_public(answer: StateAnswer) -> bool:
+    """Whether the state says that anyone may join. It is not verified."""
+    for start in range(0, len(answer.state), SLICE_EVENTS):
+        for json in map(bytes, answer.state[start : start + SLICE_EVENTS]):
+            with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+                event = _decode_rule(json) if JOIN_RULES.encode() in json else None
+                if event and (event.type, event.state_key) == JOIN_RULES_KEY:
+                    return event.content.get("join_rule") == "public"
         await asyncio.sleep(0)
     return False
 

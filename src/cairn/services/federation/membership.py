@@ -11,14 +11,16 @@ from typing import Any
 
 import msgspec
 
+from cairn.accounts.errands import Errand
 from cairn.accounts.memberships import membership_in, record_remote, reject_remote
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import NotConnected, Refused, RemoteError, Unreachable
-from cairn.federation.inbound import joining
+from cairn.federation.inbound import joining, unfinished_joins
 from cairn.federation.inbound.join_ancestors import ancestors_of
 from cairn.federation.inbound.large_answers import (
     StateAnswer,
+    claims_public,
     commonest_signers,
     fetch_state,
     proves_version,
@@ -47,6 +49,7 @@ from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.shared_work import SharedWork
 from cairn.runtime.tasks import Tasks
+from cairn.services.accounts.errands import errand
 from cairn.services.federation.previews import stripped_state
 from cairn.services.federation.stale_invites import withdraw_soon
 
@@ -55,6 +58,7 @@ logger = logging.getLogger(__name__)
 MAX_SERVERS_TRIED = 10
 MAX_HANDSHAKE_BYTES = 1 << 20
 TURN_POLL_S = 0.1
+UNFINISHED_POLL_S = 0.5
 LEAVE_PATIENCE_MS = 5000
 FRESH_INVITE_MS, FRESH_INVITE_POLL_S = 10_000, 0.5
 """We show an invite once we have signed it, which is before its sender has stored it."""
@@ -132,6 +136,23 @@ async def invite_remote(
     return event.event_id
 
 
+@errand(unfinished_joins.TAKE_BACK_JOIN, in_order=False, is_slow=True)
+async def take_back_join(front: Front, pending: Errand) -> None:
+    """Leave, if a join that the room's server has taken comes to nothing here."""
+    room_id, user_id = pending.user_id, pending.details.decode()
+    handshake = _Handshake(front, user_id, room_id, {"membership": "leave"})
+    while True:
+        owed, is_busy = await front.cluster.call(unfinished_joins.unfinished_join, room_id, user_id)
+        if owed is None:
+            return
+        if not is_busy and await handshake.take_back(owed.server, owed.join_id):
+            await asyncio.sleep(unfinished_joins.MARGIN_MS / 1000)
+            await front.cluster.call(
+                unfinished_joins.forget_unfinished, room_id, user_id, owed.join_id
+            )
+        await asyncio.sleep(UNFINISHED_POLL_S)
+
+
 def _joins(front: Front) -> SharedWork[None]:
     return SharedWork()
 
@@ -195,14 +216,31 @@ class _Handshake:
             )
         else:
             await self._call(intend, self._room_id, event.event_id, version.identifier)
-        template = "v1/send_knock/{}/{}" if self._kind == "knock" else "v2/send_leave/{}/{}"
-        uri, body = endpoint(template, self._room_id, event.event_id), self._sign(event, version)
-        answer = await remote(self._front).call(
-            server, "PUT", uri, JsonObject, body, limit=MAX_HANDSHAKE_BYTES
-        )
+        answer = await self._send(server, event, version)
         preview = stripped_state(answer.get("knock_room_state"))
         await self._call(
             record_remote, self._user_id, event, version.identifier, preview, self.began_from
+        )
+
+    async def take_back(self, server: str, join_id: str) -> bool:
+        """Leave, unless the membership has changed since that join. False if it must wait."""
+        try:
+            leave, version = await self._make(server)
+            if join_id in leave.auth_events:
+                intent = unfinished_joins.intend_taking_back
+                if not await self._call(intent, self._room_id, join_id, leave, version.identifier):
+                    return False
+                await self._send(server, leave, version)
+        except Refused as refusal:
+            if refusal.remote_status not in (400, 403, 404):
+                raise
+        return True
+
+    async def _send(self, server: str, event: Event, version: RoomVersion) -> JsonObject:
+        template = "v1/send_knock/{}/{}" if self._kind == "knock" else "v2/send_leave/{}/{}"
+        uri, body = endpoint(template, self._room_id, event.event_id), self._sign(event, version)
+        return await remote(self._front).call(
+            server, "PUT", uri, JsonObject, body, limit=MAX_HANDSHAKE_BYTES
         )
 
     async def join(self, server: str) -> None:
@@ -222,7 +260,11 @@ class _Handshake:
     async def _begin(self, server: str, join: Event, version: RoomVersion) -> bool:
         try:
             return await self._call(
-                joining.begin_join, self._room_id, join.event_id, version.identifier
+                joining.begin_join,
+                self._room_id,
+                join.event_id,
+                version.identifier,
+                join.origin_server_ts,
             )
         except MatrixError as error:
             if error.errcode != "M_INCOMPATIBLE_ROOM_VERSION":
@@ -267,6 +309,11 @@ class _Handshake:
             query = {"omit_members": "true" if is_resident else "false"}
             uri = endpoint("v2/send_join/{}/{}", self._room_id, event.event_id, query=query)
             answer = await fetch_state(self._front, server, "PUT", uri, self._sign(event, version))
+            # Elsewhere a leave would use up the invite, and the member could not try again.
+            if not is_resident and (
+                JOIN_AUTHORISER in event.content or await claims_public(answer)
+            ):
+                await self._call(unfinished_joins.note_taken, self._room_id, event, server)
             join = await self._countersigned(server, event, answer, version)
             if is_resident:
                 await self._add_join(server, join, version)

@@ -1,0 +1,17 @@
+# A join that failed here stayed on the room's servers
+
+**Found by** a developer, a model, while making [joins wait for the budget](joins-passed-the-budget.md).
+
+**How it showed.** A join got a 429 because the room's state did not fit. The room's server listed the member as joined, and we did not. Its twins are a 502 for a missing key or an unsound state, and a node that dies in the import.
+
+**Cause.** The room's server takes a join before we see its answer, and nothing told it of a failure.
+
+**Fix.** Once the answer is in, the room's shard records the join and an errand (`federation/inbound/unfinished_joins.py`). Storing the room ends that. Otherwise the errand leaves through the same server, for up to a day, if its template still cites that join.
+The leave is committed only while no join is under way. The next join is dated at least 5 s after it, so it wins even if the leave arrives late.
+
+**Cost.** A table, and a row and an errand for each first join. Other members see a join and a leave for each failed try, and a retry can wait 5 s.
+
+**What stays**, as `half-joined`. A join by invitation is not taken back: a leave would use up the invite, so a passing fault would shut the member out until someone invites them again. They still see the invite, and accepting or declining it settles both sides.
+Nor is a join whose answer never came, since only the answer says whether the member could come back. The expected failure is `tests/known_bugs/federation/test_failed_join_by_invitation_stays.py`.
+
+**Test.** `tests/federation/test_unfinished_joins.py`. The first fails without the fix, and the others guard its limits. The case with a full budget was rerun between two real servers, and passed.

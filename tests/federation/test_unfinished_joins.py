@@ -1,0 +1,93 @@
+"""A join that the room's server has taken, and that fails here, is taken back."""
+
+import json
+
+import pytest
+
+from cairn.federation.inbound.unfinished_joins import MARGIN_MS
+from sim.matrix.events import Event
+from sim.remote import hosting
+from sim.wire.client import Response
+from tests.federation.dead_servers import MEMBER, OldRoom
+from tests.rigs.waiting import eventually
+
+
+class Host:
+    """Its room cannot be joined while it lacks the founder's key. It takes leaves."""
+
+    def __init__(self, old, user_id):
+        self.old, self.user_id, self.is_away, self.asked = old, user_id, False, 0
+        listener = old.peers._listeners[old.host.name]
+        self._usual, listener.handler = listener.handler, self._answer
+
+    @property
+    def member_event(self):
+        return self.old.room.state[MEMBER, self.user_id]
+
+    @property
+    def membership(self):
+        return self.member_event.pdu["content"]["membership"]
+
+    async def _answer(self, request):
+        if "/make_leave/" in request.path:
+            self.asked += 1
+            offer = hosting.offer_join(self.old.room, self.user_id)
+            offer["event"]["auth_events"].remove(self.old.room.state["m.room.join_rules", ""].id)
+            return Response(503 if self.is_away else 200, json.dumps(offer).encode())
+        if "/send_leave/" in request.path:
+            self.old.room.publish(Event.parse(json.loads(request.body), 11))
+            return Response(200, b"{}")
+        return await self._usual(request)
+
+
+@pytest.fixture
+async def scene(cairn, peers, new_user):
+    old, alice = await OldRoom.hosted(peers, is_founder_gone=True), await new_user(cairn)
+    alice.patience_seconds = 0
+    return old, alice, Host(old, alice.user_id)
+
+
+async def test_a_failed_join_is_taken_back_and_can_be_tried_again(scene):
+    old, alice, host = scene
+    host.is_away = True
+    assert (await old.join(alice)).status == 502
+    await eventually(lambda: host.asked)
+    assert host.membership == "join"
+    host.is_away = False
+    await eventually(lambda: host.membership == "leave", 60)
+    left_ms = host.member_event.pdu["origin_server_ts"]
+
+    old.host.known_keys.append(old.gone.signer)
+    (await old.join(alice)).ok()
+    assert host.membership == "join"
+    assert host.member_event.pdu["origin_server_ts"] >= left_ms + MARGIN_MS
+    await old.has_the_state(alice)
+
+
+async def test_a_leave_that_is_still_owed_does_not_end_a_later_join(scene, cairn, peers):
+    old, alice, host = scene
+    host.is_away = True
+    assert (await old.join(alice)).status == 502
+    await eventually(lambda: host.asked)
+    old.host.known_keys.append(old.gone.signer)
+    (await old.join(alice)).ok()
+    host.is_away = False
+    await leave_has_had_its_turn(peers, alice)
+    assert host.membership == "join"
+
+
+async def test_a_join_by_invitation_is_not_taken_back(scene, peers):
+    """The member could never try again."""
+    old, alice, host = scene
+    old.add(old.mod, "m.room.join_rules", {"join_rule": "invite"}, "")
+    old.add(old.mod, MEMBER, {"membership": "invite"}, alice.user_id)
+    assert (await old.join(alice)).status == 502
+    await leave_has_had_its_turn(peers, alice)
+    assert (host.asked, host.membership) == (0, "join")
+
+
+async def leave_has_had_its_turn(peers, alice):
+    """A join that fails later has been taken back."""
+    host = Host(await OldRoom.hosted(peers, is_founder_gone=True), alice.user_id)
+    assert (await host.old.join(alice)).status == 502
+    await eventually(lambda: host.membership == "leave", 60)
