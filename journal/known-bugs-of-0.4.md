@@ -29,7 +29,7 @@ A test in `tests/known_bugs/` is an expected failure, and has its line in the RE
 | K22 | An ancestor after its descendant | Open (the unmarked parent: not reproduced) | `tests/known_bugs/known/test_k22_ancestor_after_descendant.py`; check_marks in `tests/rooms/test_gaps_end_as_the_whole_graph.py`, 240 rooms |
 | K23 | Clients keep removed state | Fixed | `tests/client/test_news_that_a_token_passed.py` |
 | K24 | Expired state returns empty | Fixed | `tests/rooms/test_room_lapsing.py` |
-| K25 | Redactions past the horizon | Fixed for what is compacted from now on; open for an offline device | `tests/rooms/test_room_authorship.py`; `tests/known_bugs/rooms/test_offline_device_misses_compacted_redaction.py` |
+| K25 | Redactions past the horizon | Fixed for what is compacted from now on; open for a device that is offline past the horizon | `tests/rooms/test_room_authorship.py`; `tests/known_bugs/rooms/test_offline_device_misses_compacted_redaction.py` |
 | K26 | A rollback with memory | Open | `tests/known_bugs/storage/test_rollback_with_memory_keeps_its_era.py` |
 | K27 | A parent is passed over | Not a bug | test_a_parent_with_a_slow_key_is_read_in_its_place; test_a_slow_peer_can_fetch_the_parents_of_its_queue_after_a_cut |
 | K28 | Gaps in status | Fixed, but open for damage that nothing has read | `tests/operations/test_status_over_unknowns.py`; `tests/known_bugs/storage/test_healthy_over_unread_damage.py` |

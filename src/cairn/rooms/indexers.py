@@ -15,6 +15,7 @@ from cairn.rooms.client import (
     listing,
     live,
     loud,
+    missed_redactions,
     presence,
     previews,
     read_marks,
@@ -58,6 +59,7 @@ _indexers.event_added.indexers[:0] = [
     live.publish_event,
     live.publish_late_redaction,
     undelivered.follow_redaction,
+    missed_redactions.note_redaction,
     publishing.publish_own_event,
 ]
 _indexers.gap_filled.indexers[:0] = [
@@ -66,6 +68,7 @@ _indexers.gap_filled.indexers[:0] = [
     spans.forget_span,
     live.publish_late_redaction,
     undelivered.follow_redaction,
+    missed_redactions.note_redaction,
 ]
 _indexers.moved.indexers[:0] = [
     relations.follow_move,

@@ -123,3 +123,5 @@ class News(msgspec.Struct, array_like=True):
     """It stands alone, and does not build on what the reader had."""
     shown: tuple[int, int] | None = None
     """From a shard: the positions of the timeline's first and last events."""
+    redactions: list[bytes] = []
+    """Stand-ins for those that were compacted unseen. They go ahead of the timeline."""

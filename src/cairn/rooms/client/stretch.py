@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from cairn.protocol import names
 from cairn.protocol.client_format import state_fields
 from cairn.protocol.names import StateKey
+from cairn.rooms.client import missed_redactions
 from cairn.rooms.client.companions import PRESENT
 from cairn.rooms.client.cursors import cursor_token
 from cairn.rooms.client.handed import Handed, note_handed, take_back
@@ -54,7 +55,7 @@ class Stretch:
         if sum(room.head.member_counts.values()) > MAX_EAGER_MEMBERS:
             self._view = replace(view, state=replace(view.state, lazy_load_members=True))
         self._news = news
-        self._since = since
+        self._since, self._through = since, through
         is_now = room.position <= through
         self._state = room.current if is_now else room.state_at(through) or EMPTY_STATE
         self._end = room.end if is_now else room.cursor_at(through)
@@ -73,6 +74,7 @@ class Stretch:
         self._farewell = self._room.state_number(self._own_key, self._state)
         self._state = self._sight.standing.left_state
         self._shows_state = was_in
+        self._through = min(self._through, self._sight.standing.left_position)
 
     def add_timeline(self) -> None:
         room, viewer = self._room, self._sight.viewer
@@ -85,6 +87,11 @@ class Stretch:
         if self._shows_state:
             self._stop_at_loser(newest_first)
         entries = self._entries = newest_first[::-1]
+        if self._since is not None and self._view.limit and (stop or START) < room.cut:
+            missed = missed_redactions.stand_ins(
+                room, self._view.timeline, self._since, self._through
+            )
+            self._news.redactions = missed
         self._news.timeline = [self._sight.render(entry, with_room_id=False) for entry in entries]
         if entries:
             self._news.shown = entries[0].position, entries[-1].position

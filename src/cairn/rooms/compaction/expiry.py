@@ -32,6 +32,11 @@ def expire(room: Room, horizon: int) -> None:
             if room.events.record(number) is None:
                 table.delete(shard, key)
             shard.pause()
+    for key, _ in schema.REDACTION_TARGETS.under(shard, prefix):
+        if int.from_bytes(key[-8:]) > horizon:
+            break
+        schema.REDACTION_TARGETS.delete(shard, key)
+        shard.pause()
     for key, _ in schema.WAITING_REDACTIONS.under(shard, prefix):
         claims = schema.WAITING_REDACTIONS.get(shard, key)
         if claims is not None and decode_claims(claims)[-1].number <= horizon:

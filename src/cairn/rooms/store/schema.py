@@ -71,6 +71,8 @@ SERVERS = Table(45, "joined servers", _MEMBER)
 KNOWN_SERVERS = Table(235, "known servers", Retention(Keep.FLOOR, "A row a server and shard."))
 """By name alone: those that have had a member in one of the shard's rooms, from format 4 on."""
 REDACTED_BY = Table(46, "redactions", _HORIZON)
+REDACTION_TARGETS = Table(246, "targets of redactions", _HORIZON)
+"""By the redaction's position and number. See `client.missed_redactions`."""
 WAITING_REDACTIONS = Table(47, "redactions of unseen events", _HORIZON)
 CHECKPOINTS = Table(48, "checkpoints", Retention(Keep.FLOOR, "A row for each cut."))
 PINS = Table(

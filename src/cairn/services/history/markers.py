@@ -52,7 +52,13 @@ def cut_notice(front: Front, room_id: str, cut: Checkpoint, ts: int) -> JsonObje
     return _notice(front, room_id, event_id, body, marker, ts or cut.created_ts)
 
 
-def cut_notice_for(front: Front, news: News, wanted: EventFilter) -> bytes:
+def timeline_of(front: Front, news: News, wanted: EventFilter, has_notice: bool = True) -> bytes:
+    """The inside of a sync's list of events."""
+    notice = _cut_notice_for(front, news, wanted) if has_notice else b""
+    return b",".join([*news.redactions, *([notice] if notice else news.timeline)])
+
+
+def _cut_notice_for(front: Front, news: News, wanted: EventFilter) -> bytes:
     """For a sync's timeline that has nothing after its cut. Clients do not page back from that."""
     if news.cut is None or news.timeline or wanted.limit == 0:
         return b""

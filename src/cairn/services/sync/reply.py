@@ -11,7 +11,7 @@ from cairn.rooms.client.news import News, Unread
 from cairn.rooms.client.receipts import receipt_content
 from cairn.rooms.client.summary import heroes_for
 from cairn.rooms.client.updates import MAIN_THREAD, Presence, Summary
-from cairn.services.history.markers import compacted_key, cut_notice_for
+from cairn.services.history.markers import compacted_key, timeline_of
 from cairn.services.sync.counting import Told
 from cairn.services.sync.device_lists import DeviceLists
 from cairn.services.sync.excerpts import Excerpt
@@ -153,9 +153,7 @@ class Reply:
         if news.cut is not None:
             more += b"," + _encode(compacted_key(self._style.front, news.room_id, news.cut))[1:-1]
         limited = b"true" if news.is_limited else b"false"
-        events = b",".join(news.timeline) or cut_notice_for(
-            self._style.front, news, self.filter.room.timeline
-        )
+        events = timeline_of(self._style.front, news, self.filter.room.timeline)
         return b'"timeline":{"events":[%b],"limited":%b%b}' % (events, limited, more)
 
     def _ephemeral(self, news: News) -> list[JsonObject]:

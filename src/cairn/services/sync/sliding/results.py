@@ -10,7 +10,7 @@ from cairn.rooms.client.news import News, Unread, View
 from cairn.rooms.client.receipts import receipt_content
 from cairn.rooms.client.summary import heroes_for
 from cairn.rooms.client.updates import Summary
-from cairn.services.history.markers import compacted_key, cut_notice_for
+from cairn.services.history.markers import compacted_key, timeline_of
 from cairn.services.sync.excerpts import Excerpt
 from cairn.services.sync.sliding.request import Extensions
 
@@ -41,9 +41,7 @@ def _shared_fields(front: Front, news: News, view: View, is_live: bool) -> bytes
         facts["initial"] = True
     if news.cut is not None:
         facts |= compacted_key(front, news.room_id, news.cut)
-    timeline = b",".join(news.timeline)
-    if view.limit and not timeline:
-        timeline = cut_notice_for(front, news, view.timeline)
+    timeline = timeline_of(front, news, view.timeline, has_notice=view.limit > 0)
     state = b",".join([*news.state, *news.members.values()])
     return b'"timeline":[%b],"required_state":[%b],%b' % (timeline, state, _encode(facts)[1:-1])
 
