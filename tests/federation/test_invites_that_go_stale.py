@@ -5,8 +5,12 @@ import json
 import secrets
 from urllib.parse import quote
 
+import msgspec
 import pytest
 
+from cairn.accounts.errands import pending_errands
+from cairn.protocol.errors import MatrixError
+from cairn.rooms.remote import admission, sent_invites
 from sim.matrix.events import Event
 from sim.remote import hosting
 from sim.remote.room import Room
@@ -14,7 +18,9 @@ from sim.remote.server import RemoteServer
 from sim.target import Target
 from sim.wire.client import Response
 from tests.client.readers import Member
+from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import ADA, new_room
 
 MEMBER = "m.room.member"
 
@@ -31,9 +37,11 @@ class Host:
         content["membership"] = membership
         return self.room.add(self.server.signer, self.bob, MEMBER, content, user.user_id)
 
-    async def offer(self, invite):
+    async def offer(self, invite, *shown):
         path = f"/v2/invite/{quote(self.room.id, safe='')}/{quote(invite.id, safe='')}"
-        (await self.link.request("PUT", path, {"room_version": "11", "event": invite.pdu})).ok()
+        body = {"room_version": "11", "event": invite.pdu}
+        body |= {"invite_room_state": [event.pdu for event in shown]}
+        (await self.link.request("PUT", path, body)).ok()
         return invite
 
 
@@ -148,6 +156,68 @@ async def test_a_third_servers_ban_counts_once_the_inviters_server_agrees(
         return await shown_as(alice, host.room.id) is None
 
     await eventually(has_ended, 60)
+
+
+async def test_or_with_that_one_gone_once_a_server_that_it_named_does(peers, alice, host, script):
+    async def make_leave(_):
+        return reply(403, {"errcode": "M_FORBIDDEN", "error": "Banned"})
+
+    script(make_leave=make_leave)
+    named, third = await peers.add_server(), await peers.add_server()
+    name = host.room.add(named.signer, named.user("carol"), "m.room.name", {"name": "Club"}, "")
+    await host.offer(host.member(alice, "invite"), name)
+    peers.kill(host.server)
+    content = {"membership": "ban"}
+    ban = host.room.build(third.signer, third.user("mod"), MEMBER, content, state_key=alice.user_id)
+    await peers.link(third).send([ban])
+
+    async def has_ended():
+        return await shown_as(alice, host.room.id) is None
+
+    await eventually(has_ended)
+
+
+async def test_a_server_in_the_room_gets_an_invite_whose_answer_was_lost(peers, alice, script):
+    server, room_id = await peers.add_server(), await alice.create_room(room_version="11")
+    await peers.link(server).join(room_id, server.user("bob"))
+    invitee, asked, alice.patience_seconds = server.user("dan"), [], 0
+
+    async def take(request):
+        asked.append(Event.parse(json.loads(request.body)["event"], 11).id)
+        return reply(504, {}) if len(asked) == 1 else None
+
+    script(invite=take)
+    path = f"/_matrix/client/v3/rooms/{room_id}/invite"
+    assert (await alice.ask("POST", path, {"user_id": invitee})).status == 502
+    assert (await alice.state(room_id)).get((MEMBER, invitee)) == asked[0]
+    await server.wait_for_pdu(lambda pdu: pdu.get("state_key") == invitee)
+    # The request may never have arrived, and only it says what the room is called.
+    await alice.invite(room_id, invitee)
+    assert (await alice.state(room_id))[MEMBER, invitee] == asked[1]
+
+
+async def test_an_invite_whose_front_has_died_is_withdrawn(tmp_path, monkeypatch):
+    def check(shard):
+        room_id, content = new_room(shard, "11").room_id, {"membership": "invite"}
+        done, lost = (
+            admission.prepare_invite(shard, room_id, ADA, user, content).event
+            for user in ("@carol:away.test", "@dan:away.test")
+        )
+        admission.complete_invite(shard, room_id, done)
+        sent_invites.withdraw_abandoned_invites(shard)
+        assert not pending_errands(shard, 0, 0)
+        monkeypatch.setattr(sent_invites, "HANDSHAKE_MS", -1)
+        sent_invites.withdraw_abandoned_invites(shard)
+        (owed,) = pending_errands(shard, 0, 0)
+        failed = msgspec.msgpack.decode(owed.details, type=sent_invites.FailedInvite)
+        leave = admission.prepare_withdrawal(shard, room_id, failed.sender, failed).event
+        assert (leave.sender, lost.event_id in leave.auth_events) == (ADA, True)
+        with pytest.raises(MatrixError, match="withdrawn"):
+            admission.complete_invite(shard, room_id, lost)
+        admission.complete_invite(shard, room_id, done)
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, check)
 
 
 @pytest.mark.parametrize("fault", ["its answer is lost", "the room changes"])

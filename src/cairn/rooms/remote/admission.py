@@ -1,6 +1,7 @@
 """The shard's side of the handshakes by which other servers' users join, leave and knock."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 from itertools import chain, islice
 
 import msgspec
@@ -12,10 +13,11 @@ from cairn.protocol import names
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.building import build_event
 from cairn.protocol.canonical import JsonObject, is_same_json
-from cairn.protocol.errors import MatrixError, forbidden, not_found
+from cairn.protocol.errors import MatrixError, forbidden, not_found, retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.membership import join_rule_of
+from cairn.protocol.signing import signatures_by
 from cairn.protocol.versions import reads_alike, room_version
 from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.restricted import admitting_rooms, local_authoriser
@@ -26,6 +28,7 @@ from cairn.rooms.remote import outsiders
 from cairn.rooms.remote.expected_invites import expect, is_judged
 from cairn.rooms.remote.intents import intend
 from cairn.rooms.remote.publishing import publish
+from cairn.rooms.remote.sent_invites import SENT, FailedInvite, note_sent, withdraw
 from cairn.rooms.remote.servers import check_acl
 from cairn.rooms.room import Room
 
@@ -62,14 +65,6 @@ class Invitation(msgspec.Struct):
     event: Event
     preview: list[Event]
     is_done: bool = False
-
-
-class FailedInvite(msgspec.Struct, array_like=True):
-    room_id: str
-    event_id: str
-    invitee: str
-    depth: int
-    failed_ms: int
 
 
 @operation
@@ -146,7 +141,7 @@ def prepare_invite(
     if last and _repeats(event, last):
         return Invitation(room.version.identifier, last, [], is_done=True)
     preview = _preview(room, [(names.MEMBER, sender)])
-    intend(shard, room_id, event.event_id, room.version.identifier)
+    note_sent(shard, event)
     return Invitation(room.version.identifier, event, preview)
 
 
@@ -154,11 +149,31 @@ def prepare_invite(
 def complete_invite(shard: Shard, room_id: str, invite: Event) -> None:
     room = _resident_room(shard, room_id, None)
     with room.writing():
+        if not is_judged(room, invite) and SENT.get(shard, room_id, invite.event_id) is None:
+            raise retry_later("The invite took too long, and has been withdrawn", 1000)
         outcome = room.receive(invite)
     if isinstance(outcome, Missing) or outcome.verdict is not Verdict.ACCEPTED:
         raise forbidden("The room changed, and no longer allows the invite")
+    SENT.delete(shard, room_id, invite.event_id)
     if outcome.is_duplicate:
         shard.await_effects()
+
+
+@operation
+def end_failed_invite(
+    shard: Shard, room_id: str, invite: Event, may_be_taken: bool, is_refused_here: bool
+) -> None:
+    """Have both servers agree about an invite whose handshake has failed.
+
+    A server in the room can be told only through the room. So the room takes the invite if it can.
+    """
+    room = open_room(shard, room_id)
+    if not may_be_taken:
+        SENT.delete(shard, room_id, invite.event_id)
+    elif room and not is_refused_here and server_of(invite.key[1]) in room.joined_servers:
+        with suppress(MatrixError):
+            complete_invite(shard, room_id, invite)
+    withdraw(shard, room_id, invite.event_id)
 
 
 @operation
@@ -186,7 +201,7 @@ def prepare_withdrawal(
         state_key=failed.invitee,
         prev_events=[failed.event_id],
         depth=failed.depth + 1,
-        origin_server_ts=failed.failed_ms,
+        origin_server_ts=failed.sent_ms + 1,
         state_id=state_id,
     )
     intend(shard, room_id, event.event_id, room.version.identifier)
@@ -211,7 +226,8 @@ def consider_invite(shard: Shard, room_id: str, invite: Event, membership: Membe
 
 def _repeats(invite: Event, last: Event) -> bool:
     is_soon = abs(invite.origin_server_ts - last.origin_server_ts) < REPEAT_MS
-    return is_soon and last.sender == invite.sender and is_same_json(last.content, invite.content)
+    is_same = last.sender == invite.sender and is_same_json(last.content, invite.content)
+    return is_soon and is_same and bool(signatures_by(last.pdu(), server_of(last.key[1])))
 
 
 def _resident_room(shard: Shard, room_id: str, origin: str | None) -> Room:

@@ -43,15 +43,14 @@ from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
 from cairn.protocol.signing import signatures_by
 from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion, room_version
-from cairn.rooms.remote.admission import complete_invite, prepare_invite
+from cairn.rooms.remote.admission import complete_invite, end_failed_invite, prepare_invite
 from cairn.rooms.remote.intents import LIFE_MS, end_join, intend, intend_join, intend_knock
 from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.shared_work import SharedWork
 from cairn.runtime.tasks import Tasks
 from cairn.services.accounts.errands import errand
-from cairn.services.federation.previews import stripped_state
-from cairn.services.federation.stale_invites import withdraw_soon
+from cairn.services.federation.previews import senders_servers, stripped_state
 
 logger = logging.getLogger(__name__)
 
@@ -130,8 +129,9 @@ async def invite_remote(
         await front.cluster.call(complete_invite, room_id, signed)
     except (MatrixError, Unavailable) as error:
         is_declined = isinstance(error, Refused) and error.remote_status < 500
-        if not (is_declined or isinstance(error, NotConnected)):
-            await withdraw_soon(front, event)
+        may_be_taken = not (is_declined or isinstance(error, NotConnected))
+        is_refused_here = not isinstance(error, RemoteError | Unavailable)
+        await front.cluster.call(end_failed_invite, room_id, event, may_be_taken, is_refused_here)
         raise
     return event.event_id
 
@@ -418,7 +418,7 @@ class _Handshake:
     async def _candidates(self, via: Iterable[str]) -> list[str]:
         known = await self._call(membership_in, self._user_id, self._room_id)
         self.began_from = known.event_id if known else ""
-        hints = [server_of(known.sender), *_senders_servers(known.shown)] if known else []
+        hints = [server_of(known.sender), *senders_servers(known.shown)] if known else []
         servers = dict.fromkeys([*via, *hints])
         usable = [s for s in servers if is_server_name(s) and s != self._front.server_name]
         return usable[:MAX_SERVERS_TRIED]
@@ -428,11 +428,6 @@ class _Handshake:
 
     def _sign(self, event: Event, version: RoomVersion) -> bytes:
         return sign_event(event.json, version, self._front.service(Signer).key)
-
-
-def _senders_servers(shown: bytes) -> list[str]:
-    """A knock leaves no other trace of who is in the room."""
-    return [server_of(event.get("sender", "")) for event in decode_json(shown or b"[]")]
 
 
 def _with_signatures_of(server: str, event: Event, returned: Any, version: RoomVersion) -> Event:
