@@ -43,6 +43,7 @@ from cairn.rooms.write.after_restore import (
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.accounts.errands import errand
+from cairn.services.history.lost_leaves import follow_lost_leaves
 
 logger = logging.getLogger(__name__)
 
@@ -108,6 +109,8 @@ async def catch_up(front: Front, pending: Errand) -> None:
     tips = [tip for answer in answers if isinstance(answer, list) for tip in answer]
     if not tips and any(isinstance(each, RemoteError) and not _is_final(each) for each in answers):
         raise Unavailable("no peer has answered")
+    if not tips:
+        await follow_lost_leaves(front, room_id, servers)
     deadline = monotonic_s() + PATIENCE_S
     while unknown := await front.cluster.call(unknown_tips, room_id, tips):
         if monotonic_s() > deadline:
