@@ -10,8 +10,6 @@
 
 **Option that lost.** An empty `prev_id` in every update, which makes its receiver fetch the list. [It hid sign-outs](last-sign-out-unannounced.md), with no fault at all.
 
-**What remains.** An update that a pause catches between the check and the write can still land late. That is open, as `late-device-update`.
-`tests/known_bugs/federation/test_late_update_revives_device.py` shows it on Synapse, with a proxy that holds the transaction in place of the pause.
-No check by the sender can close it, as a pause can follow any check. Making the receiver fetch the list after a change of sender might narrow it, and was not tried.
+**What remains.** An update that a pause catches between the check and the write can still land late. [A later fix](late-device-update.md) makes that harmless.
 
 **Test.** The last in `tests/federation/test_transmitting.py`.

@@ -14,7 +14,7 @@ from cairn.federation.outbound.absences import caught_up, owed_to, write_off
 from cairn.federation.outbound.refusals import set_aside
 from cairn.federation.outbound.transmitter import Transmitter
 from cairn.federation.signer import Signer
-from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, how_many_fit
+from cairn.federation.transactions import MAX_PDUS, how_many_edus_fit, how_many_fit, starts_alone
 from cairn.protocol.building import MAX_CITED_PARENTS
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.model import Entry, Found
@@ -191,9 +191,9 @@ async def _send(
     signer = front.service(Signer)
     while edus or events:
         texts = [edu.json for edu in edus]
-        edu_count = how_many_fit(texts, MAX_EDUS)
+        edu_count = how_many_edus_fit(texts)
         # Room keys go before the messages that they decrypt.
-        most = MAX_PDUS if edu_count == len(edus) else 0
+        most = MAX_PDUS if edu_count == len(edus) and not starts_alone(texts) else 0
         pdu_count = how_many_fit([pdu.event.json for pdu in events[:most]], most)
         pdus = [signer.pdu(pdu.event, ROOM_VERSIONS[pdu.version]) for pdu in events[:pdu_count]]
         if not await transmitter.deliver(texts[:edu_count], pdus, patience_s=0):

@@ -22,7 +22,15 @@ from cairn.federation.outbound.pacing import Pacer
 from cairn.federation.outbound.sightings import Sightings
 from cairn.federation.outbound.transmitter import Transmitter, rest_after
 from cairn.federation.settings import FederationSettings
-from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, Signal, how_many_fit, pack_signals
+from cairn.federation.transactions import (
+    MAX_EDUS,
+    MAX_PDUS,
+    Signal,
+    how_many_edus_fit,
+    how_many_fit,
+    pack_signals,
+    starts_alone,
+)
 from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu, SentRow
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.tasks import Tasks
@@ -207,14 +215,15 @@ class Destination:
         self._is_checked = self._has_begun = True
 
     async def _send_queued(self) -> None:
-        edus = _fitting(self._edus, MAX_EDUS)
-        durable_count, most_pdus = len(edus), MAX_PDUS
+        edus = [parcel.json for parcel in self._edus[:MAX_EDUS]]
+        durable_count, most_pdus, is_alone = how_many_edus_fit(edus), MAX_PDUS, starts_alone(edus)
+        del edus[durable_count:]
         if durable_count < len(self._edus):
             # A room key must not be overtaken by the message that it decrypts.
             waiting = self._edus[durable_count].arrival
             most_pdus = min(MAX_PDUS, bisect_left(self.pdus, waiting, key=lambda p: p.arrival))
-        pdus = _fitting(self.pdus, most_pdus)
-        if self._signals or self._signals_sent:
+        pdus = [] if is_alone else _fitting(self.pdus, most_pdus)
+        if not is_alone and (self._signals or self._signals_sent):
             edus += self._take_signals(MAX_EDUS - durable_count)
         if not (edus or pdus):
             return
@@ -224,7 +233,8 @@ class Destination:
                 rows = [parcel.row for parcel in sent if parcel.json in refused]
                 await set_aside_rows(self._context.front, self.server, rows)
             del self.pdus[: len(pdus)], self._edus[:durable_count]
-            self._signals_sent = []
+            if not is_alone:
+                self._signals_sent = []
         elif not self._must_write_off:
             logger.info("%s is written off: it does not answer", self.server)
             await self._write_off()

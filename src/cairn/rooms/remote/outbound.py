@@ -6,6 +6,10 @@ from cairn.cluster.shard.shard import Shard
 from cairn.protocol.canonical import JsonObject, encode_canonical
 from cairn.rooms.remote.outbound_log import OutboundLog
 from cairn.rooms.remote.outbound_rows import DurableEdu, RoomEdu
+from cairn.runtime.clock import now_ms
+
+DATE_FIELD = "coop.kettleworth.queued_ms"
+"""Marks an EDU that always travels as the same transaction: see `federation.transactions`."""
 
 
 def queue_edu(
@@ -15,13 +19,16 @@ def queue_edu(
     edu_type: str,
     content: JsonObject,
     subject: str = "",
+    is_sent_alone: bool = False,
 ) -> None:
     """Deliver at least once, in this shard's order, however long a server is away.
 
     Of the EDUs with one `subject`, a server that is away gets only the newest.
+    One that would do harm if a copy of it landed late must be sent alone.
     """
     if others := [server for server in servers if server != shard.server_name]:
-        edu = DurableEdu(others, _encode(edu_type, content), subject, sender)
+        more = {DATE_FIELD: now_ms()} if is_sent_alone else {}
+        edu = DurableEdu(others, _encode(edu_type, content, **more), subject, sender)
         shard.local(OutboundLog).add_edu(edu)
 
 
@@ -36,5 +43,5 @@ def broadcast_edu(shard: Shard, room_id: str, edu_type: str, content: JsonObject
         log.add_room_edu(edu, is_stored=edu_type == "m.receipt")
 
 
-def _encode(edu_type: str, content: JsonObject) -> bytes:
-    return encode_canonical({"content": content, "edu_type": edu_type})
+def _encode(edu_type: str, content: JsonObject, **more: int) -> bytes:
+    return encode_canonical({"content": content, "edu_type": edu_type, **more})

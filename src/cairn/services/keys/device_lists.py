@@ -75,7 +75,8 @@ def queue_update(shard: Shard, user_id: str, servers: list[str], pending: Errand
     if not finish_errand(shard, user_id, pending.number):
         return
     edu_type, content = _decode_edu(pending.details)
-    queue_edu(shard, user_id, servers, edu_type, content, subject=f"{edu_type} {user_id}")
+    subject = f"{edu_type} {user_id}"
+    queue_edu(shard, user_id, servers, edu_type, content, subject, is_sent_alone=True)
 
 
 @on_new_server

@@ -1,0 +1,67 @@
+"""An update of cross-signing keys lands after a newer one, which had replaced it while Synapse was
+written off. Synapse goes back to the old master key.
+
+No signal can be aimed between a sender's check and its write. So Synapse's proxy holds the
+transaction, as a pause there would, while the sender is replaced. In the control it then drops it.
+"""
+
+import threading
+import time
+
+import orjson
+from nacl.signing import SigningKey
+
+from tests.known_bugs.rigs.basics import b64, need, q, until
+from tests.known_bugs.rigs.marks import CONTROL, known_bug, verdict
+from tests.known_bugs.rigs.members import Member, proof
+
+
+@known_bug("late-identity-update", slow=True, strict=False)
+def test_late_update_restores_identity(world):
+    home, away = world.cairn({"federation.patience": "1s"}), world.gated(world.synapse())
+    world.start()
+    alice, bob = Member(home, "alice").upload_keys(), Member(away, "bob")
+    bob.join(room := alice.room(), home)
+    bob.ok("GET", f"/rooms/{q(room)}/members")  # Returns once Synapse has the whole state.
+    need(until(lambda: bob.devices_of(alice.id)), "her device at the peer")
+    held, released = [], threading.Event()
+    world.cleanups.callback(released.set)
+
+    def key_for(usage, secret):
+        public = b64(bytes(secret.verify_key))
+        return {"keys": {f"ed25519:{public}": public}, "usage": [usage], "user_id": alice.id}
+
+    def reset_identity():
+        master = key_for("master", secret := SigningKey.generate())
+        own = key_for("self_signing", SigningKey.generate())
+        signature = b64(secret.sign(orjson.dumps(own)).signature)
+        own["signatures"] = {alice.id: dict.fromkeys(master["keys"], signature)}
+        keys = {"master_key": master, "self_signing_key": own, "auth": proof("alice")}
+        alice.ok("POST", "/keys/device_signing/upload", keys)
+        return master["keys"]
+
+    def shown():
+        reply = bob.ok("POST", "/keys/query", {"device_keys": {alice.id: []}})
+        return reply.get("master_keys", {}).get(alice.id, {}).get("keys")
+
+    def hold(request):
+        if request.is_send and b"master_key" in request.body and not held:
+            held.append(request)
+            released.wait()
+            return 503 if CONTROL else None
+        return 503 if request.is_send and held else None
+
+    away.gate.rule = hold
+    reset_identity()
+    need(until(lambda: held), "the held update")
+    home.power_off()
+    home.start()
+    new = reset_identity()
+    time.sleep(10)  # Until both are written off.
+    away.gate.open()
+    bob.say(room)
+    need(until(lambda: shown() == new, 120), "the new key at the peer")
+    released.set()
+    need(until(lambda: hasattr(held[0], "status")), "the late update's answer")
+    until(lambda: shown() != new, 5)
+    verdict(new, shown(), until(lambda: shown() == new, 10))
