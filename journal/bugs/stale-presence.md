@@ -24,6 +24,4 @@ A lease on each room's copy lost. Renewing it costs a hint for every member and 
 
 **Test.** `tests/client/test_presence.py`. Its failover cases were seen to fail with the row and the fetch taken out, and the others without the fix.
 
-**Still open**, as `presence-after-join`, which a tester of this fix found, a model. We forget a remote user once no room is shared, and a Cairn sends no presence to a server that joins. So after a rejoin she is offline
-for up to 20 minutes, as after any first join. Before, she could be shown online for 40 when she was not. Sending our members' presence at the join was only reasoned about: it would race the join's own answer.
-The test is `tests/known_bugs/federation/test_presence_is_missing_after_a_join.py`.
+Forgetting remote users [left them offline after a rejoin](presence-after-join.md).

@@ -2,6 +2,7 @@
 
 That shard stores the state of each device, so whichever owner it has by then notices a silence.
 A room's copies are only in memory: once they are lost, its first reader has them fetched again.
+A server that joins a room is sent them, which may be before it has stored its own join.
 """
 
 import asyncio
@@ -24,12 +25,18 @@ from cairn.cluster.subscriptions.hints import Hint
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.client.companions import OUTGROWN, on_shared, on_unshared, shared_rooms
+from cairn.rooms.client.companions import (
+    OUTGROWN,
+    on_new_server,
+    on_shared,
+    on_unshared,
+    shared_rooms,
+)
 from cairn.rooms.client.failures import contained
 from cairn.rooms.client.updates import ROOM, Presence
 from cairn.rooms.model import StateChange
 from cairn.rooms.registry import open_room
-from cairn.rooms.remote.outbound import broadcast_edu
+from cairn.rooms.remote.outbound import broadcast_edu, send_signal
 from cairn.rooms.room import Room
 from cairn.runtime.cache import Cache
 from cairn.runtime.clock import monotonic_s, now_ms
@@ -53,6 +60,7 @@ MAX_ASKED = 2000
 ASKING_REST_S = 0.1
 OF_USERS = MemoryClass("presence of users", 48 * MIB)
 IN_ROOMS = MemoryClass("presence in rooms", 48 * MIB)
+EARLY = MemoryClass("presence ahead of a join", 8 * MIB)
 _REMOTE_DEVICE = ""
 
 
@@ -104,7 +112,10 @@ class _Memory:
             ),
         )
         self.rooms: Cache[str, _Copies] = Cache(IN_ROOMS)
-        self.unfetched: dict[str, None] = {}
+        self.early: Cache[str, tuple[Presence, float]] = Cache(EARLY, lambda _, e: _size(e[0]))
+        """Of remote users with whom no room is shared yet, and when it came."""
+        self.unfetched: dict[str, set[str]] = {}
+        """Each room with the servers that have joined it, and wait for its members' presence."""
         self.is_fetching = False
 
     def copies_in(self, room_id: str) -> _Copies:
@@ -191,6 +202,8 @@ def _receive_presence(shard: Shard, updates: list[Presence]) -> None:
     for presence in updates:
         if shared_rooms(shard, presence.user_id):
             _hear(shard, _REMOTE_DEVICE, presence)
+        else:
+            shard.local(_Memory).early[presence.user_id] = presence, monotonic_s()
         shard.pause()
 
 
@@ -245,6 +258,9 @@ def _expire(shard: Shard, user_id: str, known: _Known) -> None:
 
 @on_shared
 def _introduce(shard: Shard, user_id: str, room_id: str) -> None:
+    early = shard.local(_Memory).early.pop(user_id)
+    if early and monotonic_s() < early[1] + SILENCE_S:
+        _hear(shard, _REMOTE_DEVICE, early[0])
     is_known = server_of(user_id) == shard.server_name or _known(shard, user_id)
     if is_known and shard.settings.of(PresenceSettings).enabled:
         _ROOM_PRESENCE.post(shard, [(room_id, (room_id, read_presence(shard, user_id)))])
@@ -285,17 +301,44 @@ def _withdrawal(user_id: str) -> Presence:
 def presence_in(shard: Shard, room_id: str, since: int | None) -> list[Presence]:
     memory = shard.local(_Memory)
     copies = memory.rooms.get(room_id) or _Copies()
-    if not copies.is_fetched and shard.settings.of(PresenceSettings).enabled:
-        memory.unfetched[room_id] = None
-        if not memory.is_fetching:
-            memory.is_fetching = True
-            shard.tasks.spawn(_fetch_all(shard, memory))
+    if not copies.is_fetched:
+        _fetch_soon(shard, room_id)
     if since is None:
         found = list(filter(_is_telling, copies.members.values()))
     else:
         found = [presence for presence in copies.members.values() if presence.position > since]
     # A reader who is new to the room must not get a copy whose withdrawal is still on its way.
     return found if since else [each for each in found if _carries(shard, room_id, each.user_id)]
+
+
+@on_new_server
+def _greet_soon(room: Room, server: str, join: int) -> None:
+    _fetch_soon(room.shard, room.room_id, server)
+
+
+def _fetch_soon(shard: Shard, room_id: str, *newcomers: str) -> None:
+    if shard.settings.of(PresenceSettings).enabled:
+        memory = shard.local(_Memory)
+        memory.unfetched.setdefault(room_id, set()).update(newcomers)
+        if not memory.is_fetching:
+            memory.is_fetching = True
+            shard.tasks.spawn(_fetch_all(shard, memory))
+
+
+def _greet(shard: Shard, room_id: str, newcomers: set[str]) -> None:
+    if not newcomers or (room := open_room(shard, room_id)) is None:
+        return
+    for presence in list(shard.local(_Memory).copies_in(room_id).members.values()):
+        is_ours = server_of(presence.user_id) == shard.server_name
+        is_news = is_ours and presence.active_ms and _is_telling(presence)
+        if is_news and _carries(shard, room_id, presence.user_id):
+            for server in newcomers.intersection(room.joined_servers):
+                send_signal(shard, room_id, server, "m.presence", _pushed(presence))
+
+
+def _pushed(presence: Presence) -> JsonObject:
+    update = {"user_id": presence.user_id, "last_active_ago": 0, **presence_content(presence)}
+    return {"push": [update]}
 
 
 def withdrawals_in(shard: Shard, room_id: str) -> list[Presence]:
@@ -333,8 +376,7 @@ def note_presence(shard: Shard, room_id: str, presence: Presence) -> None:
     if _carries(shard, room_id, user_id):
         _keep(shard, room_id, presence)
         if server_of(user_id) == shard.server_name and presence.active_ms:
-            update = {"user_id": user_id, "last_active_ago": 0, **presence_content(presence)}
-            broadcast_edu(shard, room_id, "m.presence", {"push": [update]})
+            broadcast_edu(shard, room_id, "m.presence", _pushed(presence))
 
 
 def _carries(shard: Shard, room_id: str, user_id: str) -> bool:
@@ -383,6 +425,7 @@ def _fetch_some(shard: Shard, memory: _Memory) -> None:
         known = sorted(filter(None, map(found.get, members)), key=lambda each: each.active_ms)
         with contained(shard, room_id):
             _restore(shard, room_id, known[-MAX_PER_ROOM:])
+            _greet(shard, room_id, memory.unfetched.get(room_id, set()))
         memory.copies_in(room_id).is_fetched = True
         memory.unfetched.pop(room_id, None)
         shard.pause()

@@ -43,5 +43,12 @@ def broadcast_edu(shard: Shard, room_id: str, edu_type: str, content: JsonObject
         log.add_room_edu(edu, is_stored=edu_type == "m.receipt")
 
 
+def send_signal(
+    shard: Shard, room_id: str, server: str, edu_type: str, content: JsonObject
+) -> None:
+    """Typing or presence for one server, in order with what `broadcast_edu` sends it."""
+    shard.local(OutboundLog).add_signal_for(server, RoomEdu(room_id, _encode(edu_type, content)))
+
+
 def _encode(edu_type: str, content: JsonObject, **more: int) -> bytes:
     return encode_canonical({"content": content, "edu_type": edu_type, **more})

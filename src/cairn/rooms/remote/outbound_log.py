@@ -153,6 +153,10 @@ class OutboundLog:
         elif self._subscribers:
             self._next_commit().unstored.append(item)
 
+    def add_signal_for(self, server: str, edu: RoomEdu) -> None:
+        if self._subscribers:
+            self._next_commit().unstored.append(Item("", Recipients([server]), pack(edu)))
+
     def server_changed(self, change: ServerChange) -> None:
         """Call this in the step that changes the room's servers."""
         if (known := self._rooms.get(change.room_id)) is not None:

@@ -1,0 +1,41 @@
+"""Presence crosses a join in both directions, without waiting for a change."""
+
+from cairn.rooms.client.presence import REMOTE_PRESENCE, read_presence
+from cairn.rooms.client.updates import Presence
+from tests.federation.scenes import Scene
+from tests.rigs.local import LocalCluster
+from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import Branch, new_room, receive
+
+
+async def test_a_server_that_joins_hears_who_is_online(cairn, new_user, peers):
+    def has_heard(server):
+        said = [e["content"]["push"] for e in server.edus if e["edu_type"] == "m.presence"]
+        heard = {(each["user_id"], each.get("status_msg")) for push in said for each in push}
+        return (alice.user_id, "Glazing") in heard
+
+    scene = await Scene.set(alice := await new_user(cairn), peers)
+    online = {"presence": "online", "status_msg": "Glazing"}
+    await alice.call("PUT", "presence", alice.user_id, "status", body=online)
+    await eventually(lambda: has_heard(scene.peer))
+    third = await peers.add_server()
+    await peers.link(third).join(scene.room.id, third.user("carol"))
+    await eventually(lambda: has_heard(third))
+
+
+async def test_presence_that_comes_ahead_of_the_join_is_shown_after_it(tmp_path):
+    bob = "@bob:far.test"
+
+    def share(shard):
+        room = new_room(shard, "11")
+        receive(room, Branch(room).member(bob))
+
+    async def is_online():
+        return (await local.call(read_presence, bob)).state == "online"
+
+    async with LocalCluster(tmp_path, shards=1) as local:
+        said = [Presence(0, bob, "online", None, 1)]
+        await local.on_shard(0, lambda shard: REMOTE_PRESENCE.apply(shard, said))
+        assert not await is_online()
+        await local.on_shard(0, share)
+        await eventually(is_online)
