@@ -156,3 +156,28 @@ async def test_the_only_worker_keeps_its_shards_however_slow_its_link(tmp_path):
         while local.cluster.view.workers["w0"].beat < beat + 5:
             assert worker.has_lease()
             await asyncio.sleep(0.05)
+
+
+@pytest.mark.parametrize(
+    ("shut", "is_running", "blamed"),
+    [("a", True, "a"), ("a", False, ""), ("", True, "")],
+    ids=["firewall", "worker-has-ended", "open"],
+)
+async def test_a_node_whose_workers_ports_are_shut_is_blamed(
+    network, monkeypatch, shut, is_running, blamed
+):
+    async def accepts_connections(address):
+        return address[0] not in shut
+
+    async def blamed_after(rounds, running="abcde"):
+        for _ in range(rounds):
+            for name in running:
+                await links.is_link_slow.function(network.watches[name], f"{name}:1")
+            found = await network.blamed_after(1)
+        return found
+
+    monkeypatch.setattr(links, "accepts_connections", accepts_connections)
+    assert await blamed_after(1) == ""
+    assert await blamed_after(40, "abcde" if is_running else "bcde") == blamed
+    shut = ""
+    assert await blamed_after(3 * links.FIRST_ROUNDS_TO_TRIAL) == ""

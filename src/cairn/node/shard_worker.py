@@ -98,9 +98,11 @@ async def _heed_supervisor(worker: Worker, access: Access, stopping: Stopping) -
     It starts the worker again if it wakes. Calls are counted, so a paused machine is no fault.
     """
     failures = 0
+    address = None if access.charter.is_local else worker.identity.address
     while failures < CALLS_TO_GIVE_UP:
         try:
-            is_slow = await access.dialer.call(access.supervisor_of(access.node), is_link_slow)
+            supervisor = access.supervisor_of(access.node)
+            is_slow = await access.dialer.call(supervisor, is_link_slow, address)
             worker.heed_link(is_slow)
             failures = 0
         except (Unavailable, MatrixError):

@@ -7,7 +7,7 @@ for all blames nobody. A peer that does not answer says nothing about speed, and
 
 A node that reaches only a minority can store no blob, and one that only a minority can call serves
 nobody, though heartbeats may get through. Either is treated alike, if a peer that it does reach
-says that a majority is there.
+says that a majority is there. So is a node whose shard workers' ports are shut to a majority.
 """
 
 import asyncio
@@ -19,7 +19,7 @@ from math import inf
 from statistics import median_low
 from typing import NamedTuple
 
-from cairn.net.rpc.peers import Dialer, remote
+from cairn.net.rpc.peers import Dialer, accepts_connections, remote
 from cairn.runtime.clock import elapsed_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
@@ -28,6 +28,8 @@ logger = logging.getLogger(__name__)
 
 ROUND_S = 0.5
 SAMPLE_LIFE_S = 3.0
+WORKER_LIFE_S, PORT_REST_S = 1.0, 1.5
+"""How long a shard worker counts as listening once it says so, and the rest between tries."""
 SLOW_TRIP_S, SLOW_FACTOR = 0.15, 4.0
 ROUNDS_TO_BLAME = 3
 ROUNDS_TO_BLAME_A_CUT = 10
@@ -45,6 +47,8 @@ class Echo(NamedTuple):
     is_voting: bool
     reaches_majority: bool
     fails_to_call_back: bool
+    workers: tuple[str, ...] = ()
+    """The addresses at which its shard workers listen now."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -113,12 +117,23 @@ class LinkWatch:
         self._one_way: set[str] = set()
         """Addresses whose last probe failed, though they were calling us when it began."""
         self._called_at: dict[str, float] = {}
+        self._listening_at: dict[str, float] = {}
+        """This node's shard workers, by address."""
+        self._ports_due_at: dict[str, float] = {}
+        self._shut: set[str] = set()
+        """Peers' addresses. One of their workers took no connection when it was last tried."""
+
+    def note_worker(self, address: str) -> None:
+        self._listening_at[address] = elapsed_s()
 
     def answer(self, caller: str) -> Echo:
         if address := self._peers().get(caller):
             self._called_at[address] = elapsed_s()
         reaches_majority = self._is_majority(len(self._recent()))
-        return Echo(self.usual_s, self.is_voting(), reaches_majority, address in self._one_way)
+        fails = address in self._one_way or address in self._shut
+        oldest = elapsed_s() - WORKER_LIFE_S
+        workers = tuple(worker for worker, at in self._listening_at.items() if at > oldest)
+        return Echo(self.usual_s, self.is_voting(), reaches_majority, fails, workers)
 
     def count_voting_peers(self) -> int:
         return sum(sample.peer.is_voting for sample in self._recent().values())
@@ -174,6 +189,16 @@ class LinkWatch:
         self._out_of_reach.discard(address)
         self._one_way.discard(address)
         self._samples[address] = Sample(now - began, peer, now)
+        if address != self._own_address and now >= self._ports_due_at.get(address, -inf):
+            self._ports_due_at[address] = inf
+            self._tasks.spawn(self._try_ports(address, peer.workers))
+
+    async def _try_ports(self, address: str, workers: tuple[str, ...]) -> None:
+        try:
+            are_open = await asyncio.gather(*map(accepts_connections, workers))
+            (self._shut.discard if all(are_open) else self._shut.add)(address)
+        finally:
+            self._ports_due_at[address] = elapsed_s() + PORT_REST_S
 
     async def _carries_load(self) -> bool:
         addresses = [self._peers()[name] for name in self._recent()]
@@ -196,5 +221,8 @@ async def echo(watch: LinkWatch, caller: str, padding: bytes) -> tuple[Echo, byt
 
 
 @remote
-async def is_link_slow(watch: LinkWatch) -> bool:
+async def is_link_slow(watch: LinkWatch, worker_address: str | None) -> bool:
+    """Each shard worker asks every round. It gives its address if other machines need that."""
+    if worker_address:
+        watch.note_worker(worker_address)
     return watch.verdict.is_slow

@@ -224,6 +224,18 @@ class Dialer:
                 relayed.close()
 
 
+async def accepts_connections(address: str) -> bool:
+    """The far kernel answers, so a busy process passes. No handshake is made."""
+    try:
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            loop = asyncio.get_running_loop()
+            transport, _ = await loop.create_connection(asyncio.Protocol, *split_address(address))
+    except OSError:
+        return False
+    transport.close()
+    return True
+
+
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     return host.strip("[]"), int(port)
