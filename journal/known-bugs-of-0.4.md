@@ -20,7 +20,7 @@ A test in `tests/known_bugs/` is an expected failure, and has its line in the RE
 | K13 | A cut overtakes a reader | Fixed | `tests/budget/test_governor.py` |
 | K14 | Limits that delete | Fixed | `tests/accounts/test_account_retention.py`; `tests/accounts/test_avatars_stay.py` |
 | K15 | Dropped pushes | Fixed | `tests/client/test_push_retries.py` |
-| K16 | A paused node is declared lost | Fixed if paused or reachable by any node; open if cut off from all | `tests/node/test_node_paused_is_not_lost.py`; `tests/known_bugs/storage/test_node_declared_lost_returns_with_the_only_copy.py` |
+| K16 | A paused node is declared lost | Fixed if paused or reachable by any node; open if cut off from all, though its data is then set aside | `tests/node/test_node_paused_is_not_lost.py`; `tests/known_bugs/storage/test_node_declared_lost_returns_with_the_only_copy.py` |
 | K17 | Rooms that 0.3.1 corrupted | Open | `tests/known_bugs/rooms/test_half_done_send_is_repeated.py` |
 | K18 | etcd's own faults | Not reproduced | All three faults on real nodes with etcd 3.4.23, but not 3.5.16: [etcds-own-faults](bugs/etcds-own-faults.md) |
 | K19 | Folded forks | Fixed to 512 forks, open beyond | `tests/rooms/test_room_extremities.py`; `tests/known_bugs/rooms/test_folded_forks_change_state.py` |

@@ -15,9 +15,22 @@ Every running node makes the same test (`node/life_signs.py`), as a node that wa
 
 **Still open.** A node that is cut off from all, or whose whole machine is suspended, looks exactly like a dead one. Only the operator can know.
 A wrong word costs data only beside a second bad disk, since any write is on two of three. The others cannot see that second fault: [dead-machine-at-start.md](dead-machine-at-start.md).
-Keeping the returning node's log aside was weighed. The cluster has by then gone on from an earlier point, and swept the blobs that the old log names, so nothing could be put back from it.
-`tests/known_bugs/storage/test_node_declared_lost_returns_with_the_only_copy.py` shows the loss.
+`tests/known_bugs/storage/test_node_declared_lost_returns_with_the_only_copy.py` shows that those writes are not served. It is strict: it was a race only while the node could return before every shard had gone on without its ledger.
+
+**The returning node no longer erases its copy** (`node/set_aside.py`). Each supervisor stores a declaration before it acts on it, and the cluster goes on only with a majority of them.
+Before a node drops its log, frees ledger entries or deletes a fragment, it must have heard from half of the nodes within the last second. If one knows of a new declaration about it,
+it copies its log and ledger, and links its fragments, into `set-aside/`, and `cairn status` says so. If that fails, it erases nothing and does not join.
+
+| Option that lost | Why |
+|---|---|
+| Keep a copy only if the cluster lacks something | An entry that only this ledger has looks the same whether or not it was acknowledged, and epochs come round again on the old disk |
+| Refuse to start until the operator decides | If a second node has died meanwhile, the log needs this one to come back at all |
+| Keep the declaration in the log | The log is down when it is made, and takes no writes while it is rebuilt |
+| Merge the copy back | Both histories have acknowledged writes, as plain puts over the same rows, and the others have swept their fragments of the old blobs |
+
+That costs one small call a second between each two storage nodes, and disk outside the budget until the operator deletes the copy. Engines are not kept, as they are derived.
+A node that was only cut off still runs its etcd, which may take the new leader's entries in the second before the copy is made. Its ledger and fragments have no such window.
 
 **Twins.** `replace` judged by this machine's copy of the roster, and so could look for the node at a host that it had left. See [stale-copy-of-the-roster.md](stale-copy-of-the-roster.md).
 
-**Test.** `tests/node/test_node_paused_is_not_lost.py`.
+**Test.** `tests/node/test_node_paused_is_not_lost.py`, and `test_node_declared_lost_returns.py`, which was seen to fail without the copy.

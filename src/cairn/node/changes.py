@@ -25,6 +25,7 @@ from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.standing import ask_each, declare_lost
 from cairn.node.founding import check_roster
 from cairn.node.life_signs import find_living
+from cairn.node.set_aside import Declaration
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.storage.files import sync_directory
@@ -96,6 +97,8 @@ async def give_up_on(access: Access, names: list[str], progress: Progress) -> No
     named = [find_node(access, name) for name in names]
     if len(set(named) & set(nodes)) > most:
         raise SetupError(f"The data survives the loss of {most} of {len(nodes)} nodes, not more.")
+    command = secrets.token_hex(8)
+    declarations = [Declaration(node.name, node.generation, command) for node in named]
     while True:
         health = await examine(access)
         if running := [node.name for node in named if health.reports.get(node.name)]:
@@ -111,9 +114,10 @@ async def give_up_on(access: Access, names: list[str], progress: Progress) -> No
         if health.is_ready():
             return
         progress(" ".join(health.obstacles()))
-        await ask_each(nodes, lambda at: access.dialer.call(at, declare_lost, names))
-        with contextlib.suppress(Unavailable):
-            await write_off(access.log, names)
+        told = await ask_each(nodes, lambda at: access.dialer.call(at, declare_lost, declarations))
+        if len(told) > len(nodes) // 2:  # So that a node which returns is sure to hear of it.
+            with contextlib.suppress(Unavailable):
+                await write_off(access.log, names)
         await asyncio.sleep(POLL_S)
 
 

@@ -12,6 +12,7 @@ from pathlib import Path
 import psutil
 
 from cairn.cluster.deployment.home import Home, SetupError, write_whole
+from cairn.node.disk import SET_ASIDE
 from cairn.runtime.clock import monotonic_s
 
 MAX_SOCKET_PATH_BYTES = 100
@@ -77,6 +78,8 @@ class NodeDirectory:
         self.engines = self.path / "engines"
         self.vault = self.path / "vault"
         self.process_logs = self.path / "process-logs"
+        self.declared_lost = self.path / "declared-lost"
+        self.set_aside = self.path / SET_ASIDE
 
     def check_belonging(self, cluster_id: str) -> None:
         """Refuse another cluster's or another node's data. An unmarked directory becomes ours.
@@ -100,7 +103,7 @@ class NodeDirectory:
         """
         with contextlib.suppress(OSError):  # It is on another machine, or its disk is dead.
             self.check_belonging(cluster_id)
-        kept = {self.vault, self.log, self.ledger}
+        kept = {self.vault, self.log, self.ledger, self.declared_lost, self.set_aside}
         for folder in (self.path, self.log):
             with contextlib.suppress(OSError):
                 for path in set(folder.iterdir()) - kept:

@@ -8,6 +8,8 @@ from pathlib import Path
 from cairn.runtime.clock import cpu_s, monotonic_s
 
 PARTS = ("log", "engines", "vault", "process-logs")
+SET_ASIDE = "set-aside"
+"""Not counted: only the operator can free it, and history must not be cut for it."""
 FRESH_S = 0.2
 REST_FACTOR = 20
 """A measurement is reused for this many times as much CPU as it took. Waiting for a busy machine
@@ -43,7 +45,8 @@ def measure_parts(directory: Path) -> dict[str, int]:
     with contextlib.suppress(FileNotFoundError):
         parts["other"] = directory.stat().st_blocks * 512
         for child in directory.iterdir():
-            parts[child.name if child.name in PARTS else "other"] += allocated_bytes(child)
+            if child.name != SET_ASIDE:
+                parts[child.name if child.name in PARTS else "other"] += allocated_bytes(child)
     return parts
 
 

@@ -24,6 +24,9 @@ class LogPart(Protocol):
 
     async def stop(self, *, is_gentle: bool) -> None: ...
 
+    async def before_erasing(self) -> None:
+        """A node that was declared lost first sets its data aside."""
+
 
 class NoPart:
     is_voting = False
@@ -33,6 +36,9 @@ class NoPart:
         pass
 
     async def stop(self, *, is_gentle: bool) -> None:
+        pass
+
+    async def before_erasing(self) -> None:
         pass
 
 
@@ -62,6 +68,9 @@ class WholeLog:
 
     async def stop(self, *, is_gentle: bool) -> None:
         await self._log.close()
+
+    async def before_erasing(self) -> None:
+        pass
 
 
 def log_part(

@@ -38,6 +38,7 @@ from cairn.node.life_signs import seen_alive
 from cairn.node.log_parts import log_part
 from cairn.node.ports import Lane, bind_address, is_loopback, open_lanes
 from cairn.node.process_logs import NodeLog, start_logging
+from cairn.node.set_aside import kept_copies
 from cairn.node.settings import HttpSettings, ProcessSettings, TlsSettings
 from cairn.node.sizing import worker_counts
 from cairn.node.workers import Workers
@@ -97,8 +98,9 @@ class Supervisor:
         self._server.provide(self, node_report)
         self._server.provide(self._access, seen_alive)
         self._server.provide(Board(), add_activity, read_activity)
-        files = FragmentFiles(self._directory.vault) if self._entry.is_storage else None
-        if files:
+        files = None
+        if self._entry.is_storage:
+            files = FragmentFiles(self._directory.vault, self._log_part.before_erasing)
             serve_fragments(self._server, files)
             self._tasks.repeat(files.scrub, SCRUB_INTERVAL_S)
             self._server.provide(self._links, echo, is_link_slow)
@@ -142,6 +144,7 @@ class Supervisor:
             fronts=[prefix + child.program.name for child in workers.fronts],
             is_serving=workers.is_serving and not self._stop.done(),
             is_link_slow=self._links.verdict.is_slow,
+            set_aside=kept_copies(self._directory),
         )
 
     def _other_stores(self) -> dict[str, str]:

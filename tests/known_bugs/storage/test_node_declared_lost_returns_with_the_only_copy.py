@@ -1,4 +1,4 @@
-"""A node that is declared lost, and was only out of reach, erases the only good copy on its return.
+"""A node is declared lost with the only good copy. It keeps that aside, but it is never served.
 
 Of the other two, one missed the writes and one has an old disk. To them, a node that is stopped
 looks like one that is cut off. In the control it is waited for.
@@ -12,8 +12,7 @@ from tests.node.notes import Notes, healthy, says, status_when
 from tests.node.test_node_old_disks import copy_disk, roll_back
 
 
-# A race: about one run in six keeps the write.
-@known_bug("paused-node-lost", strict=False)
+@known_bug("paused-node-lost")
 async def test_node_declared_lost_returns_with_the_only_copy(start_cairn, tmp_path):
     server = start_cairn(nodes=3, shards=2)
     notes = await Notes(server).register()
@@ -28,6 +27,8 @@ async def test_node_declared_lost_returns_with_the_only_copy(start_cairn, tmp_pa
     await status_when(server, says(f"waiting for {away.name}"))
     if not CONTROL:
         await to_thread(server.run, "node", "lost", away.name)
+        # Until every shard has gone on without it, its ledger could still be heard.
+        await notes.write()
     server.restart(away)
     await healthy(server)
     try:

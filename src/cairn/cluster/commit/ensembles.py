@@ -7,7 +7,7 @@ With no ensemble named, the log's head is the shard's last record.
 
 import asyncio
 import secrets
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -55,13 +55,21 @@ async def fence(ledger: Ledger, shard: int, epoch: int, after: int) -> Testimony
     return ledger.fence(shard, epoch, after)
 
 
-def serve_ledger(server: Server, ledger: Ledger, log: Log, tasks: Tasks) -> None:
+def serve_ledger(
+    server: Server,
+    ledger: Ledger,
+    log: Log,
+    tasks: Tasks,
+    before_erasing: Callable[[], Awaitable[None]] | None = None,
+) -> None:
     async def release() -> None:
         if ledger.is_empty or not ledger.is_offered():
             return
         # Heads only rise, so an old view of them is safe.
         (rows,) = await log.glance([directory.HEAD_SPAN])
         heads = {directory.shard_in(k): directory.decode(v, type=Head).sequence for k, v in rows}
+        if before_erasing:
+            await before_erasing()
         await ledger.release(heads)
 
     server.provide(ledger, boot_of, append, fence)

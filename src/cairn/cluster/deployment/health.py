@@ -87,6 +87,13 @@ class Health:
             for name, report in self.reports.items()
             if report and report.is_link_slow
         ]
+        found += [
+            f"{name} came back after it was declared lost. What it held is kept in {path}, outside "
+            "the budget. If another disk was old or lost then, that may be the only copy of "
+            "writes that the cluster lacks. Move it elsewhere, or delete it."
+            for name, report in self.reports.items()
+            for path in (report.set_aside if report else ())
+        ]
         return found + [
             f"The disk of {name} is nearly full. Make room there, or lower the budget."
             for name, report in self.reports.items()

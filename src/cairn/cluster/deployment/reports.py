@@ -39,6 +39,8 @@ class NodeReport(msgspec.Struct, frozen=True):
     is_serving: bool
     """Every one of its workers has started."""
     is_link_slow: bool = False
+    set_aside: list[str] = []
+    """Where it keeps what it held when it came back from being declared lost."""
 
 
 class Reporter(Protocol):

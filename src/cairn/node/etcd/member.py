@@ -29,6 +29,7 @@ from cairn.node.etcd.recovery import Found, Plan, Reseed, Testimony, Wait, decid
 from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each
 from cairn.node.etcd.upkeep import purge_released_files, shrink_database
 from cairn.node.etcd.warden import Warden
+from cairn.node.set_aside import Declaration, Keeper, declared_about
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
@@ -85,6 +86,7 @@ class Member:
         )
         self._pulse = Pulse(self._control)
         self._joining = Joining(directory)
+        self._keeper = Keeper(access, directory)
         self._wiper = wiping.Wiper(directory, self._control, self._process.kill)
         self._phase = Phase.OUTSIDE
         self._tasks = Tasks()
@@ -110,11 +112,14 @@ class Member:
     def start(self, server: Server) -> None:
         server.provide(self, calls.standing, calls.testimony, calls.endorse, calls.declare_lost)
         server.provide(self._warden, calls.admit, calls.promote)
+        server.provide(self._keeper, declared_about)
         serve_as_commit_proxy(server, self._access.log)
         crowded_bytes = min(allowances(self._access.charter).log // 4, MOST_LEDGER_BYTES)
         ledger = Ledger(self._directory.ledger, crowded_bytes)
         ledger.is_offered = lambda: self._process.has_had_fit_program
-        serve_ledger(server, ledger, self._access.log, self._tasks)
+        serve_ledger(server, ledger, self._access.log, self._tasks, self.before_erasing)
+        # A member that was only cut off still runs, and its leader will write over its copy.
+        self._tasks.repeat(self.before_erasing, UPKEEP_INTERVAL_S)
         self._tasks.repeat(self._live_once, RETRY_S)
         self._tasks.repeat(self._keep_small, UPKEEP_INTERVAL_S)
         self._tasks.repeat(self._feel_pulse, UPKEEP_INTERVAL_S)
@@ -168,8 +173,12 @@ class Member:
             await self._process.kill()
         return True
 
-    def declare_lost(self, names: list[str]) -> None:
-        self._lost = (names, monotonic_s() + LOSS_DECLARED_S)
+    def declare_lost(self, declarations: list[Declaration]) -> None:
+        self._keeper.note(declarations)
+        self._lost = ([each.node for each in declarations], monotonic_s() + LOSS_DECLARED_S)
+
+    async def before_erasing(self) -> None:
+        await self._keeper.before_erasing()
 
     async def _live_once(self) -> None:
         """Try to get in, and if that works, stay until etcd ends."""
@@ -245,6 +254,7 @@ class Member:
         raise Unavailable("waiting for the leader")
 
     async def _join(self, leader: str) -> None:
+        await self.before_erasing()
         admission = await self._dialer.call(leader, calls.admit, self._entry, self._run_id)
         self._joining.begin()
         self._phase = Phase.LEARNING

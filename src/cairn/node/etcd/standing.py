@@ -10,6 +10,7 @@ import msgspec
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.net.rpc.peers import remote
 from cairn.node.etcd.recovery import Plan, Testimony
+from cairn.node.set_aside import Declaration
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
 
@@ -53,7 +54,7 @@ class Peer(Protocol):
 
     async def endorse(self, plan: Plan, seconds: float) -> bool: ...
 
-    def declare_lost(self, names: list[str]) -> None: ...
+    def declare_lost(self, declarations: list[Declaration]) -> None: ...
 
 
 class Sponsor(Protocol):
@@ -79,8 +80,8 @@ async def endorse(peer: Peer, plan: Plan, seconds: float) -> bool:
 
 
 @remote
-async def declare_lost(peer: Peer, names: list[str]) -> None:
-    peer.declare_lost(names)
+async def declare_lost(peer: Peer, declarations: list[Declaration]) -> None:
+    peer.declare_lost(declarations)
 
 
 @remote

@@ -7,7 +7,7 @@ import os
 import secrets
 import shutil
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -46,8 +46,11 @@ _Listing = dict[str, list[Fragment]]
 class FragmentFiles:
     """A directory for each folder and a file for each fragment."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(
+        self, directory: Path, before_erasing: Callable[[], Awaitable[None]] | None = None
+    ) -> None:
         self._root = directory
+        self._before_erasing = before_erasing
         self._scratch = directory / ".incoming"
         self._listings: Cache[str, _Listing] = Cache(LISTINGS)
         """Only fragments that are durable. Guarded by the folder's lock."""
@@ -85,6 +88,8 @@ class FragmentFiles:
         return await _run(self._readers, lambda: [self._describe(name) for name in names])
 
     async def remove(self, names: Sequence[str], below: Stripe | None) -> None:
+        if self._before_erasing:
+            await self._before_erasing()
         await _run(self._writers, self._remove, names, below)
 
     async def names(self, folder: str) -> list[str]:

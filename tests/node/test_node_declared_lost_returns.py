@@ -1,0 +1,59 @@
+"""A node that was declared lost comes back, and may have the only copy of acknowledged writes."""
+
+import shutil
+from asyncio import to_thread
+from functools import partial
+
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home
+from cairn.node.etcd.standing import declare_lost
+from cairn.node.set_aside import Declaration
+from cairn.runtime.retrying import persist
+from tests.node.notes import Notes, healthy, says, status_when
+
+
+def files_in(directory):
+    found = [*directory.glob("log/ledger/*"), *directory.glob("log/etcd/member/*/*")]
+    found += directory.glob("vault/[!.]*/*")
+    return {p.relative_to(directory): p.read_bytes() for p in found if p.suffix != ".tmp"}
+
+
+async def test_it_erases_nothing_that_it_held_and_says_so(start_cairn):
+    server = start_cairn(nodes=3, shards=2)
+    notes = await Notes(server).register(4)
+    away, *others = server.nodes()
+    while not notes.saved or not any(away.directory.glob("vault/[!.]*/*")):
+        await notes.write(padding=20_000)
+    server.kill(away, *others)
+    held = files_in(away.directory)
+    server.restart(*others)
+    await status_when(server, says(f"waiting for {away.name}"))
+    await to_thread(server.run, "node", "lost", away.name)
+
+    server.restart(away)
+    status = await healthy(server)
+    await notes.check()
+    (kept,) = away.directory.glob("set-aside/*")
+    assert says(str(kept))(status)
+    now = files_in(kept)
+    assert [name for name, content in held.items() if now.get(name) != content] == []
+
+    shutil.rmtree(kept)
+    server.kill(away)
+    server.restart(away)
+    assert not says("declared lost")(await healthy(server))
+
+
+async def test_so_does_one_whose_machine_was_only_suspended(start_cairn):
+    """The command refuses a node that is paused on its own machine, so its word is sent here."""
+    server = start_cairn(nodes=3, shards=1)
+    away, *others = server.nodes()
+    access = Access(Home(server.data))
+    server.pause(away)
+    for node in others:
+        address, word = access.supervisor_of(node.name), [Declaration(away.name, 0, "test")]
+        await persist(partial(access.dialer.call, address, declare_lost, word), 0.1, 60)
+    await access.close()
+    server.resume(away)
+    await status_when(server, says(f"{away.name} came back"))
+    assert any(away.directory.glob("set-aside/*/log/etcd/member/wal/*.wal"))
