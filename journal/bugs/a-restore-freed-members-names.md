@@ -16,8 +16,13 @@ stores such events, and waits for the lock, before the room can be read. Only ev
 **Cost.** Registration is closed while rooms catch up, for at most an hour. On a restored server it asks every shard, and a name that was invited before it was registered needs an admin.
 An owner who registers their own name again is locked too, as they cannot be told from a stranger. When a room catches up by itself, the lock lands one commit after the room's.
 
-**What stays.** Invites to the lost account, pending or later, go to whoever has the name, until a room shows it. No server can list the names that we lost, and one that it does not know looks like one that never was.
+**What the account kept,** found by a reviewer, a model. The owner inherited the stranger's ignore list, push rules, secret storage, key backups and profile. The admin's `reset_password` now empties them before it unlocks.
+The lock itself deletes none of that, as the holder may be the owner: `logout_devices: false` is the admin's word for that, and keeps it. For the same reason the locked tokens get a soft logout (table 247), where a hard one made the client discard its room keys.
+Rooms that the holder joined, and its uploads, stay with the account.
+
+**What stays.** Synapse keeps the stranger's cross-signing key until the owner publishes one, as the protocol can replace such a key but not withdraw it (`tests/known_bugs/backup/test_peer_keeps_a_strangers_identity.py`).
+A made-up key in its place would be as wrong. Invites to the lost account, pending or later, go to whoever has the name, until a room shows it. No server can list the names that we lost, and one that it does not know looks like one that never was.
 
 **Options that lost.** Counting every membership, or locking on an old invite: any server could reserve names, or lock accounts, by inviting them. Closing registration until the operator opens it: they do not know the names either.
 
-**Tests.** `tests/backup/test_what_a_restore_lost.py` and `test_names_that_a_restore_lost.py`, which was seen to fail without the lock. The expected failure for the rest is `tests/known_bugs/backup/test_lost_name_brings_its_invites.py`.
+**Tests.** `tests/backup/test_what_a_restore_lost.py` and `test_names_that_a_restore_lost.py`, which was seen to fail without the lock, and without the soft logout. The expected failure for the rest is `tests/known_bugs/backup/test_lost_name_brings_its_invites.py`.

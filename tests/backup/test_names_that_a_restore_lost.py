@@ -47,6 +47,12 @@ async def test_the_account_is_locked_when_a_room_shows_the_name(start_cairn, tmp
     async with restored(old, tmp_path / "backups", tmp_path / "new") as new:
         stranger = await Client(Target.of(new)).register("carol", PASSWORD)
         dora = await Client(Target.of(new)).register("dora")
+        data = ("user", carol.user_id, "account_data", "m.ignored_user_list")
+        name = ("profile", carol.user_id, "displayname")
+        backup = {"algorithm": "m.megolm_backup.v1.curve25519-aes-sha2", "auth_data": {}}
+        await stranger.call("PUT", *data, body={"ignored_users": {dora.user_id: {}}})
+        await stranger.call("PUT", *name, body={"displayname": "Mallory"})
+        await stranger.call("POST", "room_keys", "version", body=backup)
         if way == "catching up":
             secret = await say(bob, room_id, "for Carol alone")
 
@@ -60,16 +66,27 @@ async def test_the_account_is_locked_when_a_room_shows_the_name(start_cairn, tmp
             await stranger.request("POST", f"/join/{quote(room_id)}", {})
             assert await status_of(stranger) == 401
             secret = await say(bob, room_id, "for Carol alone")
+        # It may be the owner's device, which would discard its room keys at a hard logout.
+        assert (await stranger.request("GET", "/account/whoami")).json()["soft_logout"] is True
         login = {"type": "m.login.password", "user": "carol", "password": PASSWORD}
         refusal = await Client(Target.of(new)).request("POST", "/login", login)
         assert (refusal.status, "ask an admin" in refusal.json()["error"]) == (403, True)
 
         path = f"/_synapse/admin/v1/reset_password/{quote(carol.user_id)}"
-        await in_thread(operator(new).ok, "POST", path, {"new_password": "the owner's own"})
+        was_stranger = way == "joining"
+        reset = {"new_password": "the owner's own"}
+        reset |= {} if was_stranger else {"logout_devices": False}
+        await in_thread(operator(new).ok, "POST", path, reset)
         owner = await Client(Target.of(new)).login("carol", "the owner's own")
         await owner.wait_for_event(room_id, secret)
         keys = await owner.call("POST", "keys", "query", body={"device_keys": {carol.user_id: []}})
         assert not keys.get("master_keys")
+        for stored in ("/".join(map(quote, data)), "room_keys/version"):
+            assert (await owner.request("GET", f"/{stored}")).status == (
+                404 if was_stranger else 200
+            )
+        shown = (await owner.call("GET", *name))["displayname"]
+        assert shown == ("carol" if was_stranger else "Mallory")
         await let_in(bob, room_id, dora)
         assert [await status_of(owner), await status_of(dora)] == [200, 200]
         assert not tracebacks(new)

@@ -5,7 +5,7 @@ from cairn.accounts.backups import delete_all_backups
 from cairn.accounts.cross_signing import TRUST_QUOTA, TRUSTED, forget_signing_keys
 from cairn.accounts.device_lists import OWN_CHANGES
 from cairn.accounts.devices import NewDevice, clear_signed_out, remove_other_devices, sign_in
-from cairn.accounts.errands import LEAVE_ROOMS, Errand, add_errand
+from cairn.accounts.errands import LEAVE_ROOMS, SPREAD_PROFILE, Errand, add_errand
 from cairn.accounts.filters import FILTERS
 from cairn.accounts.lost_names import refuse_if_lost
 from cairn.accounts.profiles import PROFILES, put_profile, unlist
@@ -26,6 +26,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.canonical import decode_object
 from cairn.protocol.errors import MatrixError
+from cairn.protocol.identifiers import localpart_of
 
 CLOSING = Records(
     211, "accounts being emptied", bool, Retention(Keep.QUEUE, "Until emptied.", (WORKING,))
@@ -70,6 +71,8 @@ def set_password(
     shard: Shard, user_id: str, password_hash: str, sign_out: bool, keep_device: str | None
 ) -> None:
     """A member gives the device that asks, and an admin none."""
+    if keep_device is None and require_account(shard, user_id).is_locked:
+        _clear_for_owner(shard, user_id, distrusts_holder=sign_out)
     account = require_account(shard, user_id)
     refuse_if_deactivated(shard, user_id)
     if keep_device is not None:
@@ -127,8 +130,18 @@ def finish_deactivations(shard: Shard) -> None:
         _empty(shard, *parts_of(key, str))
 
 
+def _clear_for_owner(shard: Shard, user_id: str, distrusts_holder: bool) -> None:
+    """A stranger's ignore list, push rules, secret storage or key backup must not be inherited."""
+    refuse_if_deactivated(shard, user_id)
+    if distrusts_holder:
+        put_profile(shard, user_id, {"displayname": localpart_of(user_id)})
+        add_errand(shard, Errand(SPREAD_PROFILE, user_id))
+        CLOSING.put(shard, user_id, value=True)
+    _empty(shard, user_id)
+
+
 def _empty(shard: Shard, user_id: str) -> None:
-    """Drop a closed account's private data, unless that is done."""
+    """Drop a closed or locked account's private data, unless that is done."""
     with shard.lock(("closing", user_id)):
         if CLOSING.get(shard, user_id) is None:
             return

@@ -3,6 +3,9 @@
 Whoever registered one would get its rooms. A room can show one at any time: when it catches up, or
 when a member joins it again. So a name is refused once it is known, and an account that took it
 earlier is locked. Only an admin can give such a name out again.
+
+Whoever took it may be the owner. So the lock destroys nothing that is theirs: their devices get a
+soft logout, and what they stored stays until the admin has said whether to trust it.
 """
 
 import logging
@@ -10,6 +13,7 @@ import logging
 from cairn.accounts.cross_signing import forget_signing_keys
 from cairn.accounts.devices import remove_other_devices
 from cairn.accounts.memberships import memberships_of
+from cairn.accounts.sessions import list_devices
 from cairn.accounts.users import ACCOUNTS
 from cairn.cluster.shard.operations import operation, postable
 from cairn.cluster.shard.restores import last_restore
@@ -21,6 +25,9 @@ logger = logging.getLogger(__name__)
 
 LOST_NAMES = Records(
     216, "names of lost accounts", bool, Retention(Keep.FLOOR, "A row for each that a room shows.")
+)
+LOCKED_OUT = Records(
+    247, "tokens ended by a lock", bool, Retention(Keep.FLOOR, "Those of a locked account, once.")
 )
 
 
@@ -38,12 +45,28 @@ def note_acted(shard: Shard, user_id: str, at_ms: int) -> None:
         ACCOUNTS.put(shard, user_id, value=account)
         logger.warning(
             "%s is locked: it was registered under the name of an account that a restore lost. "
-            "Set a password for its owner with the admin API's reset_password",
+            "Set a password for its owner with the admin API's reset_password. That drops what "
+            "the account has stored, unless logout_devices is false",
             user_id,
         )
         # Their private halves may be a stranger's, and the owner's devices would be judged by them.
         forget_signing_keys(shard, user_id)
+        _note_tokens(shard, user_id)
         remove_other_devices(shard, user_id, None)
+
+
+@operation
+def was_locked_out(shard: Shard, user_id: str, token_hash: bytes) -> bool:
+    return LOCKED_OUT.get(shard, user_id, token_hash.hex()) is not None
+
+
+def _note_tokens(shard: Shard, user_id: str) -> None:
+    for device in list_devices(shard, user_id).values():
+        hashes = [device.token_hash]
+        if renewal := device.renewal:
+            hashes += [renewal.token_hash, renewal.earlier_hash, *renewal.replaced_hashes]
+        for token_hash in filter(None, hashes):
+            LOCKED_OUT.put(shard, user_id, token_hash.hex(), value=True)
 
 
 def refuse_if_lost(shard: Shard, user_id: str) -> None:

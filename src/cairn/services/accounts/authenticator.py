@@ -8,6 +8,7 @@ import math
 from collections import OrderedDict
 from dataclasses import dataclass, field, replace
 
+from cairn.accounts.lost_names import was_locked_out
 from cairn.accounts.refreshing import refreshed_device
 from cairn.accounts.sessions import SESSIONS, Sessions, list_devices, note_seen
 from cairn.cluster.front import Front
@@ -62,6 +63,15 @@ def refusal_of(token: str, restore: Restore | None) -> MatrixError:
     return MatrixError(401, "M_UNKNOWN_TOKEN", message, {"soft_logout": True})
 
 
+async def refuse_if_locked_out(
+    front: Front, user_id: str, token_hash: bytes, restore: Restore | None
+) -> None:
+    """A locked account's devices may be its owner's, so they too must keep their keys."""
+    if restore is not None and await front.cluster.call(was_locked_out, user_id, token_hash):
+        message = "This account was locked, as a restore lost one of the same name. Ask an admin"
+        raise MatrixError(401, "M_UNKNOWN_TOKEN", message, {"soft_logout": True})
+
+
 def _may_have_lost(restore: Restore, made_ms: int) -> bool:
     if not made_ms:
         return not restore.has_dated_tokens
@@ -105,6 +115,7 @@ class Authenticator:
                     raise expired_token()
                 # The answer to its refresh may have been lost, so it counts as expired.
                 return Session(Requester(user_id, device_id), wall_s(), 0.0, hash_token(token))
+            await refuse_if_locked_out(self._front, user_id, hash_token(token), self._restore)
             raise refusal_of(token, self._restore)
         raise unknown_token()
 
@@ -117,6 +128,7 @@ class Authenticator:
         if session.token_hash not in self._sessions and not await self._front.cluster.call(
             refreshed_device, who.user_id, session.token_hash
         ):
+            await refuse_if_locked_out(self._front, who.user_id, session.token_hash, self._restore)
             devices = await self._front.cluster.call(list_devices, who.user_id)
             renewal = devices[who.device_id].renewal if who.device_id in devices else None
             # A second refresh forgets this token, but the client must keep its encryption keys.

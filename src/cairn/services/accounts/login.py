@@ -16,7 +16,7 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden
 from cairn.protocol.identifiers import is_user_id, server_of
 from cairn.runtime.clock import now_ms
-from cairn.services.accounts.authenticator import refusal_of, unknown_token
+from cairn.services.accounts.authenticator import refusal_of, refuse_if_locked_out, unknown_token
 from cairn.services.accounts.passwords import check_password
 from cairn.services.accounts.tokens import hash_token, new_token, user_named_in
 
@@ -84,7 +84,9 @@ async def refresh(front: Front, refresh_token: str) -> JsonObject:
     if not await front.cluster.call(
         refresh_session, user_id, presented, hash_token(token), renewal
     ):
-        raise refusal_of(refresh_token, await front.cluster.call(read_last_restore, user_id))
+        restore = await front.cluster.call(read_last_restore, user_id)
+        await refuse_if_locked_out(front, user_id, presented, restore)
+        raise refusal_of(refresh_token, restore)
     return {"access_token": token, **fields}
 
 
