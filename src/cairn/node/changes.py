@@ -23,7 +23,7 @@ from cairn.move.pairing import stored_terms
 from cairn.move.state import Standing
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.standing import ask_each, declare_lost
-from cairn.node.founding import check_roster
+from cairn.node.founding import check_roster, create_access_secrets
 from cairn.node.life_signs import find_living
 from cairn.node.set_aside import Declaration
 from cairn.runtime.errors import Unavailable
@@ -119,6 +119,18 @@ async def give_up_on(access: Access, names: list[str], progress: Progress) -> No
             with contextlib.suppress(Unavailable):
                 await write_off(access.log, names)
         await asyncio.sleep(POLL_S)
+
+
+async def replace_secrets(access: Access) -> None:
+    """Shut out every machine that is not given the new files.
+
+    Only in a stopped cluster: whoever has the old ones could hear or steer an exchange of them,
+    and a log whose members trust different authorities would lose its quorum.
+    """
+    living = await find_living(access, access.charter.roster.nodes, [])
+    if living or RunDirectory(access.home.path).holder() is not None:
+        raise SetupError(f"Stop every node first. Running: {', '.join(living) or 'cairn up'}")
+    create_access_secrets(access.home, access.charter.cluster_id)
 
 
 async def wait_until_joined(access: Access, name: str, progress: Progress) -> None:

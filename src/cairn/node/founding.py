@@ -46,8 +46,7 @@ def found(home: Home, founding: Founding, settings: dict[str, Any]) -> Charter:
     charter = _charter(home, founding)
     home.path.mkdir(mode=0o700, parents=True, exist_ok=True)
     home.secrets.mkdir(mode=0o700, exist_ok=True)
-    create_authority(home, charter.cluster_id)
-    write_whole(home.admin_secret_file, f"{secrets.token_urlsafe(32)}\n".encode())
+    create_access_secrets(home, charter.cluster_id)
     if founding.is_standby:
         write_whole(home.pairing_file, f"{secrets.token_hex(32)}\n".encode())
     elif not home.key_file.exists():
@@ -60,6 +59,12 @@ def found(home: Home, founding: Founding, settings: dict[str, Any]) -> Charter:
         charter = replace(charter, key_digest=digest_key(home.key_file.read_bytes()))
     home.write_charter(charter)
     return charter
+
+
+def create_access_secrets(home: Home, cluster_id: str) -> None:
+    """All that lets a machine in. Nothing that is stored depends on them."""
+    create_authority(home, cluster_id)
+    write_whole(home.admin_secret_file, f"{secrets.token_urlsafe(32)}\n".encode())
 
 
 def local_nodes(count: int) -> list[NodeEntry]:

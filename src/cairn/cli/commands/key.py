@@ -13,6 +13,7 @@ from cairn.cli.batches import ADMIN
 from cairn.cli.connect import AdminClient, with_access
 from cairn.cli.quantities import format_time
 from cairn.federation.own_keys import OwnKey, key_in_use
+from cairn.node import changes
 from cairn.node.rotation import read_own_keys, rotate_key
 from cairn.protocol.canonical import MAX_INTEGER
 from cairn.protocol.signing import encode_base64
@@ -37,6 +38,16 @@ def list_keys(directory: Path, as_json: bool) -> None:
 def rotate(directory: Path, as_json: bool) -> None:
     """Sign with a new key from now on. What the old keys signed stays verifiable."""
     _report(with_access(directory, rotate_key), as_json)
+
+
+@command.command("replace-secrets")
+@options.directory_option
+def replace_secrets(directory: Path) -> None:
+    """Shut out removed machines and leaked copies of secrets/. Stop every node first."""
+    with_access(directory, changes.replace_secrets)
+    click.echo("The cluster has a new certificate authority and a new admin secret.")
+    click.echo("Copy secrets/ privately to every other machine, and start the nodes.")
+    click.echo("Then take a signing key that the old secrets cannot get: cairn key rotate")
 
 
 @command.command()

@@ -114,6 +114,10 @@ def remove(names: tuple[str, ...], directory: Path, yes: bool) -> None:
     with show_progress() as progress:
         with_access(directory, lambda access: changes.remove_nodes(access, list(names), progress))
     click.echo(f"Removed {', '.join(names)}. The cluster no longer needs the data there.")
+    if not Home.around(directory).read_charter().is_local:
+        click.echo(
+            "Its secrets/ still let it in. Erase it, or see: cairn key replace-secrets --help"
+        )
 
 
 @command.command()
