@@ -25,6 +25,6 @@ and a member that is out of order with two rejoins. A process that heard the lea
 
 **Limits.** The outcome of a guard is still one member's word, until its next audit. Its guards hold confirmed values, so damage makes them fail, and the reread that follows is confirmed.
 A record that is damaged on the leader within its minute in etcd can reach a joiner. A single node's embedded log has no second copy to ask.
-If the only two members differ over damage done at rest, no node joins until the operator empties one.
+If the only two members differ over damage done at rest, [the last audit decides](only-two-copies-differ.md), or else the operator.
 
 **Tests.** `tests/node/test_node_damaged_database.py` flips a bit under real members, and `tests/storage/test_corroboration.py` has the rule.

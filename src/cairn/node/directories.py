@@ -72,6 +72,7 @@ class NodeDirectory:
         self.run = RunDirectory(self.path)
         self.log = self.path / "log"
         self.etcd = self.log / "etcd"
+        self.etcd_audit = self.etcd / "audit"
         self.etcd_release = self.log / "etcd-release"
         self.etcd_wiped = self.log / "etcd-wiped"
         self.ledger = self.log / "ledger"

@@ -6,12 +6,15 @@ a damaged leader would give its database to each joiner, until the damage had a 
 
 import asyncio
 import operator
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
 from typing import Any
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.roster import ROSTER_KEY
 from cairn.cluster.ownership.directory import RECORD_SPAN
+from cairn.node.etcd import audit_file
+from cairn.node.etcd.audit_file import AuditedRow, Findings
 from cairn.node.etcd.control import Control
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Span, single
@@ -22,25 +25,33 @@ PROBE_KEY = b"n/probe"
 _SPANS = (Span(b"", RECORD_SPAN.start), Span(RECORD_SPAN.end, b"\xff" * 8))
 """Records can be large, and stay for a minute. The shard's head has their digest."""
 
-_Rows = frozenset[tuple[bytes, int, bytes]]
-"""Each key, the revision that last wrote it, and its value."""
+_Rows = frozenset[AuditedRow]
 
 
 class Auditor:
-    def __init__(self, access: Access, own: Control, on_damage: Callable[[str], None]) -> None:
+    def __init__(
+        self,
+        access: Access,
+        own: Control,
+        file: Path,
+        on_damage: Callable[[str], None],
+        on_tie: Callable[[], Awaitable[None]],
+    ) -> None:
+        self._on_tie = on_tie
+        self._file = file
+        self._findings = audit_file.load(file)
         self._access = access
         self._address = access.entry().log_address
         self._controls = {self._address: own}
         self._on_damage = on_damage
         self._witness = ""
-        self._last: Reading[_Rows] | None = None
         self._last_other: Reading[_Rows] | None = None
         self._has_changed_by_itself = False
         self._turn = asyncio.Lock()
 
     def forget(self) -> None:
         """The member has a new database."""
-        self._last, self._has_changed_by_itself = None, False
+        self._findings, self._has_changed_by_itself = None, False
 
     async def require_sound(self) -> None:
         """Raises `Unavailable` unless another member agrees with this one, or no other votes."""
@@ -61,11 +72,15 @@ class Auditor:
         self._witness = min(agreeing - {self._address}, default="")
         if self._address in agreeing:
             self._has_changed_by_itself = False
+            if self._findings:
+                await asyncio.to_thread(audit_file.store, self._file, self._findings)
             return
         is_disputed = self._address in odd and len(odd | agreeing) > 1
         is_outvoted = is_disputed and bool(agreeing)
         if not is_disputed and (apart := await self._out_of_step_with(others)):
             odd, is_disputed, is_outvoted = {self._address, *apart}, True, len(apart) > 1
+        if is_disputed and not is_outvoted:
+            await self._on_tie()
         if is_outvoted or (is_disputed and self._has_changed_by_itself):
             reason = "its copy of the log differs from the others', so its disk may be failing"
             self._on_damage(reason)
@@ -73,7 +88,8 @@ class Auditor:
         if is_disputed:
             raise Unavailable(
                 f"the copies of the log at {' and '.join(sorted(odd))} differ, and no third can "
-                "decide. Stop the node whose disk is at fault, empty its log/etcd, and start it"
+                "decide. Leave the others running, stop the node whose disk is at fault, move its "
+                "log/etcd away, and start it"
             )
         if len(voters) > 1:
             raise Unavailable("no other member has confirmed the leader's copy of the log")
@@ -90,7 +106,7 @@ class Auditor:
         be our own, as the workers' all fail while their guards come from this member.
         """
         other, self._last_other = self._last_other, None
-        if other is None or (self._last and self._last.revision >= other.revision):
+        if other is None or (self._findings and self._findings.revision >= other.revision):
             return False
         if (revision := await self._revision(self._address)) >= other.revision:
             return False
@@ -129,14 +145,14 @@ class Auditor:
         rows = frozenset((row.key, row.mod_revision, row.value) for row in found)
         reading = Reading(address, revision or reply.header.revision, rows)
         if address == self._address and not revision:
-            self._compare_with_last(reading)
+            self._compare_with_last(reply.header.member_id, reading)
         elif not revision:
             self._last_other = reading
         return reading
 
-    def _compare_with_last(self, reading: Reading[_Rows]) -> None:
+    def _compare_with_last(self, member_id: int, reading: Reading[_Rows]) -> None:
         """A row that changes with no write settles a dispute between the only two members."""
-        if (last := self._last) and last.revision <= reading.revision:
-            new = reading.rows - last.rows
-            self._has_changed_by_itself |= any(written <= last.revision for _, written, _ in new)
-        self._last = reading
+        found = member_id, reading.revision, reading.rows
+        if self._findings and self._findings.is_contradicted_by(*found):
+            self._has_changed_by_itself = True
+        self._findings = Findings.of(*found)

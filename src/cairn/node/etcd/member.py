@@ -9,6 +9,8 @@ import contextlib
 import logging
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from cairn.cluster.commit.ensembles import serve_ledger
 from cairn.cluster.commit.proxy import serve_as_commit_proxy
 from cairn.cluster.deployment.access import Access
@@ -25,7 +27,7 @@ from cairn.node.etcd.leading import LOOK_INTERVAL_S
 from cairn.node.etcd.process import EtcdProcess, UnusableCopy
 from cairn.node.etcd.pulse import Pulse
 from cairn.node.etcd.record_check import RecordCheck
-from cairn.node.etcd.recovery import Found, Plan, Reseed, Testimony, Wait, decide, excuse
+from cairn.node.etcd.recovery import Found, Plan, Reseed, Resume, Testimony, Wait, decide, excuse
 from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each
 from cairn.node.etcd.upkeep import purge_released_files, shrink_database
 from cairn.node.etcd.warden import Warden
@@ -43,6 +45,7 @@ MOST_LEDGER_BYTES = 96 << 20
 """Of records that wait for the vault. One shard's must fit in one message."""
 UPKEEP_INTERVAL_S = 1.0
 TESTIMONY_TIMEOUT_S = 30.0
+TIE_TIMEOUT_S = 3.0
 FIRST_PATIENCE_S, LAST_PATIENCE_S = 15.0, 120.0
 """How long a start may take. It doubles at each failure, in case the machine is only slow."""
 ENDORSEMENT_MARGIN_S = 2.0
@@ -73,7 +76,9 @@ class Member:
         self._entry = access.entry()
         self._process = EtcdProcess(access, directory, on_line)
         self._control = Control(self._entry.log_address, access.credentials)
-        self._auditor = audit.Auditor(access, self._control, self._step_aside)
+        self._auditor = audit.Auditor(
+            access, self._control, directory.etcd_audit, self._step_aside, self._announce_tie
+        )
         records = RecordCheck(
             self._entry.log_address, self._control, access.credentials, self._step_aside
         )
@@ -94,6 +99,8 @@ class Member:
         self._leader_seen_at = self._state_since = monotonic_s()
         self._endorsed: tuple[Plan | None, float] = (None, 0.0)
         self._lost: tuple[list[str], float] = ([], 0.0)
+        self._idle_seats: set[int] = set()
+        """Of nodes that have lost their copies. This one holds all that they acknowledged."""
         self._last_outcome: Plan | Wait | None = None
 
     @property
@@ -111,6 +118,7 @@ class Member:
 
     def start(self, server: Server) -> None:
         server.provide(self, calls.standing, calls.testimony, calls.endorse, calls.declare_lost)
+        server.provide(self, calls.note_idle_seats)
         server.provide(self._warden, calls.admit, calls.promote)
         server.provide(self._keeper, declared_about)
         serve_as_commit_proxy(server, self._access.log)
@@ -161,6 +169,8 @@ class Member:
         except UnusableCopy as trouble:
             return Testimony(None, has_remains=True, trouble=str(trouble))
         has_remains = is_damaged or self._access.charter.has_run or self._directory.has_fragments()
+        if copy and self._idle_seats:
+            copy = replace(copy, placeholders=sorted({*copy.placeholders, *self._idle_seats}))
         return Testimony(copy, self._is_seated, has_remains)
 
     async def endorse(self, plan: Plan, seconds: float) -> bool:
@@ -168,10 +178,27 @@ class Member:
         if plan != endorsed and monotonic_s() < until:
             return False
         self._endorsed = (plan, max(until, monotonic_s() + seconds))
+        if isinstance(plan, Resume):
+            self._idle_seats = set()  # A disk may have been put back.
         # A learner may have been promoted unawares, and the plan has not counted on its vote.
         if isinstance(plan, Reseed) or self._phase is Phase.LEARNING:
             await self._process.kill()
         return True
+
+    async def note_idle_seats(self) -> None:
+        """One of the only two copies is about to go, which would look like the loss of a majority.
+
+        It is none, as a read through the quorum brings this copy all that the empty seats had.
+        """
+        seats, call = await self._control.seats(), self._dialer.call
+        nodes = self._access.charter.roster.storage()
+        heard = await ask_each(nodes, lambda at: call(at, calls.testimony), TIE_TIMEOUT_S)
+        bare = {n for n, t in heard.items() if not (t.copy or t.trouble or t.is_unbroken)}
+        addresses = {node.log_peer_address for node in nodes if node.name in bare}
+        await self._control.read(ROSTER_KEY)
+        self._idle_seats |= {
+            s.member_id for s in seats if s.address in addresses and not s.is_learner
+        }
 
     def declare_lost(self, declarations: list[Declaration]) -> None:
         self._keeper.note(declarations)
@@ -260,6 +287,7 @@ class Member:
         self._phase = Phase.LEARNING
         self._say("catching up")
         # The old seat's removal has committed, so a quorum holds all that this copy acknowledged.
+        self._idle_seats = set()
         self._auditor.forget()
         self._wiper.forget()
         await self._process.start_empty(admission.peers, is_founding=False)
@@ -331,6 +359,10 @@ class Member:
     async def _audit(self) -> None:
         if self._is_seated:
             await self._auditor.require_sound()
+
+    async def _announce_tie(self) -> None:
+        nodes, call = self._access.charter.roster.storage(), self._dialer.call
+        await ask_each(nodes, lambda at: call(at, calls.note_idle_seats), 2 * TIE_TIMEOUT_S)
 
     def _step_aside(self, reason: str) -> None:
         logger.error("This node is copying the log afresh: %s", reason)

@@ -54,6 +54,8 @@ class Peer(Protocol):
 
     async def endorse(self, plan: Plan, seconds: float) -> bool: ...
 
+    async def note_idle_seats(self) -> None: ...
+
     def declare_lost(self, declarations: list[Declaration]) -> None: ...
 
 
@@ -77,6 +79,11 @@ async def testimony(peer: Peer) -> Testimony:
 async def endorse(peer: Peer, plan: Plan, seconds: float) -> bool:
     """Promise to back no other plan for this long. Two plans together could be unsafe."""
     return await peer.endorse(plan, seconds)
+
+
+@remote
+async def note_idle_seats(peer: Peer) -> None:
+    await peer.note_idle_seats()
 
 
 @remote
