@@ -12,6 +12,7 @@ With two of five nodes down and a budget of 2 GB, sends were refused after about
 | Write fewer spares | A saved event would not survive a minority |
 | Cut history | A passing fault would cost history for good |
 | Lend what is set aside for logs | It only puts the stop off. That part is 1.5 GB of the test's 2, and a small share of a real budget |
+| Remove the dead nodes unasked | Their disks still count if they return, and the smaller cluster survives fewer losses |
 
 Refusing with a retry is the only one that can be undone, so the choice is left to the operator: start or remove the nodes, raise the budget, or compact.
 
