@@ -72,6 +72,13 @@ def test_a_restore_leaves_room_for_its_largest_snapshot(cairn):
     assert "Keeping them takes" in loss([100 * MB])
 
 
+def test_a_budget_that_the_logs_take_whole_is_enough_for_no_backup(cairn):
+    point = Mock(Point, archived_by_shard=lambda: [MB], archived_bytes=lambda: MB)
+    point.blobs.return_value, point.catalogued_bytes.return_value = set(), 0
+    charter = replace(Home(cairn.data).read_charter(), has_etcd=True, budget_bytes=20 * MB)
+    assert "Keeping them takes" in (loss_on_restore(point, charter) or "")
+
+
 async def test_a_restore_that_is_refused_leaves_the_budget(start_cairn, tmp_path):
     old, new = await start_pair(
         start_cairn, {"shards": 2, "settings": SMALL}, {"budget": "2GB", "settings": SMALL}

@@ -23,7 +23,7 @@ def loss_on_restore(point: Point, charter: Charter) -> str | None:
         then = replace(charter, budget_bytes=budget_bytes)
         space = budget_bytes - nodes * (log_reserve(then, 0) + allowances(then).process_logs)
         gauge = Gauge(space, data, data, shares=space, largest_snapshot=largest)
-        return not gauge.undivided().excess()
+        return space > 0 and not gauge.undivided().excess()
 
     if is_enough(charter.budget_bytes):
         return None
