@@ -36,5 +36,5 @@ pads the fields that a redaction keeps, or has us fetch its events. Settings are
 
 **Test.** `tests/budget/test_allowances.py`. Its first two cases fail without the fix. So does `tests/budget/test_remote_allowances.py`.
 
-A later tester, a model, found that a large `/createRoom` was charged for its body and then refused by its own second charge. That charge is now left for the next request to pay,
+A later tester, a model, found that a large `/createRoom` was charged for its body and then refused by its own second charge. That charge now [refuses only later requests](forgotten-charge.md),
 as `test_a_new_room_is_not_refused_by_its_own_charge` shows. It failed without that.

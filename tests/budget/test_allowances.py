@@ -1,11 +1,15 @@
 """No one member's events take more than a small part of the budget."""
 
 import json
+from types import SimpleNamespace
 from urllib.parse import quote
 
 import orjson
+import pytest
 
 from cairn.cluster.budget.classes import DAY_MS
+from cairn.cluster.settings import Settings
+from cairn.runtime.errors import Unavailable
 from cairn.services.accounts import allowance
 from cairn.services.accounts.allowance import spend_bytes
 from sim.clients import Client
@@ -82,3 +86,32 @@ async def test_a_request_that_is_larger_than_the_allowance_passes_once(tmp_path)
         request = spend_bytes, "@eve:cairn.test", 3000, 50 * MB, False
         assert await local.call(*request) == 0
         assert await local.call(*request) > 40 * DAY_MS
+
+
+async def test_a_new_rooms_charge_is_not_forgotten_with_its_front(start_cairn):
+    server = start_cairn(budget="20MB", settings={"limits.rate": "true"})
+    eve = await Client(Target.of(server)).register("eve")
+    state = [{"type": "a", "state_key": str(n), "content": {"a": "x" * 1800}} for n in range(500)]
+    room = await eve.create_room(initial_state=state)
+    server.kill(*server.nodes())
+    server.restart(*server.nodes())
+    path, body = f"/_matrix/client/v3/rooms/{quote(room)}/send/a/1", {"a": "x" * 20_000}
+    http, bearer = Target.of(server).connect(0), f"Bearer {eve.access_token}"
+    reply = await http.request("PUT", path, orjson.dumps(body), bearer)
+    assert (reply.status, b"one member may" in reply.body) == (429, True)
+
+
+async def test_nor_are_bytes_whose_report_failed():
+    async def call(operation, user_id, earlier, size, is_remedy):
+        reported.append(earlier)
+        if len(reported) == 1:
+            raise Unavailable("The shard has no owner")
+        return 0
+
+    reported, front = [], SimpleNamespace(cluster=SimpleNamespace(call=call), settings=Settings({}))
+    allowances = allowance.Allowances(front)
+    await allowances.spend("@eve:cairn.test", 5000, 0)
+    with pytest.raises(Unavailable):
+        await allowances.spend("@eve:cairn.test", MB, 0)
+    await allowances.spend("@eve:cairn.test", MB, 0)
+    assert reported == [5000, 5000]

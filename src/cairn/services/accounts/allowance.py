@@ -12,6 +12,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import retry_later
 from cairn.runtime.cache import Cache
+from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.accounts.limits import LimitSettings
 
@@ -37,10 +38,13 @@ class Allowances:
             UNREPORTED, lambda key, _: 200 + len(key[0])
         )
 
-    def count(self, user_id: str, size: int) -> None:
-        """Bytes that we add to an event which has been let in. The next request pays for them."""
-        if self.is_on:
-            self._unreported[user_id] = self._unreported.get(user_id, 0) + size
+    async def count(self, user_id: str, size: int) -> None:
+        """Bytes that we add to a request which has been let in. Only later ones can be refused."""
+        if not self.is_on:
+            return
+        unreported = self._unreported[user_id] = self._unreported.get(user_id, 0) + size
+        if unreported >= LUMP_BYTES and await self._report(user_id, 0, is_remedy=False):
+            self._refused[user_id, True] = True
 
     async def spend(self, user_id: str, size: int, events: int, is_remedy: bool = False) -> None:
         """Count `events` with `size` bytes of content in all, or raise `M_LIMIT_EXCEEDED`.
@@ -53,14 +57,21 @@ class Allowances:
         if earlier + size < LUMP_BYTES and not self._refused.get((user_id, is_remedy)):
             self._unreported[user_id] = earlier + size
             return
-        self._unreported[user_id] = 0
-        wait_ms = await self._front.cluster.call(spend_bytes, user_id, earlier, size, is_remedy)
-        self._refused[user_id, is_remedy] = wait_ms > 0
-        if wait_ms:
+        if wait_ms := await self._report(user_id, size, is_remedy):
             raise retry_later(
                 "You have sent as much as one member may for now. Wait, or send less at once",
                 wait_ms,
             )
+
+    async def _report(self, user_id: str, size: int, is_remedy: bool) -> int:
+        earlier = self._unreported.pop(user_id) or 0
+        try:
+            wait_ms = await self._front.cluster.call(spend_bytes, user_id, earlier, size, is_remedy)
+        except Unavailable:
+            self._unreported[user_id] = self._unreported.get(user_id, 0) + earlier
+            raise
+        self._refused[user_id, is_remedy] = wait_ms > 0
+        return wait_ms
 
 
 @operation

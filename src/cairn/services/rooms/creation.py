@@ -73,7 +73,7 @@ async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
     version = room_version(default if wish.room_version is None else wish.room_version)
     _check_limits(wish)
     events = len(wish.initial_state) + len(wish.invite)
-    front.service(Allowances).count(creator, events * EVENT_BYTES)
+    await front.service(Allowances).count(creator, events * EVENT_BYTES)
     alias = None
     if wish.room_alias_name:
         alias = checked_alias(f"#{wish.room_alias_name}:{front.server_name}")
@@ -106,7 +106,7 @@ async def start_room(
 ) -> str:
     """Make a room with the creator joined and this state, in order; or refuse and make none."""
     join = await member_profile(front, creator) | {"membership": "join"}
-    front.service(Allowances).count(creator, len(encode_canonical(join)))
+    await front.service(Allowances).count(creator, len(encode_canonical(join)))
     state = {(names.MEMBER, creator): join} | state
     create = _create_event(front, creator, version, create_content, now_ms())
     _rehearse(create, version, state)

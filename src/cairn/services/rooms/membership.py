@@ -43,7 +43,7 @@ async def change_membership(
         if target == sender and membership == "join":
             await note_join(front, sender, room_id, content)
         profile = await member_profile(front, target)
-        front.service(Allowances).count(sender, len(encode_canonical(profile)))
+        await front.service(Allowances).count(sender, len(encode_canonical(profile)))
         content = profile | content
     if target == sender:
         if "ban" in only_from:
