@@ -9,7 +9,7 @@ from pathlib import Path
 import uvloop
 
 from cairn.cluster.deployment.certificates import check_authority
-from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.home import Home, SetupError, explaining_a_full_disk
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory
 from cairn.node.launcher import Loan, borrow
@@ -18,6 +18,11 @@ from cairn.storage.errors import UnknownFormat
 
 
 def run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> None:
+    with explaining_a_full_disk(NodeDirectory(home, name).path):
+        _run_node(home, name, settings, loan)
+
+
+def _run_node(home: Home, name: str, settings: Settings, loan: Loan | None) -> None:
     with contextlib.suppress(PermissionError):  # A session's leader already leads a group.
         os.setpgid(0, 0)
     os.umask(0o077)

@@ -14,7 +14,7 @@ from humanfriendly import format_size
 from cairn.cli import options
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import examine
-from cairn.cluster.deployment.home import Charter, Home, SetupError
+from cairn.cluster.deployment.home import Charter, Home, SetupError, explaining_a_full_disk
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.binary import find_etcd, stored_obstacle
@@ -87,7 +87,8 @@ def command(
         _check_etcd(home, charter)
     counts = worker_counts(charter, charter.roster.nodes[0], settings.of(ProcessSettings))
     lanes = open_lanes(*ports, counts.fronts)
-    RunDirectory(home.path).claim()
+    with explaining_a_full_disk(home.path):
+        RunDirectory(home.path).claim()
     welcome = _welcome(charter, directory, f"{http.plain_host}:{port}", federation_port)
 
     async def run() -> None:

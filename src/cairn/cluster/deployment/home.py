@@ -8,6 +8,7 @@ nodes/NAME/     one node's log, engines, fragments and process logs
 """
 
 import contextlib
+import errno
 import fcntl
 import hmac
 import json
@@ -38,6 +39,19 @@ LOCK_RETRY_S = 0.05
 
 class SetupError(Exception):
     """Something that the operator must put right. The message says how."""
+
+
+@contextlib.contextmanager
+def explaining_a_full_disk(directory: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        raise SetupError(
+            f"The disk of {directory} is full. Free some space there, without deleting any of "
+            "Cairn's files, and start again."
+        ) from error
 
 
 class Charter(msgspec.Struct, frozen=True, kw_only=True):
