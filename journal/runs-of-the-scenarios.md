@@ -1,4 +1,4 @@
-# Runs of the scenarios, up to 0.3.1
+# Runs of the scenarios
 
 What each scenario does is in [the manual](../docs/developers/scenarios.md). These are the runs behind its first figures.
 
@@ -69,3 +69,13 @@ At b271cf7 `abuse` ran once more with both clusters on one machine of 32 cores. 
 with a p99 of 506 ms where 02ba832 had 106. The cause was [the budget's pace](pacing-near-the-line.md).
 
 At a274282 it passed every check on that machine, in its only whole run since. That is the run in [the manual](../docs/developers/scenarios.md#results). A traced run of its hostile half, shortly before, had 214 ms during the copy where this had 200.
+
+## 0.5.0
+
+Each ran once at `--size full` at 6435578, on 32 cores that other work shared. No answer was wrong, and no limit was missed.
+
+| Scenario | Result |
+|---|---|
+| `late`, replayed | Drained in 32 s. The p99 in other rooms was 18 ms, and the owner grew by 248 MB |
+| `late`, pulled | Drained in 37 s. The p99 in other rooms was 28 ms, and the owner grew by 294 MB, of a limit of 300 |
+| `stampede` | The p99 of ingest went from 56 to 70 ms. All 6,400 reads were answered, the slowest in 16 s |
