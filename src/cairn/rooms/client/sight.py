@@ -39,6 +39,8 @@ FILLER = "org.matrix.dummy_event"
 
 annotate: "Hook[Callable[[Sight, Entry, JsonObject], None]]" = Hook()
 """Adds to the `unsigned` of an event that a user reads from the past. Live events skip it."""
+LATE_KEY = "coop.kettleworth.late"
+"""On an event that a sync appends, though a missing link may prove it older than the last."""
 
 
 def not_in_room() -> MatrixError:
@@ -126,7 +128,7 @@ class Sight:
         passes = is_wanted(wanted, self.viewer, event.type, event.sender, is_state, with_url)
         return passes and self.sees(entry)
 
-    def render(self, entry: Entry, *, with_room_id: bool = True) -> bytes:
+    def render(self, entry: Entry, *, with_room_id: bool = True, is_late: bool = False) -> bytes:
         event, viewer = entry.event, self.viewer
         if event.type == names.MEMBER and event.state_key == viewer.user_id:
             membership = event.membership
@@ -137,6 +139,8 @@ class Sight:
                 1
             ]
         unsigned: JsonObject = {"membership": membership or "leave"}
+        if is_late:
+            unsigned[LATE_KEY] = True
         if event.sender == viewer.user_id and (
             transaction_id := transaction_id_of(self.room, entry, viewer.device_id)
         ):

@@ -92,7 +92,10 @@ class Stretch:
                 room, self._view.timeline, self._since, self._through
             )
             self._news.redactions = missed
-        self._news.timeline = [self._sight.render(entry, with_room_id=False) for entry in entries]
+        self._news.timeline = [
+            self._sight.render(entry, with_room_id=False, is_late=self._is_late(entry))
+            for entry in entries
+        ]
         if entries:
             self._news.shown = entries[0].position, entries[-1].position
         low = (entries[0].cursor or START) if entries else self._end
@@ -165,6 +168,11 @@ class Stretch:
             room.shard.pause()
         news.is_limited = True
         return found
+
+    def _is_late(self, entry: Entry) -> bool:
+        """Whether it came after an open gap, and is old enough to belong in one."""
+        order = self._room.order
+        return order.may_move(entry.event) and bool(order.gaps(START, entry.cursor or START, 1))
 
     def _is_wanted(self, entry: Entry) -> bool:
         if entry.number == self._farewell:
