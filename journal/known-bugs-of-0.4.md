@@ -55,7 +55,7 @@ A test in `tests/known_bugs/` is an expected failure, and has its line in the RE
 | K48 | Pushers reach private networks | Fixed | `tests/federation/test_private_networks.py` |
 | K49 | Guesses multiply by fronts | Fixed | `tests/accounts/test_guesses_are_counted_once.py` |
 | K50 | A banned user speaks or learns | The checkpoint: fixed. The gap: fixed | `tests/client/test_checkpoints_after_leaving.py`; `tests/rooms/test_bans_hold_across_gaps.py` |
-| K51 | Bounds on memory | Open | `tests/known_bugs/limits/test_bounds_ignore_the_memory_at_hand.py` |
+| K51 | Bounds on memory | Fixed, down to 32 MiB a class | `tests/node/test_a_front_with_little_memory.py` |
 | K52 | Redacted text in etcd | Fixed | `tests/node/test_node_log_wiping.py` |
 | K53 | A cut just after the handover | Fixed for one direction; open for both | `tests/move/test_move_has_one_signer.py`; `tests/known_bugs/move/test_cut_after_handover_stops_service.py` |
 | K54 | Two signers after a restore | Fixed | `tests/backup/test_what_a_restore_lost.py`; a server restored beside the running one has a key that peers cannot fetch: `tests/backup/test_a_key_that_a_restore_lost.py` |

@@ -31,6 +31,6 @@ library's LRU with a count worked out from the class. A look-up in `Cache` runs 
 
 - Weights are estimates. `deep_size` is tested against `tracemalloc`; those written as formulas are not.
 - `tests/runtime/test_bounds.py` finds the usual ways to make a cache. It cannot tell that a plain dictionary is used as one.
-- The limits are fixed, and sum to about 5 GiB over both kinds of worker, 2 GiB of it for connections. They do not follow the machine's memory.
+- The limits sum to about 5 GiB over both kinds of worker, 2 GiB of it for connections. They [fall while memory is short](bugs/bounds-ignore-the-memory-at-hand.md).
 - Rooms' settings and resolvers, and the buffers between processes, have their own bounds outside the classes.
 - The allocator keeps what a burst took: a minute after those requests had been cut off, the front was still 147 MB larger.

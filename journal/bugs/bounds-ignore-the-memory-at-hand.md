@@ -1,15 +1,21 @@
 # The bounds on memory ignore how much there is
 
-K51, admitted in [Memory, counted in bytes](../memory-in-bytes.md#what-is-left), and reproduced by a developer, a model. **It is open.**
+K51, admitted in [Memory, counted in bytes](../memory-in-bytes.md#what-is-left), and reproduced by a developer, a model.
 
 A front was held to 300 MB, of which it used 140 at rest. One member asked for pages of 6 MB and did not read them. After about 25 the front crashed, and its supervisor started another.
 With 2 GB it stayed up.
 
 **Cause.** Each `MemoryClass` has a fixed limit. Unsent replies alone may take 256 MiB, and connections 2 GiB, in each front.
 
-No fix was built. Scaling every class to the machine is a few lines, but many limits are also the largest thing that can be served, or what keeps a large room's work linear.
-Each needs a floor of its own, and a trial at that floor. Scaling only the classes that clients fill leaves the sum unbounded.
+**Fix.** Four times a second, each worker limits every class to what it holds and a quarter of the memory that is spare beyond 64 MiB, but to no less than 32 MiB (`runtime/spare_memory.py`).
+A class that is full by that limit does what it always did: a cache drops its oldest, and the heaviest address loses a connection. The same case then kept its front in three runs of three.
+
+**Option that lost.** Dividing the machine's memory among the classes in advance. Few are ever full at once, so it would shrink the caches and the number of connections on machines that have room for them.
+
+**Cost.** About 0.1 ms a look. With memory to spare, no limit changes.
+
+**What remains.** The floors add up to more than a very small machine has. Caches that are sized when they are made, the engines, and what lies outside the classes do not follow. Version 1 of control groups is not read.
 
 **K34 did not recur.** That was a node killed in a three-node `abuse` run. One more run of `python -m sim scenario abuse` lost no node and gave no wrong answer. The highest node took 1,046 MB of its 1,500.
 
-**Test.** `tests/known_bugs/limits/test_bounds_ignore_the_memory_at_hand.py`.
+**Test.** `tests/node/test_a_front_with_little_memory.py`, which was seen to fail without the fix, and `tests/runtime/test_spare_memory.py`.

@@ -18,6 +18,8 @@ from cairn.cluster.settings import Settings
 from cairn.node.modules import import_everything
 from cairn.node.process_logs import start_logging
 from cairn.node.settings import ProcessSettings
+from cairn.runtime import spare_memory
+from cairn.runtime.tasks import Tasks
 
 REFRESH_INTERVAL_S = 0.5
 GC_THRESHOLDS = (50_000, 20, 100)
@@ -68,7 +70,13 @@ def run_worker(serve: Callable[[Assignment], Coroutine[Any, Any, None]]) -> None
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)
     gc.enable()
-    uvloop.new_event_loop().run_until_complete(serve(assignment))
+
+    async def run() -> None:
+        tasks = Tasks()
+        tasks.repeat(spare_memory.fit_classes, spare_memory.INTERVAL_S)
+        await serve(assignment)
+
+    uvloop.new_event_loop().run_until_complete(run())
     # Native threads may still call into the interpreter, so it is not taken apart.
     os._exit(0)
 

@@ -42,7 +42,8 @@ class MemoryClass:
 
     def __init__(self, name: str, limit_bytes: int, owner_bytes: int | None = None) -> None:
         self.name = name
-        self.limit_bytes = limit_bytes
+        self.most_bytes = self.limit_bytes = limit_bytes
+        """The limit is below the most while memory is short. See `spare_memory`."""
         self.owner_bytes = limit_bytes // 4 if owner_bytes is None else owner_bytes
         self.used_bytes = 0
         self._accounts: dict[Hashable, _Account] = {}

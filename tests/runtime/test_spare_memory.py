@@ -1,0 +1,44 @@
+"""A class grows only into memory that the process can get."""
+
+import resource
+
+import pytest
+
+from cairn.runtime import memory, spare_memory
+from cairn.runtime.memory import MIB, MemoryClass
+
+PLENTY, REPLY = 100_000 * MIB, 6 * MIB
+
+
+@pytest.mark.parametrize("limited_by", ["the machine", "the process", "a parent group"])
+async def test_a_class_stops_short_of_the_limit_and_recovers(tmp_path, monkeypatch, limited_by):
+    monkeypatch.setattr(memory, "CLASSES", {})
+    monkeypatch.setattr(spare_memory, "CLASSES", memory.CLASSES)
+    monkeypatch.setattr(spare_memory, "PROC", tmp_path)
+    monkeypatch.setattr(spare_memory, "CGROUPS", tmp_path)
+    for folder in ("self", "slice/unit"):
+        (tmp_path / folder).mkdir(parents=True)
+    (tmp_path / "self/cgroup").write_text("0::/slice/unit\n")
+    (tmp_path / "slice/unit/memory.max").write_text("max\n")
+    replies = MemoryClass("replies", 256 * MIB, owner_bytes=256 * MIB)
+
+    async def fill(cap):
+        """Gives what the process takes once the class refuses."""
+        machine, process, group = (
+            cap if each == limited_by else PLENTY
+            for each in ("the machine", "the process", "a parent group")
+        )
+        limits = {resource.RLIMIT_DATA: process, resource.RLIMIT_AS: resource.RLIM_INFINITY}
+        monkeypatch.setattr(resource, "getrlimit", lambda kind: (limits[kind],) * 2)
+        (tmp_path / "slice/memory.max").write_text(f"{group}\n")
+        while True:
+            used = 140 * MIB + replies.used_bytes
+            (tmp_path / "meminfo").write_text(f"MemAvailable: {(machine - used) >> 10} kB\n")
+            (tmp_path / "self/status").write_text(f"Groups:\nVmData:\t{used >> 10} kB\n")
+            (tmp_path / "slice/memory.stat").write_text(f"anon {used}\nfile {group}\nshmem 0\n")
+            await spare_memory.fit_classes()
+            if replies.try_reserve("reader", REPLY) is None:
+                return used
+
+    assert 200 * MIB < await fill(300 * MIB) < 300 * MIB - spare_memory.MARGIN_BYTES
+    assert await fill(PLENTY) == 140 * MIB + 256 * MIB // REPLY * REPLY
