@@ -9,7 +9,10 @@ It named no problem, and mostly said "about 1 second left".
 **Cause.** The command returns when every shard is verified and under 3 s behind, at one moment. Without the CPU for that, the moment never comes.
 No fault is needed: a standby whose shard worker has a fortieth of a core does the same under 96 writers. Under 12 it passed the test. Once the worker had its core back, the command returned by itself.
 
-**Not fixed.** Returning earlier would only move the wait into the cutover, whose proof has 10 s. Slowing the old cluster's writes until the copy gains would end it, but then a standby could hold up a live server.
+**The silence is fixed.** `start` and `status` name a copy that is 3 s or more behind, and give no time left for it. That alone missed the starved standby, some of whose shards never caught up once.
+So they also name a first pass that runs at under a tenth of its rate. `tests/move/test_a_lagging_copy_is_named.py` failed without this.
+
+**The wait is not.** Returning earlier would only move the wait into the cutover, whose proof has 10 s. Slowing the old cluster's writes until the copy gains would end it, but then a standby could hold up a live server.
 The events that were once taken in 169 s late were not looked for, as the trial ended with the command.
 
 **Test.** `tests/known_bugs/move/test_starved_copy_never_catches_up.py`.

@@ -23,11 +23,14 @@ from cairn.services.budget.meter import Meter
 TERMS_INTERVAL_S = 0.5
 RATE_SAMPLES = 20
 PROOF_PATIENCE_S = 2.0
+WARMING_UP_S, CRAWLING_SHARE = 30.0, 0.1
+"""A copy crawls if it then has less of its rate than it would leave to a busy old cluster."""
 
 
 class WorkerProgress(msgspec.Struct, frozen=True):
     shards: dict[int, Progress]
     bytes_per_s: float
+    is_crawling: bool = False
 
 
 class Follower:
@@ -37,6 +40,7 @@ class Follower:
         self._access = access
         self._bytes_per_s = 1
         self._pipe: Pipe | None = None
+        self._connected_at = 0.0
         self._samples: deque[tuple[float, int]] = deque(maxlen=RATE_SAMPLES)
         self._watch = Watch(lambda: worker.log, lambda: worker.cluster.view, worker.beat)
         self._tasks = Tasks()
@@ -59,6 +63,10 @@ class Follower:
         (began, first), (ended, last) = self._samples[0], self._samples[-1]
         return (last - first) / (ended - began)
 
+    def is_crawling(self) -> bool:
+        is_warm = monotonic_s() > self._connected_at + WARMING_UP_S
+        return is_warm and self.bytes_per_s() < CRAWLING_SHARE * self._allowed_rate()
+
     async def _read_terms(self) -> None:
         """The operator may change the rate, or the old cluster's addresses, at any time."""
         if self._worker.cluster.view.seal != ARRIVING:
@@ -68,6 +76,7 @@ class Follower:
         self._bytes_per_s = terms.bytes_per_s
         if self._pipe is None:
             peer = Peer(terms.addresses, derive(self._access.home, b"channel"))
+            self._connected_at = monotonic_s()
             space = Claimant(self._worker.cluster, self._tasks)
             self._pipe = Pipe(
                 peer, self._access.vault, self._allowed_rate, lambda: self._watch.is_hurried, space
@@ -102,7 +111,8 @@ class Follower:
 @remote
 async def report_progress(follower: Follower) -> WorkerProgress:
     shards = {index: mirror.progress() for index, mirror in follower.mirrors.items()}
-    return WorkerProgress(shards, follower.bytes_per_s())
+    is_copying = any(shard.lag_s is None for shard in shards.values())
+    return WorkerProgress(shards, follower.bytes_per_s(), is_copying and follower.is_crawling())
 
 
 @remote

@@ -34,6 +34,7 @@ PATIENCE_S = 30.0
 """How long a command waits for a cluster that does not answer."""
 PAIRING_PATIENCE_S = 5.0
 ERASURE_PATIENCE_S = 15.0
+SLOW_ADVICE = "If new writes outrun it, it never ends: free CPU in both clusters, check the link"
 
 
 class Status(msgspec.Struct, frozen=True):
@@ -316,6 +317,13 @@ def _status(
         seconds_left = round((total - progress.held_bytes) / progress.bytes_per_s, 1)
     if progress.obstacle and not progress.is_caught_up:
         problems.append(f"The copy is waiting: {progress.obstacle}.")
+    elif progress.lag_s is not None and progress.lag_s >= target.CLOSE_S:
+        seconds_left = None  # It depends on new writes, and not on the bytes that are left.
+        problems.append(
+            f"The copy is {progress.lag_s:.0f} s behind. {SLOW_ADVICE}, or raise --rate."
+        )
+    elif progress.is_crawling:
+        problems.append(f"The copy runs at under a tenth of its rate. {SLOW_ADVICE}.")
     if progress.mismatches:
         problems.append(f"Shards rebuilt after failing verification: {progress.mismatches}.")
     return Status(

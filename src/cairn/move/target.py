@@ -44,6 +44,8 @@ class CopyProgress(msgspec.Struct, frozen=True):
     mismatches: int = 0
     is_caught_up: bool = False
     obstacle: str = ""
+    is_crawling: bool = False
+    """Some shard has never caught up, and its worker copies far below its rate."""
 
 
 class Target:
@@ -104,6 +106,7 @@ async def copy_progress(target: Target) -> CopyProgress:
         mismatches=sum(shard.mismatches for shard in shards),
         is_caught_up=lag_s is not None and lag_s < CLOSE_S and verified == len(shards),
         obstacle=max(shard.obstacle for shard in shards),
+        is_crawling=any(report.is_crawling for report in reports),
     )
 
 

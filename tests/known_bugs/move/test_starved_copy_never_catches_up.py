@@ -1,4 +1,4 @@
-"""While the new cluster is short of CPU, `cairn move start` waits, and names no problem.
+"""While the new cluster is short of CPU, `cairn move start` names the problem, and never ends.
 
 It must return once the shortage ends. The control has none.
 """
@@ -28,4 +28,5 @@ def test_starved_copy_never_catches_up(world):
     code, said = outcome_of(moving, 120)
     need(code == 0, f"the copy, with CPU to spare: {said[-600:]}")
     need(not any(writer.failures for writer in writers), "every send")
-    verdict("its end, or a named problem", status, has_returned or status["problems"])
+    need(has_returned or status["problems"], f"a named problem: {status}")
+    verdict("its end", status, has_returned)
