@@ -43,7 +43,7 @@ A test in `tests/known_bugs/` is an expected failure, and has its line in the RE
 | K36 | A slow move | Open, but now named | `tests/known_bugs/move/test_starved_copy_never_catches_up.py` |
 | K37 | A dead machine at a start | Open | `tests/known_bugs/storage/test_dead_machine_keeps_the_cluster_down.py` |
 | K38 | One event closes a shard | Fixed | `tests/rooms/test_room_half_done_writes.py` |
-| K39 | A first sync of 10,000 rooms | Open | `tests/known_bugs/limits/test_slow_first_sync_starts_over.py` |
+| K39 | A first sync of 10,000 rooms | Fixed: each retry goes on from the last | `tests/client/test_slow_syncs_go_on.py` |
 | K40 | A long outage stops sends | Open | `tests/known_bugs/storage/test_k40_sends_stop_in_a_long_outage.py` |
 | K41 | Five dead or mute nodes | Not reproduced on five nodes; twelve at 2,000/s not reached | Two of five killed at 600/s; two mute, then two killed, at 100/s; [overload-did-not-linger](bugs/overload-did-not-linger.md) |
 | K42 | Slow late queues and stampedes | Open for history reads; the late queue that closes a room was not run | `tests/known_bugs/limits/test_history_reads_time_out_in_a_stampede.py` |

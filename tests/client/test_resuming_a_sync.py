@@ -43,8 +43,9 @@ async def session(monkeypatch, delays, unreadable):
     reader.memberships = {0: {"!quick": joined}, 1: {"!slow": joined}}
     cluster = SimpleNamespace(call=catch_up, shard_of=["!quick", "!slow"].index)
     front = SimpleNamespace(cluster=cluster, tasks=SimpleNamespace(spawn=asyncio.create_task))
+    front.service = lambda _: SimpleNamespace(folders={})
     hub = SimpleNamespace(front=front, attach=lambda *_: reader, follow_rooms=follow_rooms)
-    hub.tails = SimpleNamespace(mending=set())
+    hub.tails = SimpleNamespace(mending=set(), rooms={})
     session = rooms.RoomReader(Watcher(hub, "@ada:a", "phone"), rooms.Scope(lambda _: View(10)))
     session.resume(Token(), full_state=False)
     yield session

@@ -105,11 +105,15 @@ class Feeds:
         else:
             await asyncio.sleep(REFUSED_REST_S)
 
-    async def flush(self, shards: Iterable[int]) -> None:
-        """Return once each shard has pushed all that it had acknowledged, or lost its lease."""
+    async def flush(self, shards: Iterable[int], patience_s: float = FRONT_LEASE_S) -> bool:
+        """Return once each shard has pushed all that it had acknowledged, or lost its lease.
+
+        False if one has not answered.
+        """
         sources = filter(None, {self._source_of[shard] for shard in shards})
         if answers := [source.ask(FLUSH) for source in sources]:
-            await asyncio.wait(answers, timeout=FRONT_LEASE_S)
+            await asyncio.wait(answers, timeout=patience_s)
+        return all(each.done() and not (each.cancelled() or each.exception()) for each in answers)
 
     def start_following(self, shard: int, subjects: list[Subject]) -> asyncio.Task[None]:
         """All that is asked for in one turn of the loop shares a call."""

@@ -24,8 +24,11 @@ from cairn.rooms.client.typists import Typists
 from cairn.rooms.client.unread import unread_in
 from cairn.rooms.client.updates import DeviceChange
 from cairn.rooms.registry import in_storage_order, open_room
+from cairn.runtime.clock import monotonic_s
 
 FULL_ANSWER_BYTES = 8 << 20
+PART_S = 5.0
+"""An answer ends after this long, so that a request which is given up loses little work."""
 MAX_ROOM_BYTES = MAX_MESSAGE_BYTES - 2 * FULL_ANSWER_BYTES
 
 
@@ -64,7 +67,7 @@ class Answer(msgspec.Struct, array_like=True):
     left: list[News] = []
     unread: dict[str, Unread] = {}
     unanswered: list[Want] = []
-    """To be asked again, as the answer is large enough."""
+    """To be asked again, as the answer is large or late enough."""
     failed: list[str] = []
     """Rooms that could not be read."""
     era: int = 0
@@ -82,9 +85,10 @@ def catch_up(shard: Shard, index: int, question: Question) -> Answer | None:
         answer.was_rolled_back, question.since = True, 0
         for want in question.wants:
             want.is_new = True
-    size = 0
-    for want in in_storage_order(shard, question.wants, lambda want: want.room_id):
-        if size > FULL_ANSWER_BYTES:
+    wants = in_storage_order(shard, question.wants, lambda want: want.room_id)
+    size, deadline = 0, monotonic_s() + PART_S
+    for done, want in enumerate(wants):
+        if size > FULL_ANSWER_BYTES or (done and monotonic_s() > deadline):
             answer.unanswered.append(want)
             continue
         told = answer.left if want.has_left else answer.joined

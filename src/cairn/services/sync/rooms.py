@@ -10,17 +10,17 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from msgspec.json import encode
-from msgspec.structs import replace
 
 from cairn.accounts.memberships import PENDING, Membership, as_shown, event_of
-from cairn.cluster.client import CALL_PATIENCE_S, Cluster
+from cairn.cluster.client import CALL_PATIENCE_S
 from cairn.cluster.shard.eras import ANY_ERA
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.client.catch_up import Answer, Question, Want, catch_up, count_unread
+from cairn.rooms.client.catch_up import Answer, Question, Want, count_unread
 from cairn.rooms.client.cursors import position_token
 from cairn.rooms.client.news import QUIET, News, Unread, View, Viewer
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.services.sync.asking import ask_in_parts
 from cairn.services.sync.counting import catch_up_count, mark_of_preferences
 from cairn.services.sync.excerpts import Excerpt
 from cairn.services.sync.recent import has_seen_all
@@ -79,19 +79,6 @@ class _Fetched:
     """Joined rooms that have just become unreadable."""
     redactions: int = 0
     """The tails' count of them when the question was put."""
-
-
-async def ask_in_parts(cluster: Cluster, shard: int, question: Question) -> Answer | None:
-    answer = part = await cluster.call(catch_up, shard, question)
-    while answer and part and part.unanswered:
-        rest = replace(question, wants=part.unanswered, through=answer.position)
-        if (part := await cluster.call(catch_up, shard, rest)) is None:
-            return None
-        answer.joined += part.joined
-        answer.left += part.left
-        answer.failed += part.failed
-        answer.unread |= part.unread
-    return answer
 
 
 def _gap(room_id: str, fetched: _Fetched) -> News:
@@ -395,7 +382,7 @@ class RoomReader:
                 fetched.redactions = _redactions(fetched.tails)
                 if await self._is_in_tails(shard, question, fetched):
                     return fetched
-                if answer := await ask_in_parts(hub.front.cluster, shard, question):
+                if answer := await ask_in_parts(hub, shard, question):
                     fetched.answer = answer
                     await self._offer_pages(question, fetched)
                     return fetched
