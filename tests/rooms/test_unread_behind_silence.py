@@ -1,6 +1,6 @@
 """An unread message counts however many silent events follow it."""
 
-from cairn.rooms.client import unread
+from cairn.rooms.client import recent, unread
 from cairn.rooms.client.catch_up import count_unread
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.registry import require_room
@@ -45,3 +45,32 @@ async def test_it_counts_unless_it_is_read_or_redacted(tmp_path):
         assert await counted() == 3
         await local.reopen(0)
         assert await counted() == 3
+
+
+async def test_silent_events_are_not_read_and_a_redaction_keeps_what_was(tmp_path, monkeypatch):
+    def send(shard, sender, kind, content, state_key=None):
+        room = require_room(shard, ROOM)
+        with room.writing():
+            event_id = room.send(sender, kind, content, state_key).event.event_id
+        shard.pause()
+        return event_id
+
+    def talk(shard):
+        new_room(shard, "11")
+        send(shard, BEN, "m.room.member", {"membership": "join"}, BEN)
+        kinds = (["silent"] * 500 + ["m.room.message"]) * 3
+        return [send(shard, ADA, kind, {"msgtype": "m.text", "body": "x"}) for kind in kinds][-1]
+
+    async def counted():
+        read.clear()
+        return (await local.call(count_unread, 0, Viewer(BEN), [ROOM]))[ROOM].totals()[0]
+
+    read, alert_of = [], recent.alert_of
+    monkeypatch.setattr(recent, "alert_of", lambda *args: read.append(1) or alert_of(*args))
+    async with LocalCluster(tmp_path, shards=1) as local:
+        last = await local.on_shard(0, talk)
+        assert await counted() == 3
+        assert len(read) < 4 * unread.MAX_SCANNED
+        await local.on_shard(0, lambda s: send(s, ADA, "m.room.redaction", {"redacts": last}))
+        assert await counted() == 2
+        assert len(read) == 1

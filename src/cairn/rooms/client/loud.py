@@ -26,11 +26,21 @@ def is_loud(alert: Alert) -> bool:
 
 
 def note_event(room: Room, entry: Entry) -> None:
-    if is_loud(alert := alert_of(room, entry)):
-        tallies.note(room, entry, alert)
-        key = _key(room, entry.number // BLOCK_EVENTS)
-        bits = int.from_bytes(LOUD.get(room.shard, key) or b"") | 1 << entry.number % BLOCK_EVENTS
+    """A block's first event writes its row even if it is silent, to show that bits are kept."""
+    alert, (block, offset) = alert_of(room, entry), divmod(entry.number, BLOCK_EVENTS)
+    tallies.note(room, entry, alert)
+    if is_loud(alert) or not offset:
+        key = _key(room, block)
+        bits = int.from_bytes(LOUD.get(room.shard, key) or b"") | is_loud(alert) << offset
         LOUD.put(room.shard, key, bits.to_bytes(BLOCK_EVENTS // 8))
+
+
+def is_known_silent(room: Room, number: int) -> bool:
+    """For one that joined the end of the timeline. Those from before format 5 have no bits."""
+    block, offset = divmod(number, BLOCK_EVENTS)
+    if int.from_bytes(LOUD.get(room.shard, key := _key(room, block)) or b"") >> offset & 1:
+        return False
+    return bool(LOUD.scan(room.shard, room.prefix, key, 1))
 
 
 def loud_before(room: Room, end: int) -> Iterator[int]:

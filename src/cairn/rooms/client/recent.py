@@ -1,10 +1,11 @@
 """The alerts of a room's newest events, read at little cost even when nothing is cached."""
 
 from itertools import islice
+from math import inf
 
 from cairn.protocol import names
 from cairn.rooms.client.alerts import alert_of
-from cairn.rooms.client.loud import loud_before
+from cairn.rooms.client.loud import is_known_silent, loud_before
 from cairn.rooms.client.push_rules import SILENT
 from cairn.rooms.client.sight import is_withheld
 from cairn.rooms.client.updates import Alert
@@ -15,13 +16,20 @@ from cairn.rooms.store.record import AUTH, DISPLACED, KIND, REDACTED
 from cairn.rooms.store.schema import NUMBER_BYTES
 
 
-def alerts_after(room: Room, position: int, limit: int) -> list[Alert]:
-    """Of the timeline's last `limit` places as they are now, oldest first."""
+def alerts_after(room: Room, position: int, limit: int, whole: float = inf) -> list[Alert]:
+    """Of the timeline's last `limit` places as they are now, oldest first.
+
+    Behind the last `whole`, events that are known to notify nobody are left unread.
+    """
     end = room.end
     # Finding a position far back in a long room would read a block for each doubling.
     stop = START if has_more_after(room, position, limit) else room.cursor_at(position)
     rows = room.order.rows(max(stop, room.cut), end, limit, backwards=True)
-    alerts = (_alert_at(room, cursor, number) for cursor, number in reversed(rows) if number)
+    alerts = (
+        _alert_at(room, cursor, number, may_be_silent=index < whole)
+        for index, (cursor, number) in reversed(list(enumerate(rows)))
+        if number
+    )
     return [alert for alert in alerts if alert and alert.position > position]
 
 
@@ -37,10 +45,12 @@ def has_more_after(room: Room, position: int, count: int) -> bool:
     return far is not None and far.position > position
 
 
-def _alert_at(room: Room, cursor: Cursor, number: int) -> Alert | None:
+def _alert_at(room: Room, cursor: Cursor, number: int, may_be_silent: bool = True) -> Alert | None:
     room.shard.pause()
     record = room.events.record(number)
     if record is None or record.verdict is not Verdict.ACCEPTED:
+        return None
+    if not (may_be_silent or record.flags & DISPLACED) and is_known_silent(room, number):
         return None
     if record.flags & (KIND | DISPLACED | REDACTED) == AUTH:
         # Most of a huge room is people coming and going, which needs no pack to be opened.

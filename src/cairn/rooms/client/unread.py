@@ -98,7 +98,11 @@ def remember_mentions(room: Room, alert: Alert) -> None:
 def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
     cache = room.shard.local(_Cache)
     cache.redactions += 1
-    cache.rooms.pop(room.room_id)
+    if (known := cache.rooms.pop(room.room_id)) is not None:
+        alerts = [alert for alert in known.alerts if alert.number != target.number]
+        # With fewer, an older one that was left out might count.
+        if len(_loud(alerts)) >= MAX_UNREAD or len(_loud(known.alerts)) < MAX_UNREAD:
+            cache.rooms[room.room_id] = _Recent(known.after, known.through, alerts)
 
 
 def unread_in(sight: Sight, through: int) -> Unread:
@@ -238,7 +242,7 @@ def _recent(room: Room, after: int) -> list[Alert]:
             if has_more_after(room, known.through, MAX_SEARCHED):
                 known, fresh = _Recent(0, 0, []), _search_far(room)
             else:
-                fresh = alerts_after(room, known.through, MAX_SEARCHED)
+                fresh = alerts_after(room, known.through, MAX_SEARCHED, MAX_SCANNED)
         alerts = known.alerts + [alert for alert in fresh if alert.position <= through]
         alerts = _loud(alerts[:-MAX_SCANNED])[-MAX_UNREAD:] + alerts[-MAX_SCANNED:]
         known = _Recent(known.after, through, alerts)
@@ -249,7 +253,7 @@ def _recent(room: Room, after: int) -> list[Alert]:
 
 def _search_far(room: Room) -> list[Alert]:
     """Events from before format 5 are not in `loud`, so the newest are still read."""
-    newest = alerts_after(room, 0, MAX_SEARCHED)
+    newest = alerts_after(room, 0, MAX_SEARCHED, MAX_SCANNED)
     if len(_loud(newest)) >= MAX_UNREAD:
         return newest
     end = min((alert.number for alert in newest), default=room.last_number + 1)
