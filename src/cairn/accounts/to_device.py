@@ -28,6 +28,8 @@ ALL_DEVICES = "*"
 MAX_STEP_BYTES = 2 << 20
 MAX_PAGE_BYTES = 1 << 20
 MAX_DRAINED_BYTES = 8 << 20
+ORDINARY_BYTES = 64 << 10
+"""What a server lets its own members send. No share is too small for that to be waited for."""
 MESSAGE_LIFETIME_MS = 90 * DAY_MS
 TRANSACTION_LIFETIME_MS = DAY_MS
 PROTECTED_MS = DAY_MS
@@ -144,7 +146,11 @@ def _find_room(shard: Shard, user_id: str, messages: dict[str, bytes], payer: Pa
     """Or refuse. Messages for devices that nobody uses any more must not shut a server out."""
     budget_class, owner = payer.budget_class, payer.owner
     size, most = _cost_of_all(user_id, messages, payer), reservations.most_for_one(shard, TO_DEVICE)
-    # A stranger is told to retry even then, as it has more space once it shares a room.
+    # A stranger is told to retry even then, as it has more space once it shares a room. So is a
+    # server whose message is of an ordinary size: it cannot be refused in any other way.
+    is_owed_room = not is_user_id(owner) and max(map(len, messages.values())) <= ORDINARY_BYTES
+    if budget_class is TO_DEVICE and size > most and is_owed_room:
+        raise reservations.no_room(budget_class, owner)
     if budget_class is TO_DEVICE and size > most:
         raise too_large("The message is larger than one sender's share of this server's disk")
     if reservations.make_room(shard, budget_class, owner, size):

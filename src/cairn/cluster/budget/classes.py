@@ -40,6 +40,11 @@ class ShareSettings(Section, frozen=True):
     """For all that is sent by servers with no standing here: invites, messages and events."""
 
     def __post_init__(self) -> None:
+        if not self.to_device:
+            raise ValueError(
+                "shares.to_device cannot be 0, as no encrypted room could get its keys. "
+                "Remove the setting, or raise it"
+            )
         if (total := sum(astuple(self))) > MOST_IN_SHARES:
             raise ValueError(
                 f"The shares add up to {total:g}, which leaves too little for messages. "

@@ -1,0 +1,37 @@
+"""However small the share for to-device messages, no room key is acknowledged and dropped."""
+
+import pytest
+
+from cairn.accounts.sessions import DEVICES
+from cairn.accounts.to_device import read_messages
+from cairn.cluster.budget.classes import TO_DEVICE, ShareSettings
+from cairn.cluster.budget.payers import Payer
+from cairn.protocol.errors import MatrixError
+from cairn.services.accounts.to_device import deliver_each
+from tests.rigs.local import LocalCluster
+
+ADA = "@ada:cairn.test"
+
+
+def test_none_at_all_is_refused():
+    with pytest.raises(ValueError, match="cannot be 0"):
+        ShareSettings(to_device=0.0)
+
+
+async def test_its_server_must_send_it_again(tmp_path, monkeypatch):
+    monkeypatch.setattr(DEVICES, "get", lambda *_: True)
+
+    def deliver(name, event):
+        delivery = ADA, name, {"PHONE": event}, Payer(TO_DEVICE.name, "b.test")
+        return local.call(deliver_each, 0, [delivery], False)
+
+    settings = {"shares": {"to_device": 0.0001}}
+    async with LocalCluster(tmp_path, shards=1, settings=settings, budget=200_000_000) as local:
+        await deliver(b"fits", b"key")
+        with pytest.raises(MatrixError) as refusal:
+            await deliver(b"does not", b"x" * 2000)
+        assert refusal.value.status == 429
+        assert await local.on_shard(0, lambda s: read_messages(s, ADA, "PHONE", 0, 9)) == (
+            [b"key"],
+            None,
+        )
