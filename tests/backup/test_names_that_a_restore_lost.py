@@ -90,3 +90,24 @@ async def test_the_account_is_locked_when_a_room_shows_the_name(start_cairn, tmp
         await let_in(bob, room_id, dora)
         assert [await status_of(owner), await status_of(dora)] == [200, 200]
         assert not tracebacks(new)
+
+
+async def test_an_invite_that_we_countersigned_shows_the_name_too(start_cairn, tmp_path):
+    old, peer = await asyncio.gather(*(in_thread(start_cairn, shards=3) for _ in range(2)))
+    ada, bob = [await Client(Target.of(s)).register(n) for s, n in ((old, "ada"), (peer, "bob"))]
+    room_id = await bob.create_room(preset="private_chat", room_version="10")
+    await back_up(old, tmp_path / "backups")
+    for member in (ada, *[await Client(Target.of(old)).register(n) for n in ("carol", "erin")]):
+        await bob.invite(room_id, member.user_id)
+    await in_thread(old.stop)
+
+    async with restored(old, tmp_path / "backups", tmp_path / "new") as new:
+        stranger, dora = [await Client(Target.of(new)).register(n) for n in ("carol", "dora")]
+        await bob.invite(room_id, dora.user_id)
+        await stranger.request("POST", f"/join/{quote(room_id)}", {})
+        assert await status_of(stranger) == 401
+        taken = await Client(Target.of(new)).request("GET", "/register/available?username=erin")
+        assert taken.status == 400
+        ada.close()
+        assert [await status_of(ada), await status_of(dora)] == [200, 200]
+        assert not tracebacks(new)

@@ -34,7 +34,10 @@ LOCKED_OUT = Records(
 @postable("accounts.lost_names.note_acted")
 @operation
 def note_acted(shard: Shard, user_id: str, at_ms: int) -> None:
-    """An event that we signed before the last restore shows that an account had this name."""
+    """An event that we signed before the last restore shows that an account had this name.
+
+    `at_ms` is its date, or 0 if we did not write that.
+    """
     account, restore = ACCOUNTS.get(shard, user_id), last_restore(shard)
     if account is None:
         LOST_NAMES.put(shard, user_id, value=True)

@@ -50,6 +50,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.runtime.shared_work import SharedWork
 from cairn.runtime.tasks import Tasks
 from cairn.services.accounts.errands import errand
+from cairn.services.federation.lost_invitees import note_lost_invitees
 from cairn.services.federation.previews import senders_servers, stripped_state
 
 logger = logging.getLogger(__name__)
@@ -344,6 +345,7 @@ class _Handshake:
         room_id, name = self._room_id, version.identifier
 
         async def store(events: list[Event], state: list[str]) -> list[str]:
+            await note_lost_invitees(self._front, events, version)
             return await self._call(
                 joining.import_events, room_id, name, join.event_id, events, state
             )
