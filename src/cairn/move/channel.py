@@ -53,6 +53,10 @@ class Gateway(Server):
         )
         self._listeners.append(listener)
 
+    def decline(self, reason: str, *functions: Remote[Any, Any, Any]) -> None:
+        for function in functions:
+            self.handlers[function.name] = lambda far, n, _: far.refuse(n, Unavailable(reason))
+
 
 class Peer:
     """The other cluster, reached through whichever of its nodes answers."""

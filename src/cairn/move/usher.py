@@ -53,6 +53,8 @@ class Usher:
         self._gateway: Gateway | None = None
         self._driver: Driver | None = None
         self._heir = ""
+        self._former_heir = ""
+        """The standby of an aborted move."""
         self._farewell: Farewell | None = None
         self._is_announced = False
         self._has_started = False
@@ -140,16 +142,31 @@ class Usher:
             self._front.tasks.spawn(wake_peers(self._front))
 
     async def _match_departure(self, departure: Departure | None) -> None:
-        """The gateway is open only while a move lasts, and only to that move's secret."""
-        heir = departure.target if departure and departure.phase is not Phase.ABORTED else ""
-        if heir == self._heir:
+        """The gateway is open only to the last move's secret, and gives data only while it lasts.
+
+        After an abort it still takes requests, as DNS may lead to the standby for days.
+        """
+        heir, former_heir = departure.target if departure else "", ""
+        if departure and departure.phase is Phase.ABORTED:
+            heir, former_heir = "", heir
+        if (heir, former_heir) == (self._heir, self._former_heir):
             return
         self._stop_driving()
-        if self._gateway and self.peer:
+        if self._gateway:
             self._gateway.close()
-            self.peer.close()
-        self._heir, self._gateway = "", None
-        if heir:
+            if self.peer and self._heir:
+                self.peer.close()
+        self._heir, self._former_heir, self._gateway = "", "", None
+        if former_heir:
+            invitation = await pairing.stored_invitation(self._access.log)
+            gateway = Gateway()
+            gateway.provide(self.departures, *tunnel.OFFERED)
+            gateway.decline(
+                "The move was aborted", *source.OFFERED, space.read_names, read_handover
+            )
+            await gateway.open(self._address(DEPARTURE_PORT), invitation.secret)
+            self._former_heir, self._gateway = former_heir, gateway
+        elif heir:
             invitation = await pairing.stored_invitation(self._access.log)
             gateway = Gateway()
             gateway.provide(
