@@ -14,6 +14,9 @@ The date grants nothing, so it needs no proof.
 **A twin,** found by an independent tester of the operator's tools, a model (`operations/old_tokens_hard_logout_after_restore`): after the restore of an earlier release's backup, no lost token had a date.
 Such a restore now softens every unknown token that has none, so the real logouts of those tokens are soft too.
 
+**A second restore forgot the first,** found by an independent tester of the operator's tools, a model (`second_restore_hard_logout`): a shard kept only its last restore, so a device that stayed offline over both got a hard logout.
+Each restore now adds a row (table 248), and an unknown token is compared with all of them. That costs a second call for each unknown token on a restored server.
+
 **An option that lost.** Softening every unknown token would soften real logouts.
 
 **Test.** `tests/backup/test_what_a_restore_lost.py`.

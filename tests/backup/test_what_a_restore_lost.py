@@ -135,6 +135,12 @@ async def test_only_a_token_that_the_restore_lost_gets_a_soft_logout(start_cairn
             replies.append(await client.request("GET", "/account/whoami"))
         assert {reply.status for reply in replies} == {401}
         assert [reply.json()["soft_logout"] for reply in replies] == [True, True, False, False]
+        await back_up(new, tmp_path / "later")
+    async with restored(old, tmp_path / "later", tmp_path / "newer") as newer:
+        client, softness = Client(Target.of(newer)), []
+        for client.access_token in lost["access_token"], gone.access_token, later.access_token:
+            softness.append((await client.request("GET", "/account/whoami")).json()["soft_logout"])
+        assert softness == [True, False, False]
 
 
 async def test_so_does_one_with_no_date_if_the_backup_is_from_before_dates(start_cairn, tmp_path):

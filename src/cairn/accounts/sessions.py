@@ -4,7 +4,7 @@ import msgspec
 
 from cairn.accounts.users import ACCOUNTS
 from cairn.cluster.shard.operations import operation
-from cairn.cluster.shard.restores import Restore, lost_time
+from cairn.cluster.shard.restores import Restore, last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.subscriptions.topics import Topic
@@ -82,7 +82,7 @@ def _all_sessions(shard: Shard, user_id: str) -> Sessions:
     account = ACCOUNTS.get(shard, user_id)
     devices = list_devices(shard, user_id).items()
     started = [device.started(device_id) for device_id, device in devices]
-    return Sessions(account is not None and account.is_admin, started, [], lost_time(shard))
+    return Sessions(account is not None and account.is_admin, started, [], last_restore(shard))
 
 
 SESSIONS = Topic("sessions", Sessions, _all_sessions)

@@ -3,13 +3,15 @@
 Whatever the shard numbered in that future must not get the same number again.
 """
 
+from itertools import chain, repeat
+
 import msgspec
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.outbox import OutboxSender
 from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.cluster.shard.tables import Keep, Records, Retention, key_of
 
 
 class Restore(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -29,11 +31,16 @@ class _Rotation(msgspec.Struct, frozen=True):
 
 
 LAST_RESTORE = Records(185, "last restore", Restore, Retention(Keep.FLOOR, "One row a shard."))
+RESTORES = Records(
+    248, "restores", Restore, Retention(Keep.FLOOR, "A row for each, on each shard.")
+)
+"""By `restored_ms`, from format 5 on."""
 
 
 def restore_writes(restore: Restore) -> Writes:
     """The record that a restore adds to each shard before it opens."""
-    return {LAST_RESTORE.table.prefix: msgspec.msgpack.encode(restore)}
+    keys = LAST_RESTORE.table.prefix, RESTORES.table.prefix + key_of(restore.restored_ms)
+    return dict.fromkeys(keys, msgspec.msgpack.encode(restore))
 
 
 def last_restore(shard: Shard) -> Restore | None:
@@ -41,23 +48,23 @@ def last_restore(shard: Shard) -> Restore | None:
 
 
 @operation
-def read_last_restore(shard: Shard, key: str) -> Restore | None:
-    return lost_time(shard)
-
-
-def lost_time(shard: Shard) -> Restore | None:
-    """The last restore, as if it had lasted until the server first served. Its clock may be off."""
-    restore, keys = last_restore(shard), keys_since_restore(shard)
-    if restore is None or not keys:
-        return restore
-    served_ms = max(restore.restored_ms, keys[0].began_ms or 0)
-    return msgspec.structs.replace(restore, restored_ms=served_ms)
+def lost_times(shard: Shard, key: str) -> list[Restore]:
+    """The last restore first. Each lasts until the server served, as its clock may be off."""
+    if (last := last_restore(shard)) is None:
+        return []
+    earlier = [each for _, each in RESTORES.under(shard) if each != last]
+    served = [each.began_ms or 0 for each in _rotations(shard) if each.follows_restore]
+    return [
+        msgspec.structs.replace(restore, restored_ms=max(restore.restored_ms, served_ms))
+        for restore, served_ms in zip(
+            [last, *reversed(earlier)], chain(reversed(served), repeat(0)), strict=False
+        )
+    ]
 
 
 def keys_since_restore(shard: Shard) -> list[_Rotation]:
     """The key that the last restore made, and the later ones. Releases before 0.5.0 made none."""
-    stored = shard.local(OutboxSender).cluster.view.rotations
-    keys = msgspec.msgpack.decode(stored, type=list[_Rotation]) if stored else []
+    keys = _rotations(shard)
     return keys[max((n for n, key in enumerate(keys) if key.follows_restore), default=len(keys)) :]
 
 
@@ -72,3 +79,8 @@ def unused_from(shard: Shard) -> int:
 
 def _read_once(shard: Shard) -> Restore | None:
     return LAST_RESTORE.get(shard)
+
+
+def _rotations(shard: Shard) -> list[_Rotation]:
+    stored = shard.local(OutboxSender).cluster.view.rotations
+    return msgspec.msgpack.decode(stored, type=list[_Rotation]) if stored else []

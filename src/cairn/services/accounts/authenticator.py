@@ -12,7 +12,7 @@ from cairn.accounts.lost_names import was_locked_out
 from cairn.accounts.refreshing import refreshed_device
 from cairn.accounts.sessions import SESSIONS, Sessions, list_devices, note_seen
 from cairn.cluster.front import Front
-from cairn.cluster.shard.restores import Restore
+from cairn.cluster.shard.restores import Restore, lost_times
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.runtime.clock import wall_s
 from cairn.runtime.memory import MIB, MemoryClass
@@ -55,9 +55,9 @@ def expired_token() -> MatrixError:
     )
 
 
-def refusal_of(token: str, restore: Restore | None) -> MatrixError:
+def refusal_of(token: str, *restores: Restore) -> MatrixError:
     """For an unknown token. If a restore lost it, the client must keep its encryption keys."""
-    if restore is None or not _may_have_lost(restore, issued_ms(token)):
+    if not any(_may_have_lost(each, issued_ms(token)) for each in restores):
         return unknown_token()
     message = "The server was restored from a backup that lacks this session. Sign in again"
     return MatrixError(401, "M_UNKNOWN_TOKEN", message, {"soft_logout": True})
@@ -116,7 +116,8 @@ class Authenticator:
                 # The answer to its refresh may have been lost, so it counts as expired.
                 return Session(Requester(user_id, device_id), wall_s(), 0.0, hash_token(token))
             await refuse_if_locked_out(self._front, user_id, hash_token(token), self._restore)
-            raise refusal_of(token, self._restore)
+            restores = await self._front.cluster.call(lost_times, user_id) if self._restore else []
+            raise refusal_of(token, *restores)
         raise unknown_token()
 
     async def confirm(self, session: Session, as_admin: bool = False) -> None:

@@ -11,7 +11,7 @@ from cairn.accounts.refreshing import refresh_session
 from cairn.accounts.sessions import Renewal
 from cairn.cluster.front import Front
 from cairn.cluster.settings import Seconds, Section
-from cairn.cluster.shard.restores import read_last_restore
+from cairn.cluster.shard.restores import lost_times
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import forbidden
 from cairn.protocol.identifiers import is_user_id, server_of
@@ -84,9 +84,9 @@ async def refresh(front: Front, refresh_token: str) -> JsonObject:
     if not await front.cluster.call(
         refresh_session, user_id, presented, hash_token(token), renewal
     ):
-        restore = await front.cluster.call(read_last_restore, user_id)
-        await refuse_if_locked_out(front, user_id, presented, restore)
-        raise refusal_of(refresh_token, restore)
+        restores = await front.cluster.call(lost_times, user_id)
+        await refuse_if_locked_out(front, user_id, presented, next(iter(restores), None))
+        raise refusal_of(refresh_token, *restores)
     return {"access_token": token, **fields}
 
 
