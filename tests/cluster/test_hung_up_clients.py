@@ -1,7 +1,9 @@
 """Wherever a request waits, it starts no write once its client has left, and ends one it began."""
 
 import asyncio
+import ctypes
 import socket
+import struct
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
@@ -15,7 +17,9 @@ from cairn.cluster.shard.shard import Shard
 from cairn.move import tunnel
 from cairn.move.usher import Stage
 from cairn.net.http.forwarding import Forwarder
-from cairn.net.rpc.peers import Dialer, Server
+from cairn.net.rpc.peers import Dialer, Server, for_client, remote
+from cairn.runtime.abandonment import abandoned_if
+from cairn.runtime.errors import Unavailable
 from cairn.runtime.shared_work import SharedWork
 from tests.cluster import ledger
 from tests.cluster.held_up import GATES, CutLink, put_note_after_a_read
@@ -28,6 +32,19 @@ from tests.rigs.waiting import eventually
 def add_and_wait(shard: Shard, name: str) -> None:
     ledger.add(shard, name, 1)
     shard.wait(GATES.pop().wait())
+
+
+@for_client
+@remote
+async def note_arrival(arrivals: list[str], name: str) -> None:
+    arrivals.append(name)
+
+
+def drop_all_packets(link):
+    attach_filter, program = 26, ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    link.setsockopt(
+        socket.SOL_SOCKET, attach_filter, struct.pack("HP", 1, ctypes.addressof(program))
+    )
 
 
 def usher_at(stage):
@@ -126,6 +143,28 @@ async def test_nor_one_that_a_short_cut_or_a_pause_kept_from_its_worker(local):
         connection._transport = link._real
         link._real.write(b"".join(link.held))
     assert await other.call(ledger.get_note, "a") == b"new"
+
+
+async def test_a_call_that_was_lost_on_the_wire_is_not_sent_again_once_withdrawn(monkeypatch):
+    monkeypatch.setattr("cairn.net.rpc.connection.SILENT_PINGS", 10**6)
+    server, dialer, arrivals = Server(), Dialer(None), []
+    server.provide(arrivals, note_arrival)
+    await server.listen("127.0.0.1:0", None)
+    address = f"127.0.0.1:{server._listeners[0].sockets[0].getsockname()[1]}"
+    await dialer.call(address, note_arrival, "first")
+    near, [far] = dialer.connections[address], server._connections
+    drop_all_packets(far._transport.get_extra_info("socket"))
+    with abandoned_if(lambda: False) as withdraw_calls:
+        call = asyncio.create_task(dialer.call(address, note_arrival, "late"))
+        await eventually(lambda: near._calls)
+        withdraw_calls()
+        with pytest.raises(Unavailable):
+            await asyncio.wait_for(call, 30)
+    await dialer.call(address, note_arrival, "next")
+    await eventually(lambda: not far.is_open)
+    assert arrivals == ["first", "next"]
+    dialer.close()
+    server.close()
 
 
 async def test_nor_one_that_waits_in_the_cluster_to_which_it_was_passed_on(local):

@@ -37,11 +37,15 @@ PING_INTERVAL_S = 0.5
 PING_AFTER, SILENT_PINGS = 2, 6
 """Intervals without input after which a peer is pinged, and after which its connection is ended.
 Counted, so that our own stall blames no peer."""
+RECALL_POLL_S = 0.02
+"""Well under the kernel's shortest rest between two retransmissions, which is 0.4 s."""
 
 _CALL, _REPLY, _REFUSAL, _UNAVAILABLE, _PING, _PONG = range(6)
 _WITHDRAWAL, _WITHDRAWN_CALL, _ABANDONED = range(6, 9)
 _HEADER = struct.Struct(">BI")
 _LINGER = struct.Struct("ii")
+_TCP_INFO = struct.Struct("xxB")
+"""`tcpi_retransmits`: the timeouts since the peer last acknowledged anything."""
 NOTHING = Raw(msgspec.msgpack.encode(None))
 
 UNHURRIED: set[str] = set()
@@ -82,6 +86,8 @@ class Connection(asyncio.Protocol):
         """Each with its deadline, on the scale of `_watched_s`."""
         self._awaited: dict[int, Callable[[], None] | None] = {}
         """The far end's calls that are neither answered nor withdrawn, and whom to tell if so."""
+        self._withdrawn: set[int] = set()
+        """Our own calls that are withdrawn, and may not have arrived."""
         self._watched_s = 0.0
         self._last_call = 0
         self._silent_pings = 0
@@ -105,7 +111,7 @@ class Connection(asyncio.Protocol):
         """A call that is withdrawn if this request is abandoned. Its handler must heed that."""
         kind = _WITHDRAWN_CALL if is_abandoned() else _CALL
         number, reply = self._call(kind, name, body, False, patience_s)
-        return await await_reply(reply, partial(self._send, _WITHDRAWAL, number, "", NOTHING))
+        return await await_reply(reply, partial(self._withdraw, number))
 
     def is_awaited(self, number: int) -> bool:
         """Whether the far end still wants a call of its own to be run."""
@@ -115,6 +121,27 @@ class Connection(asyncio.Protocol):
         """Call back when the far end withdraws this call, or goes away."""
         if number in self._awaited:
             self._awaited[number] = callback
+
+    def _withdraw(self, number: int) -> None:
+        self._send(_WITHDRAWAL, number, "", NOTHING)
+        is_watched = bool(self._withdrawn)
+        self._withdrawn.add(number)
+        if not is_watched:
+            self._recall_if_lost()
+
+    def _recall_if_lost(self) -> None:
+        """The kernel would resend a lost call ahead of its withdrawal. Only a reset stops that."""
+        self._withdrawn = {number for number in self._withdrawn if number in self._calls}
+        if not self._withdrawn:
+            return
+        self._loop.call_later(RECALL_POLL_S, self._recall_if_lost)
+        if self._transport.is_closing():
+            return
+        if link := self._transport.get_extra_info("socket"):
+            with suppress(OSError):  # A Unix socket loses nothing.
+                info = link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+                if _TCP_INFO.unpack(info)[0]:
+                    self.close()
 
     def _call(
         self, kind: int, name: str, body: Raw, can_wait: bool, patience_s: float
