@@ -63,6 +63,7 @@ def usher_at(stage):
 
 def gate_for(handler, usher, path="/note"):
     async def endpoint(request):
+        request.sender = "@ada:a.test"
         await handler()
         return {}
 
@@ -143,6 +144,33 @@ async def test_nor_one_that_a_short_cut_or_a_pause_kept_from_its_worker(local):
         connection._transport = link._real
         link._real.write(b"".join(link.held))
     assert await other.call(ledger.get_note, "a") == b"new"
+
+
+async def test_nor_one_that_a_slow_link_delivers_long_before_its_withdrawal(local):
+    connection, other = link_of(local), local.add_front()[0]
+    await other.call(ledger.balance, "a")
+    link = CutLink(connection)
+    async with serving(lambda: local.call(ledger.add, "a", 100)) as hang_up:
+        await eventually(lambda: any(ledger.add.name.encode() in data for data in link.held))
+        ahead = len(link.held)
+        await hang_up()
+        async with serving(lambda: other.call(ledger.add, "a", 1)):
+            pass
+        link._real.write(b"".join(link.held[:ahead]))
+        for _ in range(2):  # By the second answer, the worker has read that call.
+            await other.call(ledger.balance, "a")
+        connection._transport = link._real
+        link._real.write(b"".join(link.held[ahead:]))
+    assert await other.call(ledger.balance, "a") == 1
+
+
+async def test_a_member_who_writes_through_two_fronts_at_once_is_served_by_both(local):
+    async def write(front):
+        with abandoned_if(lambda: False, lambda: "@ada:a.test"):
+            await front.call(ledger.add, "a", 1)
+
+    await asyncio.gather(*map(write, [local.cluster, local.add_front()[0]] * 50))
+    assert await local.call(ledger.balance, "a") == 100
 
 
 async def test_a_call_that_was_lost_on_the_wire_is_not_sent_again_once_withdrawn(monkeypatch):

@@ -134,7 +134,7 @@ def room_keys_page(
     return page
 
 
-@operation
+@command
 def delete_room_keys(shard: Shard, user_id: str, version: int, scope: list[str]) -> Backup:
     version = read_backup(shard, user_id, version).version
     after = None

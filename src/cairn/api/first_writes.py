@@ -8,7 +8,6 @@ from cairn.accounts.backups import add_room_keys
 from cairn.accounts.cross_signing import sign_own_key, sign_user
 from cairn.accounts.media.cache import evict_media
 from cairn.federation.inbound.receiving import hold_unverified, receive_events, set_aside
-from cairn.rooms.actions.listings import set_published
 from cairn.rooms.client.receipts import add_receipt
 from cairn.services.accounts.to_device import deliver_each, queue_messages
 from cairn.services.keys.device_lists import note_remote_change
@@ -23,7 +22,6 @@ for _write in (
     queue_messages,
     receive_events,
     set_aside,
-    set_published,
     sign_own_key,
     sign_user,
 ):

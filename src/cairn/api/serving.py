@@ -36,8 +36,8 @@ def http_server(owner: Front, answer: Callable[[Request], Awaitable[Answer]]) ->
             return await answer(request)
         if request.connection.has_hung_up():  # As after a pause of this process.
             return 408, (), b""
-        with abandoned_if(request.connection.has_hung_up) as withdraw_calls:
-            request.on_hang_up = withdraw_calls
+        with abandoned_if(request.connection.has_hung_up, lambda: request.sender) as withdraw:
+            request.on_hang_up = withdraw
             return await answer(request)
 
     return HttpServer(FrontRequest, serve, (sends, transactions, syncs, reads), lane_of)

@@ -7,13 +7,14 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import Concatenate, ParamSpec, TypeVar
 
 from msgspec import Raw
+from xxhash import xxh3_64_digest
 
 from cairn.cluster.admission_queue import HELD
 from cairn.cluster.ownership.directory import View
-from cairn.cluster.shard.operations import OPERATIONS, Operation, shard_of
+from cairn.cluster.shard.operations import OPERATIONS, RANDOM_ID_BYTES, Operation, shard_of
 from cairn.net.rpc.connection import LONGEST_CALL_S, pack
 from cairn.net.rpc.peers import Dialer
-from cairn.runtime.abandonment import Abandoned, see_through, stop_if_abandoned
+from cairn.runtime.abandonment import Abandoned, guarded_sender, see_through, stop_if_abandoned
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import elapsed_s, monotonic_s
 from cairn.runtime.errors import Unavailable
@@ -30,6 +31,11 @@ RETRY = Backoff(0.02, 0.1)
 
 class Moved(Unavailable):
     """The server is now on another cluster, so there is no point in trying again here."""
+
+
+def _new_call_id() -> bytes:
+    sender = guarded_sender()
+    return os.urandom(RANDOM_ID_BYTES) + (xxh3_64_digest(sender.encode()) if sender else b"")
 
 
 class Cluster:
@@ -100,7 +106,7 @@ class Cluster:
     async def call(self, operation: Operation[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
         """Run an operation, waiting out any failover. The result is committed and up to date."""
         index = shard_of(args[0], self.shard_count)  # type: ignore[arg-type]
-        call_id = os.urandom(12) if operation.is_once else b""
+        call_id = _new_call_id() if operation.is_once else b""
         body = pack((index, call_id, operation.encode_arguments(args, kwargs)))
         reply = await self.send(index, operation.name, body)
         if operation.binds_request:

@@ -24,6 +24,7 @@ class Abandoned(Unavailable):
 @dataclass(slots=True)
 class _Guard:
     has_left: Callable[[], bool]
+    sender: Callable[[], str]
     is_lifted: bool = False
     calls: dict[asyncio.Future[Any], Callable[[], None]] = field(default_factory=dict)
     """The replies that are awaited, each with the way to withdraw its call."""
@@ -38,9 +39,11 @@ _guard: ContextVar[_Guard | None] = ContextVar("guard", default=None)
 
 
 @contextmanager
-def abandoned_if(has_left: Callable[[], bool]) -> Iterator[Callable[[], None]]:
+def abandoned_if(
+    has_left: Callable[[], bool], sender: Callable[[], str] = str
+) -> Iterator[Callable[[], None]]:
     """Gives a function, which is to be called when the client leaves."""
-    token = _guard.set(guard := _Guard(has_left))
+    token = _guard.set(guard := _Guard(has_left, sender))
     try:
         yield guard.withdraw_calls
     finally:
@@ -51,6 +54,12 @@ def abandoned_if(has_left: Callable[[], bool]) -> Iterator[Callable[[], None]]:
 def is_abandoned() -> bool:
     guard = _guard.get()
     return guard is not None and not guard.is_lifted and guard.has_left()
+
+
+def guarded_sender() -> str:
+    """Whom the request is from, if that is known and it has not written yet."""
+    guard = _guard.get()
+    return "" if guard is None or guard.is_lifted else guard.sender()
 
 
 async def stop_if_abandoned() -> None:

@@ -22,6 +22,9 @@ from cairn.net.rpc.signature import Signature
 P = ParamSpec("P")
 R = TypeVar("R")
 
+RANDOM_ID_BYTES = 12
+"""Of a command's call ID. If it may be a request's first write, a hash of the sender follows."""
+
 
 class Operation(Signature[R], Generic[P, R]):
     def __init__(self, function: Callable[Concatenate[Shard, P], R], is_once: bool) -> None:

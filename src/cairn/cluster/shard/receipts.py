@@ -5,7 +5,8 @@ from typing import Any
 from msgspec import Raw
 
 from cairn.cluster.budget.classes import WORKING
-from cairn.cluster.shard.operations import Operation, job
+from cairn.cluster.shard.late_calls import hear_withdrawals
+from cairn.cluster.shard.operations import RANDOM_ID_BYTES, Operation, job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.net.rpc.connection import pack
@@ -35,6 +36,8 @@ def run_once(
         if stored is not None:
             shard.await_effects()
             return Raw(stored)
+        if sender := call_id[RANDOM_ID_BYTES:]:
+            hear_withdrawals(shard, sender)
         shard.call.check_caller()
         writes_before = shard.store.write_count
         reply = pack(operation.function(shard, *args))

@@ -1,6 +1,6 @@
 """Rooms that the operator has closed to local users."""
 
-from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.errors import forbidden
@@ -8,7 +8,7 @@ from cairn.protocol.errors import forbidden
 BLOCKED = Records(191, "blocked rooms", str, Retention(Keep.FLOOR, "Until it is unblocked."))
 
 
-@operation
+@command
 def set_blocked(shard: Shard, room_id: str, by: str | None) -> None:
     if by is None:
         BLOCKED.delete(shard, room_id)

@@ -9,7 +9,7 @@ from itertools import count
 
 from msgspec import Struct
 
-from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.errors import not_found
@@ -105,7 +105,7 @@ def doubt_redacted_listing(room: Room, target: Entry, redaction: Entry) -> None:
         doubt_listing(room, [])
 
 
-@operation
+@command
 def set_published(shard: Shard, room_id: str, is_published: bool) -> None:
     if is_published:
         PUBLISHED.put(shard, room_id, value=True)

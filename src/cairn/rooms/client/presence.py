@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from cairn.cluster.budget.classes import FLOOR
 from cairn.cluster.settings import Section
-from cairn.cluster.shard.operations import job, operation, postable
+from cairn.cluster.shard.operations import command, job, operation, postable
 from cairn.cluster.shard.outbox import OutboxSender
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
@@ -179,7 +179,7 @@ def known_presence(shard: Shard, index: int, user_ids: list[str]) -> list[Presen
     return found
 
 
-@operation
+@command
 def set_presence(
     shard: Shard, user_id: str, device_id: str, state: str, status: str | None
 ) -> None:

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from cairn.cluster.shard.ages import aged_ms
-from cairn.cluster.shard.operations import job, operation
+from cairn.cluster.shard.operations import command, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.compaction.operations import Compaction, compact_room
@@ -26,7 +26,7 @@ def retention_of(shard: Shard, room_id: str) -> RoomRule:
     return RULES.get(shard, room_id) or RoomRule()
 
 
-@operation
+@command
 def set_rule(shard: Shard, room_id: str, rule: RoomRule) -> None:
     require_room(shard, room_id)
     if rule == RoomRule():
