@@ -28,8 +28,9 @@ ALL_DEVICES = "*"
 MAX_STEP_BYTES = 2 << 20
 MAX_PAGE_BYTES = 1 << 20
 MAX_DRAINED_BYTES = 8 << 20
-ORDINARY_BYTES = 64 << 10
-"""What a server lets its own members send. No share is too small for that to be waited for."""
+ORDINARY_BYTES = 8 << 10
+"""Room keys are well within it. A share that is too small for them is a mistake to be waited out,
+whereas waiting for a larger message would let one sender stop their whole server."""
 MESSAGE_LIFETIME_MS = 90 * DAY_MS
 TRANSACTION_LIFETIME_MS = DAY_MS
 PROTECTED_MS = DAY_MS
