@@ -91,3 +91,13 @@ async def leave_has_had_its_turn(peers, alice):
     host = Host(await OldRoom.hosted(peers, is_founder_gone=True), alice.user_id)
     assert (await host.old.join(alice)).status == 502
     await eventually(lambda: host.membership == "leave", 60)
+
+
+@pytest.mark.parametrize("action", ["join", "knock"])
+async def test_a_404_does_not_hide_that_the_rooms_server_is_away(cairn, peers, new_user, action):
+    away, left, alice = await peers.add_server(), await peers.add_server(), await new_user(cairn)
+    peers.kill(away)
+    left.refused, alice.patience_seconds = {f"make_{action}"}, 0
+    path = f"/{action}/!room:{left.name}?via="
+    assert (await alice.request("POST", f"{path}{away.name}&via={left.name}", {})).status == 502
+    assert (await alice.request("POST", path + left.name, {})).status == 404

@@ -154,6 +154,12 @@ async def take_back_join(front: Front, pending: Errand) -> None:
         await asyncio.sleep(UNFINISHED_POLL_S)
 
 
+def _weight(failure: MatrixError) -> tuple[bool, bool]:
+    """One server's 404 must not hide that another may take the request later."""
+    is_passing = failure.status >= 500 or failure.status == HTTPStatus.TOO_MANY_REQUESTS
+    return isinstance(failure, _Unverifiable), is_passing
+
+
 def _joins(front: Front) -> SharedWork[None]:
     return SharedWork()
 
@@ -183,9 +189,9 @@ class _Handshake:
             except Refused as refusal:
                 if refusal.remote_status in (400, 403) and refusal.errcode not in _TRY_ANOTHER:
                     raise
-                failure = failure if isinstance(failure, _Unverifiable) else refusal
+                failure = max(refusal, failure, key=_weight)
             except RemoteError as error:
-                failure = failure if isinstance(failure, _Unverifiable) else error
+                failure = max(error, failure, key=_weight)
         raise failure
 
     async def _once_invited(self, server: str, attempt: Callable[[str], Awaitable[None]]) -> None:
