@@ -19,3 +19,6 @@ The checker's re-keyed server offers joins again.
 
 **Tests.** `test_a_founder_that_shows_nothing_is_handed_our_join` and the next in `tests/federation/test_keys_from_the_room.py` failed without the fix. The one after them guards the refusal.
 A scripted server now leaves the events that it `lacks` out of its answer to a join, as it did at `/event`.
+
+**Trials.** Seed 35 on five nodes ran twice with that server, on four cores. The first run shared them with other tests, and broke `answers`: the old cluster was not healthy 240 s after a fault at the cutover.
+Its last status listed a room as unverified that members had seen whole 100 s earlier, which was not explained. The second had the cores to itself, and every promise held.

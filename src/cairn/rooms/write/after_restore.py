@@ -5,6 +5,8 @@ peer has said what it missed, and for a while our members' events wait for that.
 would fork from our own lost events, and be judged by a state that has since changed.
 """
 
+from itertools import chain, islice
+
 from cairn.accounts.errands import Errand, add_errand
 from cairn.accounts.lost_names import note_acted
 from cairn.cluster.budget.classes import WORKING
@@ -22,6 +24,7 @@ from cairn.rooms.stored_room import StoredRoom
 CATCH_UP = "catch up after a restore"
 HOLD_MS = 60_000
 """After this a room whose peers are away takes events again."""
+MAX_EXPECTED, MAX_PENDING_READ = 5, 1000
 
 SETTLED = Records(186, "settled restore", Restore, Retention(Keep.FLOOR, "One row a shard."))
 MARKED = Records(236, "rooms marked after a restore", int, Retention(Keep.FLOOR, "A row a room."))
@@ -45,13 +48,20 @@ def mark(room: StoredRoom) -> None:
     if restore is None or MARKED.get(shard, room_id) == restore.restored_ms:
         return
     if room.head.tips:
-        is_shared = room.is_joined and len(room.joined_servers) > 1
+        is_shared = room.is_joined and (len(room.joined_servers) > 1 or expected_servers(room))
         if last := room.events.last_at_time(restore.restored_ms // 1000):
             room.order.mark_loss(room.order.boundary_after(last))
         if is_shared:
             BEHIND.put(shard, room_id, value=aged_ms(shard))
             add_errand(shard, Errand(CATCH_UP, room_id))
     MARKED.put(shard, room_id, value=restore.restored_ms)
+
+
+def expected_servers(room: StoredRoom) -> list[str]:
+    """Those that the backup has only invited, or knocking. They may have joined since."""
+    users = chain(room.members("invite"), room.members("knock"))
+    servers = dict.fromkeys(server_of(user_id) for user_id, _ in islice(users, MAX_PENDING_READ))
+    return [server for server in servers if server not in room.joined_servers][:MAX_EXPECTED]
 
 
 def note_member(room: StoredRoom, event: Event) -> None:

@@ -33,11 +33,13 @@ from cairn.protocol.identifiers import server_of
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.client.companions import everyone_tracked, note_device_change
 from cairn.rooms.registry import open_room, require_room, room_ids
+from cairn.rooms.remote.servers import is_allowed
 from cairn.rooms.room import Room
 from cairn.rooms.write.after_restore import (
     BEHIND,
     CATCH_UP,
     SETTLED,
+    expected_servers,
     unsettled_restore,
 )
 from cairn.runtime.clock import monotonic_s
@@ -104,13 +106,14 @@ def _announce_devices(shard: Shard, user_id: str) -> None:
 async def catch_up(front: Front, pending: Errand) -> None:
     """Every peer is asked, as one may be behind too. It is repeated while none has answered."""
     room_id = pending.user_id
-    members, servers = await front.cluster.call(members_and_peers, room_id)
+    members, peers, expected = await front.cluster.call(members_and_peers, room_id)
+    servers = peers + expected
     answers = await asyncio.gather(*(_take_tips(front, each, room_id, members) for each in servers))
     tips = [tip for answer in answers if isinstance(answer, list) for tip in answer]
     if not tips and any(isinstance(each, RemoteError) and not _is_final(each) for each in answers):
         raise Unavailable("no peer has answered")
     if not tips:
-        await follow_lost_leaves(front, room_id, servers)
+        await follow_lost_leaves(front, room_id, peers)
     deadline = monotonic_s() + PATIENCE_S
     while unknown := await front.cluster.call(unknown_tips, room_id, tips):
         if monotonic_s() > deadline:
@@ -159,14 +162,20 @@ async def _tips_at(front: Front, server: str, room_id: str, members: list[str]) 
 
 
 @operation
-def members_and_peers(shard: Shard, room_id: str) -> tuple[list[str], list[str]]:
-    """Nobody after a day. Then the room catches up when its next event arrives."""
+def members_and_peers(shard: Shard, room_id: str) -> tuple[list[str], list[str], list[str]]:
+    """Our members, servers in the room, and servers that may have joined it since the backup.
+
+    Nobody after a day. Then the room catches up when its next event arrives.
+    """
     room, since_ms = require_room(shard, room_id), BEHIND.get(shard, room_id)
     if since_ms is None or aged_ms(shard) > since_ms + DAY_S * 1000:
-        return [], []
+        return [], [], []
     joined = islice(room.members("join", server=shard.server_name), MAX_MEMBERS)
     members = [member[0] for member in joined]
-    return members, survey_of(room).sources if members else []
+    if not members:
+        return [], [], []
+    expected = [server for server in expected_servers(room) if is_allowed(room, server)]
+    return members, survey_of(room).sources, expected
 
 
 @operation
