@@ -11,6 +11,7 @@
 - While a withdrawn call is unanswered, its connection is reset as soon as the kernel has had to resend. That drops the call, and the connection's other calls are repeated.
 - A command that may be a request's first write names its sender. If that sender's last one on the shard came by another connection, the shard first has the front answer a roll call, which comes behind any withdrawal.
   The sender's later commands wait for that, so none can overtake it (`cluster/shard/late_calls.py`).
+- A request that came from the other cluster of a move counts as coming by that connection, and the roll call is passed on along it. Without that, a relay that delayed the link by 1.2 s showed the same loss.
 - Publishing or blocking a room, a room's rule of retention, setting presence and deleting backed-up keys are now commands, so that this covers them.
 
 **Cost.** A round trip to the front for a command whose sender last wrote to that shard through another front. One sender's such commands take turns, and wait up to 3 s behind one whose front has fallen silent.
@@ -18,7 +19,6 @@ Messages are no commands, and pay nothing. A worker keeps up to 8 MiB of recent 
 
 **Options that lost.** Refusing such a command, so that its front checks and asks again: a member who wrote through two fronts at once could starve. An age limit on calls needs clocks that agree.
 
-**Test.** In `tests/cluster/test_hung_up_clients.py`, the cases of a call lost on the wire and of a slow link, each seen to fail without its fix. On three nodes the cut then undid none of five writes, and congestion none of three.
+**Test.** In `tests/cluster/test_hung_up_clients.py`, the cases of a call lost on the wire, a slow link and a slow link between clusters, each seen to fail without its fix. On three nodes the cut then undid none of five writes, and congestion none of three. The case with the relay passes too.
 
-**Still open**, as `forwarded-write-lands-late`: the roll call does not reach across the tunnel of a move. `tests/known_bugs/move/test_forwarded_write_lands_late.py` shows it.
-A late typing notice or receipt is not stopped either, nor a write that its client never repeats, which got no answer and may apply.
+**Beyond this fix.** A write that got no answer may still apply if its sender writes nothing newer on that shard. The roll call covers neither typing nor receipts, and goes back over one forwarding only.

@@ -213,6 +213,36 @@ async def test_nor_one_that_waits_in_the_cluster_to_which_it_was_passed_on(local
     assert await local.call(ledger.get_note, "a") == b"new"
 
 
+async def test_nor_one_that_a_slow_link_between_the_clusters_delivers_late(local):
+    new, old, gateway = usher_at(Stage.SERVING), usher_at(Stage.RETIRED), Server()
+    has_arrived = asyncio.Event()
+
+    async def write():
+        has_arrived.set()
+        await local.call(ledger.add, "a", 100)
+
+    gate_for(write, new)
+    gateway.provide(new.arrivals, *tunnel.OFFERED)
+    await gateway.listen(address := local._address("gateway"), None)
+    old.peer = SimpleNamespace(dialer=Dialer(None), reach=lambda _: asyncio.sleep(0, address))
+    link = CutLink(connection := await old.peer.dialer.connect(address))
+    async with request_to(gate_for(None, old)) as hang_up:
+        await eventually(lambda: any(b"/note" in data for data in link.held))
+        ahead = len(link.held)
+        await hang_up()
+        async with serving(lambda: local.call(ledger.add, "a", 1)):
+            pass
+        link._real.write(b"".join(link.held[:ahead]))
+        await has_arrived.wait()
+        for _ in range(2):  # Time enough for a roll call that went no further than this front.
+            await local.call(ledger.balance, "a")
+        connection._transport = link._real
+        link._real.write(b"".join(link.held[ahead:]))
+    old.peer.dialer.close()
+    gateway.close()
+    assert await local.call(ledger.balance, "a") == 1
+
+
 async def test_a_front_that_carries_a_connection_passes_on_nothing_from_a_client_that_has_left():
     sent, (near, client) = [], socket.socketpair()
     loop = asyncio.get_running_loop()

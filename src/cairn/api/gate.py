@@ -26,7 +26,7 @@ from cairn.move.usher import Stage, Usher
 from cairn.net.http.request import PATIENCE_S
 from cairn.net.http.responses import Answer
 from cairn.protocol.errors import MatrixError, retry_later, too_large
-from cairn.runtime.abandonment import Abandoned, is_abandoned, stop_if_abandoned
+from cairn.runtime.abandonment import Abandoned, is_abandoned, name_sender, stop_if_abandoned
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 
@@ -165,7 +165,9 @@ class Gate:
             return _come_back() if is_sent and not _is_repeatable(request) else None
 
     async def _from_other_cluster(self, envelope: Envelope, body: Body) -> Answer:
-        return await self.answer(_Forwarded(self._front, envelope, body))
+        request = _Forwarded(self._front, envelope, body)
+        name_sender(lambda: request.sender)
+        return await self.answer(request)
 
     async def _from_old_cluster(self, envelope: Envelope, body: Body) -> Answer:
         """The handover came first, so wait to see it rather than send the request back."""

@@ -6,15 +6,27 @@ import os
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Concatenate, ParamSpec, TypeVar
 
-from msgspec import Raw
+from msgspec import Raw, msgpack
 from xxhash import xxh3_64_digest
 
 from cairn.cluster.admission_queue import HELD
 from cairn.cluster.ownership.directory import View
-from cairn.cluster.shard.operations import OPERATIONS, RANDOM_ID_BYTES, Operation, shard_of
+from cairn.cluster.shard.operations import (
+    OPERATIONS,
+    RANDOM_ID_BYTES,
+    SENDER_BYTES,
+    Operation,
+    shard_of,
+)
 from cairn.net.rpc.connection import LONGEST_CALL_S, pack
 from cairn.net.rpc.peers import Dialer
-from cairn.runtime.abandonment import Abandoned, guarded_sender, see_through, stop_if_abandoned
+from cairn.runtime.abandonment import (
+    Abandoned,
+    guarded_sender,
+    see_through,
+    stop_if_abandoned,
+    upstream,
+)
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import elapsed_s, monotonic_s
 from cairn.runtime.errors import Unavailable
@@ -34,8 +46,16 @@ class Moved(Unavailable):
 
 
 def _new_call_id() -> bytes:
-    sender = guarded_sender()
-    return os.urandom(RANDOM_ID_BYTES) + (xxh3_64_digest(sender.encode()) if sender else b"")
+    call_id, sender = os.urandom(RANDOM_ID_BYTES), guarded_sender()
+    return call_id + xxh3_64_digest(sender.encode()) + upstream() if sender else call_id
+
+
+def as_relayed(body: Raw) -> Raw:
+    """Another cluster's call, naming the connection by which it came here."""
+    index, call_id, arguments = msgpack.decode(body, type=tuple[int, bytes, Raw])
+    if len(call_id) <= RANDOM_ID_BYTES:
+        return body
+    return pack((index, call_id[: RANDOM_ID_BYTES + SENDER_BYTES] + upstream(), arguments))
 
 
 class Cluster:

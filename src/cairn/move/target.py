@@ -7,7 +7,7 @@ from contextlib import contextmanager
 import msgspec
 from msgspec import Raw
 
-from cairn.cluster.client import Cluster
+from cairn.cluster.client import Cluster, as_relayed
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import examine
 from cairn.cluster.deployment.profiles import NodeProfile, node_profile
@@ -175,7 +175,7 @@ async def relay(target: Target, index: int, name: str, body: Raw) -> Raw:
         target.activated_ms = int(stamp)
     if now_ms() > target.activated_ms + RELAY_WINDOW_MS:
         raise Unavailable("The move ended too long ago")
-    return await target.workers().send(index, name, body)
+    return await target.workers().send(index, name, as_relayed(body))
 
 
 @remote

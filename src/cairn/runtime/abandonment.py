@@ -25,6 +25,7 @@ class Abandoned(Unavailable):
 class _Guard:
     has_left: Callable[[], bool]
     sender: Callable[[], str]
+    upstream: bytes
     is_lifted: bool = False
     calls: dict[asyncio.Future[Any], Callable[[], None]] = field(default_factory=dict)
     """The replies that are awaited, each with the way to withdraw its call."""
@@ -40,10 +41,13 @@ _guard: ContextVar[_Guard | None] = ContextVar("guard", default=None)
 
 @contextmanager
 def abandoned_if(
-    has_left: Callable[[], bool], sender: Callable[[], str] = str
+    has_left: Callable[[], bool], sender: Callable[[], str] = str, upstream: bytes = b""
 ) -> Iterator[Callable[[], None]]:
-    """Gives a function, which is to be called when the client leaves."""
-    token = _guard.set(guard := _Guard(has_left, sender))
+    """Gives a function, which is to be called when the client leaves.
+
+    `upstream` names the connection by which another process has passed the request on.
+    """
+    token = _guard.set(guard := _Guard(has_left, sender, upstream))
     try:
         yield guard.withdraw_calls
     finally:
@@ -54,6 +58,15 @@ def abandoned_if(
 def is_abandoned() -> bool:
     guard = _guard.get()
     return guard is not None and not guard.is_lifted and guard.has_left()
+
+
+def name_sender(sender: Callable[[], str]) -> None:
+    if guard := _guard.get():
+        guard.sender = sender
+
+
+def upstream() -> bytes:
+    return guard.upstream if (guard := _guard.get()) else b""
 
 
 def guarded_sender() -> str:

@@ -22,8 +22,9 @@ from cairn.net.rpc.signature import Signature
 P = ParamSpec("P")
 R = TypeVar("R")
 
-RANDOM_ID_BYTES = 12
-"""Of a command's call ID. If it may be a request's first write, a hash of the sender follows."""
+RANDOM_ID_BYTES, SENDER_BYTES = 12, 8
+"""Of a command's call ID. If it may be a request's first write, a hash of the sender follows the
+random part, and then the name of any upstream connection."""
 
 
 class Operation(Signature[R], Generic[P, R]):

@@ -6,7 +6,7 @@ from msgspec import Raw
 
 from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.late_calls import hear_withdrawals
-from cairn.cluster.shard.operations import RANDOM_ID_BYTES, Operation, job
+from cairn.cluster.shard.operations import RANDOM_ID_BYTES, SENDER_BYTES, Operation, job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.net.rpc.connection import pack
@@ -31,13 +31,14 @@ class _Generations:
 def run_once(
     shard: Shard, call_id: bytes, operation: Operation[Any, Any], args: tuple[Any, ...]
 ) -> Raw:
+    call_id, origin = call_id[:RANDOM_ID_BYTES], call_id[RANDOM_ID_BYTES:]
     with shard.lock(call_id):
         stored = REPLIES.get(shard, b"\0" + call_id) or REPLIES.get(shard, b"\1" + call_id)
         if stored is not None:
             shard.await_effects()
             return Raw(stored)
-        if sender := call_id[RANDOM_ID_BYTES:]:
-            hear_withdrawals(shard, sender)
+        if origin:
+            hear_withdrawals(shard, origin[:SENDER_BYTES], origin[SENDER_BYTES:])
         shard.call.check_caller()
         writes_before = shard.store.write_count
         reply = pack(operation.function(shard, *args))

@@ -18,7 +18,7 @@ import os
 import ssl
 from collections.abc import Awaitable, Callable
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
-from weakref import WeakSet
+from weakref import WeakSet, WeakValueDictionary
 
 import msgspec
 from msgspec import Raw
@@ -40,6 +40,8 @@ CONNECT_TIMEOUT_S = 2.0
 DETOUR_CHECK_S = 10.0
 RELAY, ROLL_CALL, _GREETING = "relay", "roll call", "greeting"
 _UNIX = "unix:"
+_upstreams: WeakValueDictionary[bytes, Connection] = WeakValueDictionary()
+"""The connections by which clients' requests have been passed on to this process."""
 
 
 class Remote(Signature[R], Generic[S, P, R]):
@@ -110,8 +112,9 @@ class Server:
                 connection.refuse(number, error)
 
         async def answer_for_client(connection: Connection, number: int, body: Raw) -> None:
-            with abandoned_if(lambda: not connection.is_awaited(number)) as withdraw_calls:
-                connection.on_withdrawal(number, withdraw_calls)
+            _upstreams[name := id(connection).to_bytes(8)] = connection
+            with abandoned_if(lambda: not connection.is_awaited(number), upstream=name) as withdraw:
+                connection.on_withdrawal(number, withdraw)
                 await answer(connection, number, body)
 
         def handle(connection: Connection, number: int, body: Raw) -> None:
@@ -121,13 +124,29 @@ class Server:
         return handle
 
 
+def _answer_roll_call(caller: Connection, number: int, body: Raw) -> None:
+    """One that names an upstream connection is first put to that, so its withdrawals come first."""
+
+    def answer(heard: asyncio.Future[Raw]) -> None:
+        if error := heard.exception():
+            caller.refuse(number, error)
+        else:
+            caller.reply(number, NOTHING)
+
+    name = msgspec.msgpack.decode(body, type=bytes | None)
+    if name and (upstream := _upstreams.get(name)) and upstream.is_open:
+        upstream.call(ROLL_CALL, NOTHING).add_done_callback(answer)
+    else:
+        caller.reply(number, NOTHING)
+
+
 class Dialer:
     """Keeps one connection to each address that it is asked for."""
 
     def __init__(self, tls: ssl.SSLContext | None) -> None:
         self.tls = tls
         self.connect_timeout_s = CONNECT_TIMEOUT_S
-        self.handlers: dict[str, Handler] = {ROLL_CALL: lambda far, n, _: far.reply(n, NOTHING)}
+        self.handlers: dict[str, Handler] = {ROLL_CALL: _answer_roll_call}
         """What the far end may call in return."""
         self.connections: dict[str, Connection] = {}
         self.detour_to: Callable[[str], str | None] = lambda address: None
