@@ -142,7 +142,7 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [checking-the-promises](checking-the-promises.md) | A checker written from outside, what it found, and where it was wrong |
 | [runs-of-the-benchmarks](runs-of-the-benchmarks.md) | Each benchmark up to 0.3.1, on one machine and on twelve |
 | [runs-under-faults](runs-under-faults.md) | The long runs of that checker, and why some failed |
-| [runs-of-the-scenarios](runs-of-the-scenarios.md) | Each run of the scenarios at full size up to 0.3.1 |
+| [runs-of-the-scenarios](runs-of-the-scenarios.md) | Each run of the scenarios at full size |
 | [runs-of-the-endpoints](runs-of-the-endpoints.md) | The CPU of every endpoint, on a server and on one ten times its size |
 | [runs-of-the-move](runs-of-the-move.md) | Each timed move up to 0.3.1 |
 

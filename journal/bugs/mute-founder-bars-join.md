@@ -21,4 +21,4 @@ The checker's re-keyed server offers joins again.
 A scripted server now leaves the events that it `lacks` out of its answer to a join, as it did at `/event`.
 
 **Trials.** Seed 35 on five nodes ran twice with that server, on four cores. The first run shared them with other tests, and broke `answers`: the old cluster was not healthy 240 s after a fault at the cutover.
-Its last status listed a room as unverified that members had seen whole 100 s earlier, which was not explained. The second had the cores to itself, and every promise held.
+Its last status listed a room as unverified that members had seen whole 100 s earlier, which would follow from starved cores: when the shards do not answer in time, `cairn status` gives its last survey's list. That was only reasoned, as the logs were gone. The second had the cores to itself, and every promise held.
