@@ -21,7 +21,7 @@ Redacted text leaves them at once, but compacted text can stay for up to 30 days
 - Pinning the bodies. They would stay readable, hold back the anchor horizon, and be freed only by the room's next cut.
 
 **What stays open.** A dead server looks the same as a long outage, so without a bound the disk fills. Copies last 30 days, a shard's take at most half of the share, and they give way to the log and to room keys.
-The room that holds most loses its oldest first, with a warning. Other servers' events are not copied: a stock server refuses a message of ours whose parent it lacks, and must get both from that parent's server.
+The room that holds most loses its oldest first, with a warning. Other servers' events are copied [only where ours need them](synapse-drops-compacted-copies.md).
 `tests/known_bugs/known/test_cut_outgrows_the_outbound_share.py` shows the bound.
 
 **Test.** `tests/federation/test_undelivered.py`. It fails without the fix.

@@ -4,6 +4,8 @@
 
 **How it showed.** A server missed 30 messages, came back, and was sent the newest. A cut five seconds later took the rest, and it could get them nowhere.
 
+An independent tester, a model, lost 15 of 25 with no cut at all: our last member had left, and Synapse pages back only through servers in the room (`leaver_messages_never_reach_synapse`).
+
 **Cause.** Sending a room's extremities settled its debt, though the server had taken nothing else.
 
 **Fix.** A catch-up sends all our own events from the first that was missed, in order, and then the extremities (`catch_up.missed_events`). Until a page is taken, a cut leaves copies of it, as before.

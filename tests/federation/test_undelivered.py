@@ -9,7 +9,7 @@ from cairn.federation.outbound import absences, catch_up, destination
 from cairn.federation.outbound.transmitter import Transmitter
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
 from cairn.rooms.registry import require_room
-from cairn.rooms.remote import undelivered
+from cairn.rooms.remote import debts, reading, undelivered
 from cairn.rooms.remote.debts import owe
 from cairn.rooms.remote.outbound_log import OutboundLog
 from tests.federation.test_own_outages import rig  # noqa: F401
@@ -69,7 +69,12 @@ def copies(local, room_id):
     return local.on_shard(0, lambda shard: list(undelivered.owed_to(shard, room_id, PEER, 0)))
 
 
-async def test_they_arrive_in_order_though_transactions_fail_and_are_then_freed(rig, heard):  # noqa: F811
+async def test_they_arrive_in_order_though_transactions_fail_and_are_then_freed(
+    rig,  # noqa: F811
+    heard,
+    monkeypatch,
+):
+    monkeypatch.setattr(debts, "AFTER_RETURN_MS", 0)
     bodies = [str(number) for number in range(120)]
     room_id, _ = await missed(rig.local, bodies)
     await rig.local.reopen(0)
@@ -217,3 +222,30 @@ async def test_a_refused_event_has_nothing_replayed_that_was_taken(rig, heard, m
     rig.start()
     await eventually(lambda: is_caught_up(rig.local))
     assert ours(heard) == bodies[missed_from or -1 :]
+
+
+async def test_the_parents_of_a_copy_are_served_until_a_while_after_it_was_taken(
+    rig,  # noqa: F811
+    heard,
+    monkeypatch,
+):
+    """A stock server drops an event unless it gets each missing parent, and that one's parents."""
+    entries = await uncut(rig.local, bodies := list("abcdefgh"), others=3)
+    room_id, child = entries[0].event.room_id, entries[2].event
+    await write_off(rig.local, entries[0])
+    await rig.local.call(compact_room, room_id)
+    rig.start()
+    await eventually(lambda: is_caught_up(rig.local))
+    assert ours(heard) == bodies
+
+    def asks(shard):
+        undelivered.drop_delivered(shard)
+        given = reading.read_missing(shard, room_id, PEER, [], [child.event_id], 10, 0).events
+        cited = [parent for event in given for parent in event.prev_events]
+        fetched = [e for each in cited for e in reading.read_event(shard, 0, PEER, each)[0].events]
+        return [event.event_id for event in given], len(fetched)
+
+    assert await rig.local.on_shard(0, asks) == (list(child.prev_events), 1)
+    monkeypatch.setattr(debts, "AFTER_RETURN_MS", 0)
+    assert await rig.local.on_shard(0, asks) == ([], 0)
+    assert not await rig.local.on_shard(0, lambda shard: held(shard, OUTBOUND, room_id))

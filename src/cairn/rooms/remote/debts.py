@@ -12,13 +12,14 @@ from collections.abc import Iterator
 from msgspec import Struct
 
 from cairn.cluster.budget.classes import DAY_MS, WORKING
-from cairn.cluster.shard.ages import aged_ms
+from cairn.cluster.shard.ages import aged_ms, stamp_ms
 from cairn.cluster.shard.operations import operation, postable
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 
 OWED_FOR_MS = 30 * DAY_MS
 """How long anything is kept for a server that is away."""
+AFTER_RETURN_MS = 3_600_000
 
 
 class Essential(Struct, array_like=True, gc=False):
@@ -45,6 +46,11 @@ REPLAYS = Records(
 
 A debt for an event that the server refuses lasts for weeks, while it takes all the later ones.
 """
+RETURNS = Records(
+    244, "returned servers", tuple[int, int], Retention(Keep.EXPIRES, "For an hour.", (WORKING,))
+)
+"""By room and server: where its debt began, and when it last took some. A stock server answers
+first, and only later asks for the parents of what it took."""
 
 
 @operation
@@ -73,6 +79,7 @@ def pay(shard: Shard, room_id: str, server: str, through: int, is_whole: bool) -
         REPLAYS.put(shard, room_id, server, value=through + 1)
     first_missed = DEBTS.get(shard, room_id, server)
     if is_whole and first_missed is not None and first_missed <= through:
+        _note_return(shard, room_id, server)
         DEBTS.put(shard, room_id, server, value=through + 1)
 
 
@@ -87,8 +94,24 @@ def end_replay(shard: Shard, room_id: str, server: str) -> bool:
 @postable("rooms.debts.settle")
 @operation
 def settle(shard: Shard, room_id: str, server: str) -> None:
+    _note_return(shard, room_id, server)
     DEBTS.delete(shard, room_id, server)
     REPLAYS.delete(shard, room_id, server)
+
+
+def _note_return(shard: Shard, room_id: str, server: str) -> None:
+    if (first := DEBTS.get(shard, room_id, server)) is not None:
+        earlier, _ = RETURNS.get(shard, room_id, server) or (first, 0)
+        RETURNS.put(shard, room_id, server, value=(min(first, earlier), stamp_ms(shard)))
+
+
+def forget_returns(shard: Shard) -> None:
+    """Pauses."""
+    for key, _ in RETURNS.under(shard):
+        row = RETURNS.get(shard, *(names := parts_of(key, str, str)))
+        if row and row[1] + AFTER_RETURN_MS <= aged_ms(shard):
+            RETURNS.delete(shard, *names)
+        shard.pause()
 
 
 def essentials_for(

@@ -32,6 +32,7 @@ from cairn.rooms.model import (
 from cairn.rooms.registry import find_event, require_room
 from cairn.rooms.remote.servers import is_allowed, may_ask_about, readable_up_to, shared_room
 from cairn.rooms.remote.state_reads import WholeState, whole_state_before
+from cairn.rooms.remote.undelivered import copy_for
 from cairn.rooms.room import Room
 from cairn.rooms.store import checkpoints
 from cairn.rooms.store.record import PLACED
@@ -87,6 +88,11 @@ class Viewer:
         is_needed = event.type in (*AUTH_TYPES, HISTORY_VISIBILITY, SERVER_ACL) and not is_plain
         is_current = self._room.state_number(event.key) == entry.number
         return event if is_needed or is_current else self.show(entry)
+
+    def or_copy(self, event_id: str, found: Lookup) -> Lookup:
+        """What is compacted may have been kept for the server while it was away."""
+        copy = None if isinstance(found, Found) else copy_for(self._room, self._server, event_id)
+        return Found(copy) if copy else found
 
     def notice(self, event_id: str, lookup: Lookup) -> JsonObject | None:
         """The compacted answer. It names the event only to a server that could have seen it."""
@@ -181,7 +187,7 @@ class _Walk:
     def lookup(self, event_id: str, child: int = 0) -> Lookup:
         if event_id not in self._lookups:
             found = self._just_before(event_id, child) or self._room.lookup(event_id)
-            self._lookups[event_id] = found
+            found = self._lookups[event_id] = self._viewer.or_copy(event_id, found)
             if not isinstance(found, Found) and self.reading.notice is None:
                 self.reading.notice = self._viewer.notice(event_id, found)
         return self._lookups[event_id]
@@ -228,6 +234,7 @@ def read_event(shard: Shard, index: int, origin: str, event_id: str) -> tuple[Re
         room, found = find_event(shard, event_id)
     if room and may_ask_about(room, origin, [event_id]) and is_allowed(room, origin):
         viewer = Viewer(room, origin)
+        found = viewer.or_copy(event_id, found)
         events = [viewer.show(found.entry)] if isinstance(found, Found) else []
         return Reading(room.version.identifier, events, viewer.notice(event_id, found)), False
     # To an outsider an event must look like one that never was.

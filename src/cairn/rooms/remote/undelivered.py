@@ -1,7 +1,9 @@
 """Our own events that a cut has passed before every server had them.
 
 They may exist on no other server, so the cut leaves copies, which a server is sent on its return.
-Those are charged to the room in `shares.outbound`, and so cost no history.
+A stock server takes one only if we give it each parent that it lacks, and their parents. So those
+of other servers are copied too, and served to it.
+All are charged to the room in `shares.outbound`, and so cost no history.
 """
 
 import logging
@@ -31,9 +33,10 @@ from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention
 from cairn.protocol.events import redact_event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import ACCEPTED, Entry
-from cairn.rooms.remote.debts import DEBTS, OWED_FOR_MS
+from cairn.rooms.remote.debts import DEBTS, OWED_FOR_MS, RETURNS, forget_returns
 from cairn.rooms.remote.outbound_log import OutboundLog
 from cairn.rooms.store import schema
+from cairn.rooms.store.record import KEPT
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.redactions import has_effect
 
@@ -49,6 +52,10 @@ DROPPED_AT_ONCE = 16
 class Copy(Struct, array_like=True):
     received_ms: int
     entry: Entry
+    is_sent: bool = True
+    """If not, it is only served."""
+    needed_by: int = 0
+    """The number of our last event that cannot be taken without it."""
 
     @property
     def size(self) -> int:
@@ -82,6 +89,9 @@ def keep_through(room: StoredRoom, cut: int) -> None:
         if (entry := room.entry(number)) and entry.verdict is ACCEPTED and entry.cursor:
             _store(shard, copy := Copy(received_ms, entry))
             space -= copy.size
+            for ancestor in _needed_for(room, entry):
+                _store(shard, copy := Copy(received_ms, ancestor, False, number))
+                space -= copy.size
         shard.pause()
     _make_room(shard)
 
@@ -91,8 +101,16 @@ def owed_to(shard: Shard, room_id: str, server: str, after: int) -> Iterator[Ent
     if (first_missed := DEBTS.get(shard, room_id, server)) is not None:
         for key, _ in COPIES.under(shard, room_id, start=(max(first_missed, after + 1),)):
             # Read afresh, as it may have been redacted since its page was.
-            if copy := COPIES.get(shard, room_id, int.from_bytes(key)):
+            if (copy := COPIES.get(shard, room_id, int.from_bytes(key))) and copy.is_sent:
                 yield copy.entry
+
+
+def copy_for(room: StoredRoom, server: str, event_id: str) -> Entry | None:
+    """Only for a server that is being caught up, or lately was."""
+    shard, room_id = room.shard, room.room_id
+    if DEBTS.get(shard, room_id, server) is None and RETURNS.get(shard, room_id, server) is None:
+        return None
+    return _copy_of(room, event_id)
 
 
 def uncut(room: StoredRoom, first: int, last: int) -> Iterator[Entry]:
@@ -114,11 +132,12 @@ def follow_redaction(room: StoredRoom, redaction: Entry) -> None:
 
 @job(10.0)
 def drop_delivered(shard: Shard) -> None:
+    forget_returns(shard)
     for room_id in _rooms(shard):
         first = None  # Once there is one, it can only rise.
         for key, copy in COPIES.under(shard, room_id):
             first = first or _first_owed(shard, room_id)
-            is_owed = first is not None and first <= copy.entry.number
+            is_owed = first is not None and first <= max(copy.entry.number, copy.needed_by)
             if is_owed and copy.received_ms > aged_ms(shard) - OWED_FOR_MS:
                 break
             _drop(shard, room_id, int.from_bytes(key))
@@ -139,6 +158,7 @@ def _first_owed(shard: Shard, room_id: str) -> int | None:
     """What is in the log may yet become a debt, and leaves the log only once it has."""
     numbers = [shard.local(OutboundLog).oldest_event(room_id)]
     numbers += [number for _, number in DEBTS.under(shard, room_id)]
+    numbers += [number for _, (number, _) in RETURNS.under(shard, room_id)]
     return min((number for number in numbers if number is not None), default=None)
 
 
@@ -157,6 +177,28 @@ def _own_events(room: StoredRoom, first: int, last: int) -> Iterator[int]:
             shard.pause()
 
     return merge(*map(own_in, (schema.MESSAGES, schema.AUTH_EVENTS, schema.OTHER_STATE)))
+
+
+def _needed_for(room: StoredRoom, entry: Entry) -> Iterator[Entry]:
+    """The messages among its parents from other servers, and among their parents."""
+
+    def parents(child: Entry) -> Iterator[tuple[Entry, bool]]:
+        for event_id in child.event.prev_events:
+            record = room.events.find(event_id)
+            if record and (parent := room.entry(record.number) or _copy_of(room, event_id)):
+                yield parent, not record.flags & KEPT
+
+    for parent, is_message in parents(entry):
+        if server_of(parent.event.sender) != room.shard.server_name:
+            if is_message:
+                yield parent
+            yield from (each for each, is_cut_too in parents(parent) if is_cut_too)
+
+
+def _copy_of(room: StoredRoom, event_id: str) -> Entry | None:
+    number = NUMBERS.get(room.shard, room.room_id, event_id)
+    copy = None if number is None else COPIES.get(room.shard, room.room_id, number)
+    return copy.entry if copy else None
 
 
 def _make_room(shard: Shard) -> None:
@@ -193,7 +235,12 @@ def _store(shard: Shard, copy: Copy) -> None:
     entry = replace(copy.entry, event=replace(copy.entry.event, _content=None))
     room_id = entry.event.room_id
     known = COPIES.get(shard, room_id, entry.number)
-    COPIES.put(shard, room_id, entry.number, value=Copy(copy.received_ms, entry))
+    row = replace(copy, entry=entry)
+    if known:
+        row.received_ms = max(row.received_ms, known.received_ms)
+        row.is_sent |= known.is_sent
+        row.needed_by = max(row.needed_by, known.needed_by)
+    COPIES.put(shard, room_id, entry.number, value=row)
     NUMBERS.put(shard, room_id, entry.event.event_id, value=entry.number)
     charge(shard, OUTBOUND, room_id, copy.size - (known.size if known else 0))
 
