@@ -67,6 +67,8 @@ class Reading(msgspec.Struct):
     numbers: list[int] | None = None
     is_hidden: bool = False
     """The server may not see the room as it was in `state`."""
+    strands_own_tip: bool = False
+    """It leaves out a parent of our newest event, which a stock server will therefore drop."""
 
 
 class Viewer:
@@ -176,6 +178,7 @@ class _Walk:
 
     def __init__(self, room: Room, server: str, known: Collection[str], min_depth: int) -> None:
         self.reading = Reading(room.version.identifier)
+        self.left_out: set[str] = set()
         self._room = room
         self._viewer = Viewer(room, server)
         self._known = known
@@ -203,6 +206,8 @@ class _Walk:
                 events.append(self._viewer.show(entry))
                 size += len(entry.event.json)
                 self._visit(parents, is_direct=False)
+            else:
+                self.left_out.add(entry.event.event_id)
             has_more = len(events) >= limit or size > MAX_LIST_BYTES
             self._room.shard.pause()
         return self.reading
@@ -265,6 +270,11 @@ def read_missing(
         tips = [found.entry.event for found in map(walk.lookup, latest) if isinstance(found, Found)]
         reading = walk.run([parent for tip in tips for parent in tip.prev_events], limit)
     reading.events.sort(key=lambda event: event.depth)
+    reading.strands_own_tip = any(
+        server_of(tip.sender) == shard.server_name and tip.event_id in room.extremities
+        for tip in tips
+        if not walk.left_out.isdisjoint(tip.prev_events)
+    )
     return reading
 
 

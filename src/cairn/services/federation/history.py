@@ -7,6 +7,7 @@ from functools import partial
 import orjson
 
 from cairn.cluster.front import Front
+from cairn.federation.outbound.refusals import set_aside
 from cairn.federation.signer import Signer
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError, not_found
@@ -106,6 +107,8 @@ class History:
                 min_depth,
             ),
         )
+        if found.strands_own_tip:  # It is sent again, until its parent has come by another way.
+            await self._call(set_aside, origin, [room_id], [])
         return await self._listed("events", found)
 
     async def nearest(self, origin: str, room_id: str, ts: int, backwards: bool) -> JsonObject:
