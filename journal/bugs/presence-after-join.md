@@ -9,6 +9,8 @@
 **Fix.** When a server gets its first member in a room that carries presence, the room fetches its members' presence and sends ours to that server alone. That can arrive before the join is stored,
 so the receiver keeps the presence of a user with whom it shares no room for five minutes, in 8 MiB of memory, and uses it if a room is then shared.
 
+A later tester, a model, showed a user as online after a rejoin, who had gone offline while we were out. So who is offline is sent too.
+
 **Cost.** For each new server in such a room, one call to its members' shards and at most 200 small EDUs. Like all presence they can be lost in a failover, and are then repeated within 20 minutes.
 
 **Option that lost.** A durable EDU. It would be stale when it reached a server that had been away.

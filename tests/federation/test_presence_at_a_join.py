@@ -1,5 +1,7 @@
 """Presence crosses a join in both directions, without waiting for a change."""
 
+import pytest
+
 from cairn.rooms.client.presence import REMOTE_PRESENCE, read_presence
 from cairn.rooms.client.updates import Presence
 from tests.federation.scenes import Scene
@@ -8,15 +10,16 @@ from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import Branch, new_room, receive
 
 
-async def test_a_server_that_joins_hears_who_is_online(cairn, new_user, peers):
+@pytest.mark.parametrize(("state", "status"), [("online", "Glazing"), ("offline", None)])
+async def test_a_server_that_joins_hears_who_is_online(cairn, new_user, peers, state, status):
     def has_heard(server):
         said = [e["content"]["push"] for e in server.edus if e["edu_type"] == "m.presence"]
-        heard = {(each["user_id"], each.get("status_msg")) for push in said for each in push}
-        return (alice.user_id, "Glazing") in heard
+        heard = {(e["user_id"], e["presence"], e.get("status_msg")) for push in said for e in push}
+        return (alice.user_id, state, status) in heard
 
     scene = await Scene.set(alice := await new_user(cairn), peers)
-    online = {"presence": "online", "status_msg": "Glazing"}
-    await alice.call("PUT", "presence", alice.user_id, "status", body=online)
+    for body in {"presence": "unavailable"}, {"presence": state, "status_msg": status}:
+        await alice.call("PUT", "presence", alice.user_id, "status", body=body)
     await eventually(lambda: has_heard(scene.peer))
     third = await peers.add_server()
     await peers.link(third).join(scene.room.id, third.user("carol"))

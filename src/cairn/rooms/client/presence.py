@@ -326,12 +326,12 @@ def _fetch_soon(shard: Shard, room_id: str, *newcomers: str) -> None:
 
 
 def _greet(shard: Shard, room_id: str, newcomers: set[str]) -> None:
+    """Also of who is offline, since a server that rejoins may have heard otherwise."""
     if not newcomers or (room := open_room(shard, room_id)) is None:
         return
     for presence in list(shard.local(_Memory).copies_in(room_id).members.values()):
         is_ours = server_of(presence.user_id) == shard.server_name
-        is_news = is_ours and presence.active_ms and _is_telling(presence)
-        if is_news and _carries(shard, room_id, presence.user_id):
+        if is_ours and presence.active_ms and _carries(shard, room_id, presence.user_id):
             for server in newcomers.intersection(room.joined_servers):
                 send_signal(shard, room_id, server, "m.presence", _pushed(presence))
 
