@@ -27,6 +27,6 @@ its stored reply and runs nothing. Before, such a request was left half done. Ta
 **Options that lost.** Checking in the gate alone leaves every later wait open. Letting the shard say whether a call wrote would count bookkeeping, such as an allowance, as the first write.
 
 **What no rule of this kind covers.** The news of a hang-up travels behind the request. A write can start before that news has reached the server, or if it is never sent, as by a client that vanishes. Such a write got no answer, and may apply.
-A join, knock or leave through another server counts as begun once the room's shard has been asked.
+A join, knock or leave through another server counts as begun once the room's shard has been asked, and [has a check of its own](slow-handshake-undoes-newer.md).
 
 **Test.** `tests/cluster/test_hung_up_clients.py`. Nine of its twelve cases were seen to fail without the fix, and the others guard against stopping too much.

@@ -274,3 +274,28 @@ async def test_a_repeated_invite_of_ours_makes_no_second_event(alice, peers):
     state = await alice.state(room_id)
     await alice.invite(room_id, invitee)
     assert await alice.state(room_id) == state
+
+
+@pytest.mark.parametrize(("older", "newer"), [("leave", "join"), ("join", "leave")])
+async def test_a_slow_handshake_does_not_undo_a_later_answer(alice, host, script, older, newer):
+    is_held, released = asyncio.Event(), asyncio.Event()
+
+    async def make(request):
+        if f"/make_{older}/" in request.path:
+            is_held.set()
+            await released.wait()
+        return reply(200, hosting.offer_join(host.room, alice.user_id))
+
+    async def take_leave(request):
+        host.server.on_pdu(json.loads(request.body))
+        return reply(200, {})
+
+    script(make_join=make, make_leave=make, send_leave=take_leave)
+    await host.offer(host.member(alice, "invite"))
+    alice.patience_seconds, path = 0, f"/_matrix/client/v3/rooms/{quote(host.room.id)}/{older}"
+    slow = asyncio.create_task(alice.ask("POST", path, {}))
+    await is_held.wait()
+    await alice.act(host.room.id, newer)
+    released.set()
+    assert (await slow).status == 429
+    assert [pdu["content"]["membership"] for pdu in host.server.pdus] == [newer]

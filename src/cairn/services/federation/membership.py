@@ -217,6 +217,8 @@ class _Handshake:
 
     async def knock_or_leave(self, server: str) -> None:
         event, version = await self._make(server)
+        if await self._is_done_meanwhile():
+            return
         if self._kind == "knock":
             await self._call(
                 intend_knock, self._room_id, event, version.identifier, self.began_from
@@ -259,6 +261,8 @@ class _Handshake:
                 event, version = await self._make(server)
                 if await self._waits_for_delivery(server, event):
                     continue
+                if await self._is_done_meanwhile():
+                    return None
                 is_early = await self._overtakes_leave(event)
                 if not is_early and await self._begin(server, event, version):
                     return await self._join_in_turn(server, event, version)
@@ -430,6 +434,18 @@ class _Handshake:
         servers = dict.fromkeys([*via, *hints])
         usable = [s for s in servers if is_server_name(s) and s != self._front.server_name]
         return usable[:MAX_SERVERS_TRIED]
+
+    async def _is_done_meanwhile(self) -> bool:
+        """Raises if the membership has changed otherwise, as this handshake could undo that.
+
+        Its client may have given up long ago. One that still waits asks again.
+        """
+        known = await self._call(membership_in, self._user_id, self._room_id)
+        if known is None or known.event_id == self.began_from:
+            return False
+        if known.membership != self._kind:
+            raise Unavailable("The membership changed during its handshake")
+        return True
 
     async def _status(self) -> tuple[bool, bool, bool]:
         return await self._call(joining.join_status, self._room_id, self._user_id)
