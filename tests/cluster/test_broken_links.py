@@ -54,6 +54,21 @@ async def test_calls_and_pushes_go_round_a_cut_link_until_it_returns(tmp_path, m
         assert await local.call(ledger.add, "a", 1) == 6
 
 
+async def refuse():
+    raise Unavailable("Cannot reach it") from ConnectionRefusedError()
+
+
+async def test_calls_go_round_a_firewall_that_refuses_them(tmp_path):
+    async with LocalCluster(tmp_path, workers=3) as local, asyncio.timeout(30):
+        address, dialer = local.cluster.address_of(local.owner_of("a")), local.cluster.dialer
+        cut(dialer, {address}, refuse)
+        with pytest.raises(Unavailable) as first:
+            await dialer.connect(address)
+        assert isinstance(first.value.__cause__, ConnectionRefusedError)  # Failover goes by this.
+        assert await local.call(ledger.add, "a", 5) == 5
+        assert dialer.connections[address].is_open
+
+
 async def test_a_worker_relays_only_to_its_fellows(tmp_path):
     async with LocalCluster(tmp_path) as local:
         connection = await local.cluster.dialer.connect(local.cluster.address_of("w0"))

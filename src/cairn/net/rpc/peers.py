@@ -38,6 +38,8 @@ S = TypeVar("S")
 
 CONNECT_TIMEOUT_S = 2.0
 DETOUR_CHECK_S = 10.0
+REFUSAL_DOUBT_S = 2.0
+"""By then a worker that has died is out of the view, so its failover pays for no detour."""
 RELAY, ROLL_CALL, _GREETING = "relay", "roll call", "greeting"
 _UNIX = "unix:"
 _upstreams: WeakValueDictionary[bytes, Connection] = WeakValueDictionary()
@@ -152,6 +154,7 @@ class Dialer:
         self.detour_to: Callable[[str], str | None] = lambda address: None
         """Names a worker through which to try an address that does not answer."""
         self._dialing: dict[str, asyncio.Task[Connection]] = {}
+        self._doubting: dict[str, asyncio.Task[None]] = {}
         self._name, self._numbers = os.urandom(12), itertools.count()
         self._tasks = Tasks()
 
@@ -177,8 +180,9 @@ class Dialer:
 
     def hang_up(self, address: str) -> None:
         """Fail at once every call that is open to this address, or that waits to reach it."""
-        if dialing := self._dialing.pop(address, None):
-            dialing.cancel()
+        for attempts in (self._dialing, self._doubting):
+            if attempt := attempts.pop(address, None):
+                attempt.cancel()
         if connection := self.connections.get(address):
             connection.close()
 
@@ -213,15 +217,32 @@ class Dialer:
         try:
             connection = await self.open(address)
         except Unavailable as error:
-            # A refusal shows that the link works, and that nothing listens.
-            is_refused = isinstance(error.__cause__, ConnectionRefusedError)
-            if is_refused or not (detour := self.detour_to(address)):
+            if not (detour := self.detour_to(address)):
+                raise
+            if isinstance(error.__cause__, ConnectionRefusedError):
+                if (doubting := self._doubting.get(address)) is None or doubting.done():
+                    self._doubting[address] = self._tasks.spawn(self._doubt_refusal(address))
                 raise
             connection = await self._open_through(detour, address)
-            self._tasks.spawn(self._end_detour(address, connection))
+        self._adopt(address, connection)
+        return connection
+
+    def _adopt(self, address: str, connection: Connection) -> None:
         connection.notify(_GREETING, pack((self._name, address, next(self._numbers))), False)
         self.connections[address] = connection
-        return connection
+        if doubting := self._doubting.pop(address, None):
+            doubting.cancel()
+
+    async def _doubt_refusal(self, address: str) -> None:
+        """A refusal is reported at once, as failover waits for it. But a firewall refuses too."""
+        await asyncio.sleep(REFUSAL_DOUBT_S)
+        if detour := self.detour_to(address):
+            try:
+                connection = await self.open(address)
+            except Unavailable:
+                connection = await self._open_through(detour, address)
+            del self._doubting[address]
+            self._adopt(address, connection)
 
     async def _open_through(self, detour: str, address: str) -> Connection:
         connection = await self.open(detour)
@@ -233,6 +254,7 @@ class Dialer:
                 raise Unavailable(f"{detour} does not relay") from error
             raise
         logger.warning("%s cannot be reached directly, so calls go through %s", address, detour)
+        self._tasks.spawn(self._end_detour(address, connection))
         return connection
 
     async def _end_detour(self, address: str, relayed: Connection) -> None:
