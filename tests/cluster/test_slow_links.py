@@ -1,11 +1,13 @@
 """A link that carries heartbeats, and little else."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
 from cairn.cluster.ownership import heartbeat, links
 from cairn.cluster.ownership.links import LinkWatch
+from cairn.node import shard_worker
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 from tests.cluster import ledger
@@ -104,6 +106,47 @@ async def test_a_node_that_can_call_but_cannot_be_called_is_blamed(network):
     assert await network.blamed_after(40) == "a"
     network.delay = lambda *_: 0.001
     assert await network.blamed_after(links.FIRST_ROUNDS_TO_TRIAL + 3) == ""
+
+
+@pytest.mark.parametrize(("shut", "blamed"), [("a", "a"), ("abcde", "")], ids=["one", "all"])
+async def test_a_node_that_reaches_no_peer_learns_of_the_majority_from_heartbeats(
+    network, tmp_path, monkeypatch, shut, blamed
+):
+    async def call(node, function, *args):
+        return await function.function(network.watches[node], *args)
+
+    async def blamed_after(rounds):
+        for _ in range(rounds):
+            for each in local.running.values():
+                await each.worker.beat()
+            found = await network.blamed_after(1)
+        return found
+
+    monkeypatch.setattr(shard_worker, "ROUND_S", 0)
+    async with LocalCluster(tmp_path, workers=2) as local, asyncio.timeout(60):
+        for node, each in zip("ab", local.running.values(), strict=True):
+            access = SimpleNamespace(node=node, supervisor_of=str)
+            access.dialer = SimpleNamespace(call=call)
+            access.charter = SimpleNamespace(is_local=True)
+            network.tasks.spawn(shard_worker._heed_supervisor(each.worker, access, None))
+        try:
+            assert await blamed_after(3) == ""
+            network.delay = lambda a, b, _: None if a != b and {a, b} & set(shut) else 0.001
+            assert await blamed_after(40) == blamed
+            network.delay = lambda *_: 0.001
+            assert await blamed_after(3 * links.FIRST_ROUNDS_TO_TRIAL) == ""
+        finally:
+            network.tasks.cancel()
+
+
+async def test_a_view_that_is_no_longer_renewed_vouches_for_no_majority(tmp_path):
+    async with LocalCluster(tmp_path, workers=2) as local:
+        one, other = (each.worker for each in local.running.values())
+        other.reaches_majority = True
+        await eventually(one.hears_of_majority)
+        assert not other.hears_of_majority()
+        one.halt()
+        await eventually(lambda: not one.hears_of_majority())
 
 
 async def test_only_peers_that_answer_and_vote_could_elect_another_leader(network):

@@ -52,6 +52,7 @@ LATE_BEAT_S = 2.0
 """How much longer than the timeout a silence must last, as the last heartbeat may land late."""
 SETTLING_S, LONGEST_SETTLING_S = 1.5, 4.0
 RECLAIM_INTERVAL_S = 5.0
+FRESH_VIEW_S = 2.0
 DRAIN_POLL_S = 0.05
 TIMER_SLACK_S = 0.002
 
@@ -129,6 +130,8 @@ class Worker:
         self._roll_call = RollCall(self._start_early_calls)
         self._meter = LoadMeter()
         self._time = AgreedTime(identity.node)
+        self.reaches_majority = False
+        """Its supervisor's word, which its heartbeat passes on."""
         self._is_draining = self._is_link_slow = False
         self._silent_until = self._behind_at = -inf
 
@@ -163,6 +166,12 @@ class Worker:
             timeout_s = self.settings.of(FailoverSettings).timeout
             self._silent_until = elapsed_s() + timeout_s + LATE_BEAT_S
         self._is_link_slow = is_slow
+
+    def hears_of_majority(self) -> bool:
+        """Whether another node reaches one. An old view may only show nodes that have died."""
+        others = [w for w in self.cluster.view.workers.values() if w.node != self.identity.node]
+        is_fresh = monotonic_s() < self.cluster.heard_at + FRESH_VIEW_S
+        return is_fresh and any(worker.reaches_majority for worker in others)
 
     async def stop(self) -> None:
         """Leave the cluster, so that neither a successor nor a restart waits for a timeout."""
@@ -271,6 +280,7 @@ class Worker:
             load=self._meter.report,
             is_settling=self._is_settling(),
             wall_ms=now_ms(),
+            reaches_majority=self.reaches_majority,
         )
 
     def _is_settling(self) -> bool:

@@ -8,7 +8,7 @@ from pathlib import Path
 from cairn.cluster.deployment import repair
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, least_log_reserve
-from cairn.cluster.ownership.links import ROUND_S, is_link_slow
+from cairn.cluster.ownership.links import ROUND_S, compare_reach, is_link_slow
 from cairn.cluster.settings import Settings
 from cairn.cluster.worker import Identity, Worker
 from cairn.monitoring.activity import POST_INTERVAL_S, post_activity
@@ -104,8 +104,11 @@ async def _heed_supervisor(worker: Worker, access: Access, stopping: Stopping) -
             supervisor = access.supervisor_of(access.node)
             is_slow = await access.dialer.call(supervisor, is_link_slow, address)
             worker.heed_link(is_slow)
+            heard = worker.hears_of_majority()
+            worker.reaches_majority = await access.dialer.call(supervisor, compare_reach, heard)
             failures = 0
         except (Unavailable, MatrixError):
+            worker.reaches_majority = False
             failures += 1
         await asyncio.sleep(ROUND_S)
     stopping.is_requested.set()

@@ -25,7 +25,7 @@ from cairn.cluster.ownership.directory import (
     decode,
     encode,
 )
-from cairn.cluster.ownership.links import ROUND_S, LinkWatch, echo, is_link_slow
+from cairn.cluster.ownership.links import ROUND_S, LinkWatch, compare_reach, echo, is_link_slow
 from cairn.cluster.settings import Settings
 from cairn.monitoring.activity import Board, add_activity, read_activity
 from cairn.move.custody import holds_key
@@ -103,7 +103,7 @@ class Supervisor:
             files = FragmentFiles(self._directory.vault, self._log_part.before_erasing)
             serve_fragments(self._server, files)
             self._tasks.repeat(files.scrub, SCRUB_INTERVAL_S)
-            self._server.provide(self._links, echo, is_link_slow)
+            self._server.provide(self._links, echo, is_link_slow, compare_reach)
             if self._access.charter.has_etcd:
                 self._tasks.repeat(self._links.probe, ROUND_S)
         self._log_part.start(self._server)

@@ -91,6 +91,8 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     """By its machine's clock."""
     shut_in: list[str] = []
     """Those of its fronts that reach no other server."""
+    reaches_majority: bool = False
+    """Its supervisor can call enough storage nodes to make one."""
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):

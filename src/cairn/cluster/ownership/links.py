@@ -8,6 +8,7 @@ for all blames nobody. A peer that does not answer says nothing about speed, and
 A node that reaches only a minority can store no blob, and one that only a minority can call serves
 nobody, though heartbeats may get through. Either is treated alike, if a peer that it does reach
 says that a majority is there. So is a node whose shard workers' ports are shut to a majority.
+A node that reaches no peer hears it through the log, as workers' heartbeats say the same.
 """
 
 import asyncio
@@ -29,7 +30,7 @@ logger = logging.getLogger(__name__)
 ROUND_S = 0.5
 SAMPLE_LIFE_S = 3.0
 WORKER_LIFE_S, PORT_REST_S = 1.0, 1.5
-"""How long a shard worker counts as listening once it says so, and the rest between tries."""
+"""How long a shard worker's word holds, and the rest between tries of its port."""
 SLOW_TRIP_S, SLOW_FACTOR = 0.15, 4.0
 ROUNDS_TO_BLAME = 3
 ROUNDS_TO_BLAME_A_CUT = 10
@@ -119,6 +120,8 @@ class LinkWatch:
         self._called_at: dict[str, float] = {}
         self._listening_at: dict[str, float] = {}
         """This node's shard workers, by address."""
+        self._majority_heard_at = -inf
+        """When one of them last found in the log that another node reaches a majority."""
         self._ports_due_at: dict[str, float] = {}
         self._shut: set[str] = set()
         """Peers' addresses. One of their workers took no connection when it was last tried."""
@@ -126,14 +129,19 @@ class LinkWatch:
     def note_worker(self, address: str) -> None:
         self._listening_at[address] = elapsed_s()
 
+    def note_majority_elsewhere(self) -> None:
+        self._majority_heard_at = elapsed_s()
+
+    def reaches_majority(self) -> bool:
+        return self._is_majority(len(self._recent()))
+
     def answer(self, caller: str) -> Echo:
         if address := self._peers().get(caller):
             self._called_at[address] = elapsed_s()
-        reaches_majority = self._is_majority(len(self._recent()))
         fails = address in self._one_way or address in self._shut
         oldest = elapsed_s() - WORKER_LIFE_S
         workers = tuple(worker for worker, at in self._listening_at.items() if at > oldest)
-        return Echo(self.usual_s, self.is_voting(), reaches_majority, fails, workers)
+        return Echo(self.usual_s, self.is_voting(), self.reaches_majority(), fails, workers)
 
     def count_voting_peers(self) -> int:
         return sum(sample.peer.is_voting for sample in self._recent().values())
@@ -172,6 +180,8 @@ class LinkWatch:
         return 2 * (peer_count + 1) > len(self._peers()) + 1
 
     def _is_majority_there(self) -> bool:
+        if self._majority_heard_at > elapsed_s() - WORKER_LIFE_S:
+            return True
         return any(sample.peer.reaches_majority for sample in self._recent().values())
 
     async def _sample(self, address: str) -> None:
@@ -226,3 +236,11 @@ async def is_link_slow(watch: LinkWatch, worker_address: str | None) -> bool:
     if worker_address:
         watch.note_worker(worker_address)
     return watch.verdict.is_slow
+
+
+@remote
+async def compare_reach(watch: LinkWatch, is_majority_elsewhere: bool) -> bool:
+    """A shard worker brings what others' heartbeats say, and learns what its own should."""
+    if is_majority_elsewhere:
+        watch.note_majority_elsewhere()
+    return watch.reaches_majority()
