@@ -203,14 +203,20 @@ async def test_the_only_worker_keeps_its_shards_however_slow_its_link(tmp_path):
 
 @pytest.mark.parametrize(
     ("shut", "is_running", "blamed"),
-    [("a", True, "a"), ("a", False, ""), ("", True, "")],
-    ids=["firewall", "worker-has-ended", "open"],
+    [
+        ("a:1", True, "a"),
+        ("a:1", False, ""),
+        ("", True, ""),
+        ("a a:1", True, ""),
+        ("a:1 b:1 c:1 d:1 e:1", True, ""),
+    ],
+    ids=["firewall", "worker-has-ended", "open", "no-new-connection-at-all", "every-node"],
 )
 async def test_a_node_whose_workers_ports_are_shut_is_blamed(
     network, monkeypatch, shut, is_running, blamed
 ):
     async def accepts_connections(address):
-        return address[0] not in shut
+        return address not in shut.split()
 
     async def blamed_after(rounds, running="abcde"):
         for _ in range(rounds):

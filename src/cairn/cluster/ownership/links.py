@@ -138,7 +138,7 @@ class LinkWatch:
     def answer(self, caller: str) -> Echo:
         if address := self._peers().get(caller):
             self._called_at[address] = elapsed_s()
-        fails = address in self._one_way or address in self._shut
+        fails = address in self._one_way or address in self._shut_minority()
         oldest = elapsed_s() - WORKER_LIFE_S
         workers = tuple(worker for worker, at in self._listening_at.items() if at > oldest)
         return Echo(self.usual_s, self.is_voting(), self.reaches_majority(), fails, workers)
@@ -203,10 +203,17 @@ class LinkWatch:
             self._ports_due_at[address] = inf
             self._tasks.spawn(self._try_ports(address, peer.workers))
 
+    def _shut_minority(self) -> set[str]:
+        """If half are shut, too few could take their shards, which open connections may reach."""
+        shut = self._shut.intersection(self._peers().values())
+        return shut if 2 * len(shut) <= len(self._peers()) else set()
+
     async def _try_ports(self, address: str, workers: tuple[str, ...]) -> None:
         try:
             are_open = await asyncio.gather(*map(accepts_connections, workers))
-            (self._shut.discard if all(are_open) else self._shut.add)(address)
+            # If its supervisor takes none either, as while DNS is down, open connections decide.
+            is_shut = not all(are_open) and await accepts_connections(address)
+            (self._shut.add if is_shut else self._shut.discard)(address)
         finally:
             self._ports_due_at[address] = elapsed_s() + PORT_REST_S
 
