@@ -47,7 +47,9 @@ UPKEEP_INTERVAL_S = 1.0
 TESTIMONY_TIMEOUT_S = 30.0
 TIE_TIMEOUT_S = 3.0
 FIRST_PATIENCE_S, LAST_PATIENCE_S = 15.0, 120.0
-"""How long a start may take. It doubles at each failure, in case the machine is only slow."""
+"""How long a start may take. It doubles each time it runs out, as the machine may be slow.
+
+Other plans are barred for as long, so a start that fails by itself must not lengthen it."""
 ENDORSEMENT_MARGIN_S = 2.0
 ELECTION_PATIENCE_S = 10.0
 LEADERLESS_ROUNDS = 5
@@ -328,13 +330,14 @@ class Member:
         votes = await ask_each(witnesses, lambda at: call(at, calls.endorse, plan, seconds))
         if sum(votes.values()) < len(witnesses):
             raise Unavailable("waiting for the others to agree")
-        self._phase, self._patience_s = Phase.STARTING, min(patience_s * 2, LAST_PATIENCE_S)
+        self._phase = Phase.STARTING
         self._say("starting")
         logger.info("Starting the log: %s", plan)
         try:
             async with asyncio.timeout(began + patience_s - monotonic_s()):
                 await self._carry_out(plan, witnesses)
         except TimeoutError:
+            self._patience_s = min(patience_s * 2, LAST_PATIENCE_S)
             raise Unavailable("the log did not start in time") from None
 
     async def _carry_out(self, plan: Plan, nodes: list[NodeEntry]) -> None:
