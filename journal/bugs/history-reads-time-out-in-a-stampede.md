@@ -6,10 +6,17 @@ K42, first seen with 3,000 servers, and reproduced by a developer, a model. **It
 It depends on the CPU at hand: of four more runs there, with 1,000 or 2,000 servers, only one had timeouts. So the test puts 1,000 and the server on one core.
 The askers share that core, so some of the wait is their own.
 
-**Cause.** One worker serves all of a room's history, and a front queues other servers' reads without refusing any. Past what it can serve in their patience, they time out.
-A 429 would tell them sooner, but would serve no more of them. Serving more is work on speed, so nothing was changed.
+**Cause.** One worker serves all of a room's history, and a front queued other servers' reads without end. But in two later runs, with 800 and 4,000 servers, no read can have waited its 60 s:
+the stampede was over sooner. Those 56 and 2,069 timeouts were of the 10 s that an asker allows for connecting. Whether the askers or the front's handshakes were short of CPU was not told apart.
 
-**Test.** `tests/known_bugs/limits/test_history_reads_time_out_in_a_stampede.py`.
+**Fixed in part.** A read that has no answer after the request's 50 s now leaves its queue, and gets a 429 with a retry time. That serves no more of them, and one that needed 50 to 60 s must now be repeated.
+A connection that waits for its handshake cannot be told anything, and a streamed state that has begun is not cut. Serving more is work on speed.
+
+**Lost connections.** One run on an overloaded machine had 9 of 6,400 reads end in a lost connection after about 60 s. That did not recur.
+In two runs with a front that logged its closes, it closed none that held a request. With the askers starved of CPU, it closed all 800 of their first connections, which had brought no request in 30 s.
+An asker that wakes and writes to such a connection would find it lost, so that is the likely cause, but it is not proved.
+
+**Tests.** `test_a_read_that_outlasts_its_patience_is_told_when_to_retry` in `tests/federation/test_abandoned_reads.py`, and for what is open `tests/known_bugs/limits/test_history_reads_time_out_in_a_stampede.py`.
 
 ## Slow, but right
 

@@ -1,4 +1,4 @@
-"""When 1,000 servers read one room's history at once, some get no answer in time, not even a 429.
+"""When 1,000 servers read one room's history at once, some time out, or are told to retry.
 
 They share one core with the server. In the control 24 do.
 """
@@ -20,5 +20,6 @@ def test_history_reads_time_out_in_a_stampede():
     one_core = ["taskset", "-c", str(min(os.sched_getaffinity(0)))]
     command = [*one_core, sys.executable, "-m", "sim", "scenario", "stampede", *sizes]
     wrong = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)["wrong"]
-    need(all("TimeoutError" in each for each in wrong), f"right answers: {wrong}")
+    is_only_late = all("TimeoutError" in each or "shed with 429" in each for each in wrong)
+    need(is_only_late, f"right answers: {wrong}")
     bug_if(wrong)

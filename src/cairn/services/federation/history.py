@@ -35,7 +35,7 @@ Runs = AsyncIterator[bytes]
 
 
 class History:
-    """Nothing is shed: a few errors make a stock server ignore us for ten minutes."""
+    """Nothing is shed early: a few errors make a stock server ignore us for ten minutes."""
 
     def __init__(self, front: Front) -> None:
         self._front = front
