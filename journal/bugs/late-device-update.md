@@ -15,7 +15,7 @@ Updates that an earlier release queued are sent as before.
 
 **Option that lost.** Having the receiver fetch the list after each sign-out or change of sender. [A fetch hides a last sign-out](last-sign-out-unannounced.md) from Synapse's clients.
 
-**Test.** `tests/federation/test_late_copies_of_key_updates.py`, seen to fail without the fix. The case that showed it on Synapse passes with the fix.
+**Test.** `tests/federation/test_late_copies_of_key_updates.py`, seen to fail without the fix. `tests/federation/test_late_update_on_synapse.py` is the case that showed it.
 
 **Still open**, as `late-identity-update`. An update of cross-signing keys has no `prev_id`. If a newer one replaces it while its server is written off, the held copy is the only one, and is believed.
 Keeping every such update for an absent server would close that, but would let one member fill the outbound share. `tests/known_bugs/federation/test_late_update_restores_identity.py` shows it.

@@ -15,4 +15,4 @@ A later tester, a model, showed a user as online after a rejoin, who had gone of
 
 **Option that lost.** A durable EDU. It would be stale when it reached a server that had been away.
 
-**Test.** `tests/federation/test_presence_at_a_join.py`, both cases seen to fail without the fix. The case that showed it, with two Cairns, passes.
+**Test.** `tests/federation/test_presence_at_a_join.py`, both cases seen to fail without the fix. `tests/federation/test_presence_after_a_rejoin.py` is the case that showed it.
