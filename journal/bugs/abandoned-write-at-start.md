@@ -29,4 +29,6 @@ its stored reply and runs nothing. Before, such a request was left half done. Ta
 **What no rule of this kind covers.** The news of a hang-up travels behind the request. A write can start before that news has reached the server, or if it is never sent, as by a client that vanishes. Such a write got no answer, and may apply.
 A join, knock or leave through another server counts as begun once the room's shard has been asked, and [has a check of its own](slow-handshake-undoes-newer.md).
 
+A reviewer, a model, saw that a login given up just after its guess was counted got no refund. The account is now read first, as the last case of `tests/accounts/test_guesses_are_counted_once.py` checks.
+
 **Test.** `tests/cluster/test_hung_up_clients.py`. Nine of its twelve cases were seen to fail without the fix, and the others guard against stopping too much.

@@ -8,6 +8,7 @@ import pytest
 from cairn.accounts.lifecycle import create_account
 from cairn.accounts.users import Account
 from cairn.protocol.errors import MatrixError
+from cairn.runtime.abandonment import abandoned_if
 from cairn.runtime.tasks import Tasks
 from cairn.services.accounts import limits
 from cairn.services.accounts.passwords import check_password, hash_password
@@ -32,3 +33,21 @@ async def test_wrong_passwords_are_counted_for_all_fronts(tmp_path, monkeypatch,
             assert await check_password(new_front(local), user_id, "wrong") is None
         with pytest.raises(MatrixError, match="Too many"):
             await check_password(new_front(local), user_id, "wrong")
+
+
+async def test_a_right_password_counts_for_nothing_though_its_client_hangs_up(
+    tmp_path, monkeypatch
+):
+    def spend(self, rate, caller, real=limits.Limiter.spend):
+        real(self, rate, caller)
+        counted.append(caller)
+
+    monkeypatch.setattr(limits, "monotonic_s", lambda: 0.0)
+    monkeypatch.setattr(limits.Limiter, "spend", spend)
+    counted = []
+    async with LocalCluster(tmp_path) as local:
+        await local.call(create_account, ADA, Account(0, await hash_password("right")), "", None)
+        with abandoned_if(lambda: bool(counted)):
+            await check_password(new_front(local), ADA, "right")
+        for _ in range(limits.WRONG_PASSWORD.burst):
+            assert await check_password(new_front(local), ADA, "wrong") is None

@@ -28,9 +28,10 @@ async def hash_password(password: str) -> str:
 
 async def check_password(front: Front, user_id: str, password: str) -> str | None:
     """The stored hash, if this is the user's password."""
-    # Counted before the check, or guesses made at the same moment would all get through.
-    await limit_everywhere(front, WRONG_PASSWORD, user_id)
     account = await front.cluster.call(read_account, user_id)
+    # Counted before the check, or guesses made at the same moment would all get through.
+    # No call may come between this and the refund, as a client's hanging up would end it there.
+    await limit_everywhere(front, WRONG_PASSWORD, user_id)
     if account is not None and account.is_locked:
         raise forbidden(
             "This name belongs to an account that was lost in a restore. "
