@@ -11,6 +11,8 @@ A 401 counts as no answer, since peers may be unable to fetch our key until DNS 
 
 **Cost.** More requests after a restore.
 
-A room that all our members have left since the backup is [a case of its own](restored-into-a-room-we-had-left.md).
+**What stays.** If all our members have left or been removed since the backup, we stay in the room. A peer shows a server with no member nothing, not even that leave:
+`/event`, `/state_ids` and `/get_missing_events` all get a 403. Leaving on that word alone lost, as an ACL, a peer that has itself left and a liar give the same 403, and members
+who were put out of a private room could not come back. [A guarded attempt](restored-into-a-room-we-had-left.md) was undone. The expected failure is `tests/known_bugs/backup/test_room_that_all_members_left_stays.py`.
 
 **Test.** `tests/backup/test_what_a_restore_lost.py`.

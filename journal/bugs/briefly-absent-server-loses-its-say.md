@@ -14,7 +14,7 @@ A moderator's server is passed over only after such a day, and once its keys hav
 
 ## What stays
 
-**Still open**, as `forged-at-join`: the join's server can forge state of a server that we have never reached, that has long been away, or that has left the room, if it hides or outnumbers the others, and [the join names none of them](joins-server-chose-its-witnesses.md).
+**Still open**, as `forged-at-join`: the join's server can forge state of a server that we have never reached, that has long been away, or that has left the room, if it hides or outnumbers the others. [A veto for the join's other servers](joins-server-chose-its-witnesses.md) was undone.
 No check of the answer can stop that. Take two runs: in one a founder died and the host has its true key, and in the other the host made that key up and signed the founder's events again.
 Event IDs do not cover signatures, so the two answers differ only in a key that nobody else can be asked about. Refusing both would close every room whose founder is gone.
 

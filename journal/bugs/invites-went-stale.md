@@ -11,19 +11,22 @@
 | Accepting or declining at once got a 403 from Synapse, or never reached it (a second tester, a model) | We show an invite before its sender has stored it | For 10 s after the invite, a 403 is asked about again |
 | A repeated invite of ours made a second event (the same tester) | Only local invites were compared with the state | The same invite within a minute is a retry. A later one still goes out, since the invitee may have declined the first unheard |
 
-**Cost.** About 50 bytes for each remembered invite. We sign a leave that is in no room. A withdrawal is tried for ten minutes, and a shard keeps at most 64 of each errand, so that dead or hostile servers hold up no other errand.
+**Cost.** About 50 bytes for each remembered invite. We sign a leave that is in no room. Both errands try for ten minutes, and a shard keeps at most 64 of each, so that dead or hostile servers hold up no other errand.
 
-## Narrowed later
+## A front that died in the handshake
 
-| How it showed | Fix |
+Nothing was withdrawn then. Now a row is committed before the invite is signed (`rooms/remote/sent_invites.py`). After two minutes it becomes the withdrawal, and the invite can no longer be completed. That costs a table, in place of the invite's intent.
+
+## Tried, and undone
+
+Both finds are by an independent tester of fixes, a model.
+
+| Attempt | What it broke |
 |---|---|
-| A third server's ban was lost if the inviter's server was away for ten minutes, or had left | The errand tries for a day. While that server gives no verdict, up to three that sent events of the invite's preview are asked. The inviter chose those, so no stranger gets a say |
-| A server in the room took our invite, and its answer was lost | The room takes the invite, without that server's signature, which no other server checks. The client still gets its 502, and its retry makes a full handshake |
-| Our front died in the handshake, and nothing was withdrawn | A row is committed before the invite is signed (`rooms/remote/sent_invites.py`). After two minutes it becomes the withdrawal, and the invite can no longer be completed |
+| A third server's ban was checked for a day, and with the senders of the invite's preview while the inviter's server gave no verdict | `stranger_cancels_invite`: a Synapse that has left the room refuses every `make_leave`, so one 503 from the inviter's let a stranger's made-up ban end the invite |
+| The room took an invite whose answer was lost, if the invitee's server was in the room | `failed_invite_undoes_kick`: [an invite that got a 502 undid a later kick](slow-invite-undid-a-kick.md) |
 
-That costs a table, in place of the invite's intent. A server in the room whose answer is a 5xx gets the invite through the room. A named server that has never heard of the invite refuses `make_leave` too, and so confirms a false ban.
-
-**What remains.** `crossed-invites`: if none of those servers can be asked, nobody whom we can believe knows of the ban. Asking the third server lost, as any server could then cancel any invite that it had heard of.
-`stale-invites`: a server that is in the room gets no withdrawal, since it would need the invite in the room's graph first. So it keeps an invite that the room has come to forbid. It also keeps one whose front died: storing that minutes later would let someone in after their inviter had given up.
+**What remains.** `crossed-invites`: if the inviter's server is away for those ten minutes, or has left the room, nobody whom we can believe knows of the ban. Asking the third server lost, as any server could then cancel any invite that it had heard of.
+`stale-invites`: a server that is in the room gets no withdrawal of our failed invite. It would add that leave to the room's graph, where it could remove the invitee after a later invite.
 
 **Test.** `tests/federation/test_invites_that_go_stale.py`, seen to fail without the fixes. The test of a dead front uses the new table, so it cannot run without it.

@@ -1,15 +1,15 @@
-# The server through which we joined chose who would check it
+# The server through which we join chooses who checks it
 
-**Found by** a developer, a model, as part of `forged-at-join`.
+**Found by** a developer, a model, as part of `forged-at-join`, which is **open**.
 
 **How it showed.** A member named an honest server in `via`, after the forger. A topic in a dead moderator's name still entered the state, if the forger left the honest server out of its answer or had one accomplice.
 
-**Cause.** The voters came from the forger's own answer, and from only the first two names of `via`. Later tries forgot those. A vote counts servers, which cost a forger nothing.
+**Cause.** The voters come from the forger's own answer, and from only the first two names of `via`. Later tries forget those. A vote counts servers, which cost a forger nothing.
 
-**Fix.** Every other server that the join could have gone through is asked, and one that is in the room and does not show the event refuses the key (`federation/inbound/witnesses.py`).
-The room keeps their names for later tries, at which one that is only briefly away is waited for. They are trusted no further than before: any of them would decide the whole state if the join went through it.
+**Tried, and undone.** Every other server that the join could have gone through was asked, and one that seemed to be in the room and did not show the event refused the key.
+Then one honest server in `via` that was sick, or did not federate with us, barred the join of a room with a dead founder, or kept a dead moderator's ban out for good. That was found by an independent tester of fixes, a model: `outsider_in_via_vetoes_key`.
 
-**Cost.** Up to nine more servers are asked, and only if a key is missing. A named server that lacks a true event keeps it unverified. A hostile one that denies the founder's events makes the join go through itself, where the others check it in turn, or fail.
+A veto only for a server that shows us the room and lacks the event lost too. The forger can keep our join from that server, or arrange an ACL, and its 403 then looks like an outsider's.
 
 ## What no check can close
 
@@ -23,6 +23,6 @@ If every server that we can ask was chosen by the forger, two runs look the same
 | Dates and depths | The host chooses them |
 | More of the room's servers | The host gives the list |
 
-Only a party that the host did not choose can help: a notary, or a server that the join names. So `forged-at-join` stays open for a join that names no other honest server in reach.
+Only a party that the host did not choose can help, such as a notary.
 
-**Test.** `test_nor_against_another_server_that_the_member_named` in `tests/federation/test_keys_from_the_room.py`, which failed without the fix.
+**Tests.** `test_another_server_that_the_member_named_has_no_veto` in `tests/federation/test_keys_from_the_room.py` fails with that attempt. The expected failure is `tests/known_bugs/limits/test_joins_server_forges_a_dead_servers_event.py`.

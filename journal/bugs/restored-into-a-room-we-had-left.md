@@ -1,22 +1,18 @@
-# A restore put members back into a room that they had all left
+# A restore puts members back into a room that they had all left
 
-**Found by** a developer, a model, while making [restored rooms ask again](a-restored-room-asked-only-once.md).
+**Found by** a developer, a model, while making [restored rooms ask again](a-restored-room-asked-only-once.md). **Open**, as `restored-rooms`.
 
-**How it showed.** The room stayed in `/joined_rooms`, and what members sent there reached nobody.
+**How it shows.** The room stays in `/joined_rooms`, and what members send there reaches nobody.
 
-**Cause.** A peer shows a server with no member nothing, not even its own leave: `/event`, `/state_ids` and `/get_missing_events` all get a 403.
+**Cause.** A peer shows a server with no member nothing, not even its own leave.
 
-**Fix.** If no peer gives a tip, each is asked for `make_leave` for each of our members (`services/history/lost_leaves.py`). If all that know the room refuse, the members leave again. A wrong leave could shut them out of a private room for good, so the other causes of a 403 are ruled out:
+**Tried, and undone.** If no peer gave a tip, each was asked for `make_leave` for each of our members. If all refused, no ACL was the reason, and one could have kicked them anyway, the members left again. Two cases in which that lost a room for good were found by an independent tester of fixes, a model:
 
-| Cause | Guard |
+| Find | Why the refusals misled |
 |---|---|
-| An ACL | A `make_join` that offers no known version must get a 400 for that. Synapse and Cairn check the ACL first |
-| A peer that is behind, or has itself left | One peer that still has a member is enough to stay, and one that is away is waited for |
-| A liar | One of those that refuse must have a user who may kick all our members, so the lie gains it nothing |
+| `restore_drops_later_member` | Only the backup's members were asked about. Another of ours had joined since, and a room with no member takes no events |
+| `restore_believes_departed_synapse` | A Synapse that has left still passes the test for an ACL, and answers `make_leave` from its last state |
 
-**Cost.** Up to 21 requests to each of five peers, for such a room. The room gets a second leave, on a fork, and a member who was banned sees a leave.
+Each might be patched, but a refusal never proves a leave, and a stale room does less harm than a lost one.
 
-**What stays**, as `restored-rooms`: rooms in which no other server outranks our members, such as most direct chats. There a lie would put an admin out of their own room, and the truth looks the same. So do rooms with a peer that stays away for a day, or with over 20 of our members.
-The expected failure is `tests/known_bugs/backup/test_room_that_all_members_left_stays.py`.
-
-**Test.** `tests/backup/test_rooms_left_since_the_backup.py`. The first, between two real servers, fails without the fix.
+**Tests.** `tests/backup/test_rooms_left_since_the_backup.py` has both cases, which fail with that attempt. The expected failure is `tests/known_bugs/backup/test_room_that_all_members_left_stays.py`.

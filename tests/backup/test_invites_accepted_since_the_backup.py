@@ -1,7 +1,12 @@
 """A restored room asks the servers that its backup has only invited."""
 
+from urllib.parse import quote
+
 from sim.clients import Client
+from sim.matrix.events import Event
+from sim.remote.federation import Federation
 from sim.target import Target
+from sim.wire.client import Response
 from tests.backup.backup_rig import back_up, restored, say
 from tests.move.moving_rig import in_thread, tracebacks
 
@@ -26,3 +31,29 @@ async def test_a_new_direct_chat_catches_up_before_anyone_speaks(start_cairn, tm
         await bob.wait_for_event(accepted, later)
         await say(ada, ignored, "anyone?")
         assert not tracebacks(new)
+
+
+async def test_a_server_that_has_only_knocked_is_told_of_no_member(start_cairn, tmp_path):
+    asked = []
+
+    async def refuse(request):
+        asked.append(request.path)
+        return Response(403, b'{"errcode": "M_FORBIDDEN"}')
+
+    old = start_cairn(shards=2)
+    ada = await Client(Target.of(old)).register("ada")
+    rule = {"type": "m.room.join_rules", "state_key": "", "content": {"join_rule": "knock"}}
+    room_id = await ada.create_room(preset="private_chat", room_version="11", initial_state=[rule])
+    with Federation(old.authority.issue(), Target.of(old)) as peers:
+        stranger = await peers.add_server()
+        link, room, eve = peers.link(stranger), quote(room_id), stranger.user("eve")
+        offer = (await link.request("GET", f"/v1/make_knock/{room}/{quote(eve)}?ver=11")).ok()
+        knock = Event.sign(offer["event"], 11, stranger.signer)
+        (await link.request("PUT", f"/v1/send_knock/{room}/{quote(knock.id)}", knock.pdu)).ok()
+        await back_up(old, tmp_path / "backups")
+        await in_thread(old.stop)
+        ada.close()
+        peers._listeners[stranger.name].handler = refuse
+        async with restored(old, tmp_path / "backups", tmp_path / "new"):
+            await say(ada, room_id, "sent once the room has caught up")
+    assert not [path for path in asked if "/make_join/" in path]

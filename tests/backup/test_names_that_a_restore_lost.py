@@ -32,11 +32,7 @@ async def status_of(member):
 async def test_the_account_is_locked_when_a_room_shows_the_name(start_cairn, tmp_path, way):
     old, peer = await asyncio.gather(*(in_thread(start_cairn, shards=3) for _ in range(2)))
     ada, bob = [await Client(Target.of(s)).register(n) for s, n in ((old, "ada"), (peer, "bob"))]
-    # Nobody outranks Ada, or the restored server would take the peer's word that she has left.
-    levels = {"users": {ada.user_id: 100, bob.user_id: 100}}
-    room_id = await bob.create_room(
-        preset="private_chat", room_version="10", power_level_content_override=levels
-    )
+    room_id = await bob.create_room(preset="private_chat", room_version="10")
     if way == "catching up":
         await let_in(bob, room_id, ada)
     await back_up(old, tmp_path / "backups")

@@ -1,6 +1,7 @@
-"""A restored server leaves a room that all its members have left, and no other."""
+"""A peer's refusals take no member out of a restored room."""
 
-from cairn.services.history.lost_leaves import REASON
+import pytest
+
 from sim.clients import Client
 from sim.remote import hosting
 from sim.remote.federation import Federation
@@ -8,60 +9,46 @@ from sim.remote.room import Room
 from sim.target import Target
 from sim.wire.client import Response
 from tests.backup.backup_rig import back_up, restored, say
+from tests.backup.test_names_that_a_restore_lost import let_in
 from tests.move.moving_rig import in_thread, tracebacks
 from tests.rigs.waiting import eventually
 
 MEMBER = "m.room.member"
 
 
-async def test_the_word_of_a_server_that_could_kick_them_is_taken(start_cairn, tmp_path):
+async def test_a_member_who_joined_since_keeps_a_room_that_the_others_left(start_cairn, tmp_path):
     old, peer = start_cairn(shards=2), start_cairn(shards=2)
-    ada = await Client(Target.of(old)).register("ada")
+    ada, zoe = [await Client(Target.of(old)).register(name) for name in ("ada", "zoe")]
     bob = await Client(Target.of(peer)).register("bob")
-    equals = {"users": {ada.user_id: 100, bob.user_id: 100}}
-    rooms = [await bob.create_room(room_version="11") for _ in range(2)]
-    rooms.append(await bob.create_room(room_version="11", power_level_content_override=equals))
-    public, private, of_equals = rooms
-    for room_id in rooms:
-        (await ada.request("POST", f"/join/{room_id}?via={peer.server_name}", {})).ok()
+    room_id = await bob.create_room(preset="private_chat", room_version="11")
+
+    async def ada_has_left():
+        member = await bob.call("GET", "rooms", room_id, "state", MEMBER, ada.user_id)
+        return member["membership"] == "leave"
+
+    await let_in(bob, room_id, ada)
     await back_up(old, tmp_path / "backups")
-
-    async def membership(room_id):
-        return (await bob.call("GET", "rooms", room_id, "state", MEMBER, ada.user_id))["membership"]
-
-    async def have_left():
-        return {await membership(each) for each in (public, private, of_equals)} == {"leave"}
-
-    for room_id in public, private, of_equals:
-        await ada.call("POST", "rooms", room_id, "leave", body={})
-    await eventually(have_left)
+    await let_in(bob, room_id, zoe)
+    await ada.call("POST", "rooms", room_id, "leave", body={})
+    await eventually(ada_has_left)
     await in_thread(old.stop)
     ada.close()
-    rule = {"join_rule": "invite"}
-    await bob.call("PUT", "rooms", private, "state", "m.room.join_rules", "", body=rule)
-
+    zoe.close()
     async with restored(old, tmp_path / "backups", tmp_path / "new") as new:
-
-        async def joined():
-            return set((await ada.call("GET", "joined_rooms"))["joined_rooms"])
-
-        async def has_followed():
-            return (await joined()).isdisjoint((public, private))
-
-        await eventually(has_followed, 60)
-        # A send is held until its room's peers have been heard.
-        await say(ada, of_equals, "still here")
-        assert await joined() == {of_equals}
-        leave = await ada.call("GET", "rooms", public, "state", MEMBER, ada.user_id)
-        assert leave["reason"] == REASON
-
-        (await ada.request("POST", f"/join/{public}?via={peer.server_name}", {})).ok()
-        await bob.wait_for_event(public, await say(ada, public, "back"))
+        # Registration waits until every room's peers have been heard.
+        await Client(Target.of(new)).register("newcomer")
+        await zoe.wait_for_event(room_id, await say(bob, room_id, "are you there?"))
         assert not tracebacks(new)
 
 
-async def test_an_acl_is_not_taken_for_a_leave(start_cairn, tmp_path):
-    async def shut_out(_):
+@pytest.mark.parametrize("cause", ["an ACL", "the peer has left"])
+async def test_a_refusal_is_not_taken_for_a_leave(start_cairn, tmp_path, cause):
+    async def refuse(request):
+        if cause == "the peer has left" and "/make_join/" in request.path:
+            # Synapse checks the version before it checks that it is in the room.
+            if request.path.endswith("?ver=none"):
+                return Response(400, b'{"errcode": "M_INCOMPATIBLE_ROOM_VERSION"}')
+            return Response(404, b'{"errcode": "M_NOT_FOUND"}')
         return Response(403, b'{"errcode": "M_FORBIDDEN"}')
 
     old = start_cairn(shards=2)
@@ -74,7 +61,7 @@ async def test_an_acl_is_not_taken_for_a_leave(start_cairn, tmp_path):
         await back_up(old, tmp_path / "backups")
         await in_thread(old.stop)
         ada.close()
-        peers._listeners[host.name].handler = shut_out
+        peers._listeners[host.name].handler = refuse
         async with restored(old, tmp_path / "backups", tmp_path / "new"):
             await say(ada, room.id, "still here")
             assert (await ada.call("GET", "joined_rooms"))["joined_rooms"] == [room.id]

@@ -158,42 +158,71 @@ async def test_a_third_servers_ban_counts_once_the_inviters_server_agrees(
     await eventually(has_ended, 60)
 
 
-async def test_or_with_that_one_gone_once_a_server_that_it_named_does(peers, alice, host, script):
-    async def make_leave(_):
-        return reply(403, {"errcode": "M_FORBIDDEN", "error": "Banned"})
+async def test_no_other_server_confirms_it(peers, alice, host, script):
+    """One that has left the room refuses every leave, so a stranger's ban would seem true."""
+    asked, departed, stranger = [], await peers.add_server(), await peers.add_server()
 
-    script(make_leave=make_leave)
-    named, third = await peers.add_server(), await peers.add_server()
-    name = host.room.add(named.signer, named.user("carol"), "m.room.name", {"name": "Club"}, "")
+    async def is_away(request):
+        asked.append(request)
+        return reply(503, {})
+
+    async def refuse(_):
+        return reply(403, {"errcode": "M_FORBIDDEN", "error": "Not in the room"})
+
+    script(make_leave=is_away)
+    peers._listeners[departed.name].handler = refuse
+    name = host.room.add(departed.signer, departed.user("fay"), "m.room.name", {"name": "Club"}, "")
     await host.offer(host.member(alice, "invite"), name)
-    peers.kill(host.server)
-    content = {"membership": "ban"}
-    ban = host.room.build(third.signer, third.user("mod"), MEMBER, content, state_key=alice.user_id)
-    await peers.link(third).send([ban])
+    content, sender = {"membership": "ban"}, stranger.user("mod")
+    ban = host.room.build(stranger.signer, sender, MEMBER, content, state_key=alice.user_id)
+    await peers.link(stranger).send([ban])
 
-    async def has_ended():
-        return await shown_as(alice, host.room.id) is None
+    async def is_decided():
+        return len(asked) > 1 or await shown_as(alice, host.room.id) is None
 
-    await eventually(has_ended)
+    await eventually(is_decided, 60)
+    assert await shown_as(alice, host.room.id) == "invite"
 
 
-async def test_a_server_in_the_room_gets_an_invite_whose_answer_was_lost(peers, alice, script):
+@pytest.mark.parametrize("ending", ["fails", "succeeds"])
+async def test_a_slow_invite_does_not_undo_a_later_kick(peers, alice, script, ending):
     server, room_id = await peers.add_server(), await alice.create_room(room_version="11")
     await peers.link(server).join(room_id, server.user("bob"))
-    invitee, asked, alice.patience_seconds = server.user("dan"), [], 0
+    invitee, alice.patience_seconds = server.user("dan"), 0
+    is_held, may_end = asyncio.Event(), asyncio.Event()
 
-    async def take(request):
-        asked.append(Event.parse(json.loads(request.body)["event"], 11).id)
-        return reply(504, {}) if len(asked) == 1 else None
+    async def hold_the_first(_):
+        if is_held.is_set():
+            return None
+        is_held.set()
+        await may_end.wait()
+        return reply(504, {}) if ending == "fails" else None
 
-    script(invite=take)
+    script(invite=hold_the_first)
+    path, body = f"/_matrix/client/v3/rooms/{room_id}/invite", {"user_id": invitee}
+    slow = asyncio.create_task(alice.ask("POST", path, body))
+    await eventually(is_held.is_set)
+    await alice.invite(room_id, invitee)
+    await alice.call("POST", "rooms", room_id, "kick", body=body)
+    kick = (await alice.state(room_id))[MEMBER, invitee]
+    may_end.set()
+    assert (await slow).status == (502 if ending == "fails" else 403)
+    assert (await alice.state(room_id))[MEMBER, invitee] == kick
+    await alice.invite(room_id, invitee)
+    assert (await alice.state(room_id))[MEMBER, invitee] != kick
+
+
+async def test_an_invite_that_has_failed_is_not_in_the_room(peers, alice, script):
+    async def time_out(_):
+        return reply(504, {})
+
+    server, room_id = await peers.add_server(), await alice.create_room(room_version="11")
+    await peers.link(server).join(room_id, server.user("bob"))
+    invitee, alice.patience_seconds = server.user("dan"), 0
+    script(invite=time_out)
     path = f"/_matrix/client/v3/rooms/{room_id}/invite"
     assert (await alice.ask("POST", path, {"user_id": invitee})).status == 502
-    assert (await alice.state(room_id)).get((MEMBER, invitee)) == asked[0]
-    await server.wait_for_pdu(lambda pdu: pdu.get("state_key") == invitee)
-    # The request may never have arrived, and only it says what the room is called.
-    await alice.invite(room_id, invitee)
-    assert (await alice.state(room_id))[MEMBER, invitee] == asked[1]
+    assert (MEMBER, invitee) not in await alice.state(room_id)
 
 
 async def test_an_invite_whose_front_has_died_is_withdrawn(tmp_path, monkeypatch):

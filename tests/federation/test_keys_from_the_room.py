@@ -129,26 +129,25 @@ async def test_a_joins_answer_cannot_plant_a_key(cairn, peers, new_user, denier)
         assert await alice.state(old.room.id) == expected
 
 
-@pytest.mark.parametrize("trick", ["hides it", "outnumbers it"])
-async def test_nor_against_another_server_that_the_member_named(cairn, peers, new_user, trick):
-    old, alice = await OldRoom.hosted(peers), await new_user(cairn)
-    honest, accomplice, idle = [await peers.add_server() for _ in range(3)]
-    for server in (honest, accomplice) if trick == "outnumbers it" else ():
-        user = server.user("carol")
-        old.room.add(server.signer, user, MEMBER, {"membership": "join"}, user)
-    with old.forging() as made_up:
-        forged = old.add(old.mod, "m.room.topic", {"topic": "forged"}, "")
-    old.host.known_keys += [old.gone.signer, made_up]
-    honest.lacks.add(forged.id)
-    peers.kill(idle)
-    via = "&".join(f"via={server.name}" for server in (old.host, idle, honest))
+@pytest.mark.parametrize("fault", ["does not federate with us", "is sick"])
+async def test_another_server_that_the_member_named_has_no_veto(cairn, peers, new_user, fault):
+    old, alice = await OldRoom.hosted(peers, is_founder_gone=True), await new_user(cairn)
+    member, last = await peers.add_server(), await peers.add_server()
+    carol, listener = member.user("carol"), peers._listeners[last.name]
+    old.room.add(member.signer, carol, MEMBER, {"membership": "join"}, carol)
+    for server in old.host, member:
+        server.known_keys.append(old.gone.signer)
+    usual = listener.handler
+
+    async def answer(request):
+        if fault == "does not federate with us":
+            return Response(403, b'{"errcode": "M_FORBIDDEN"}')
+        return await usual(request) if "/make_join/" in request.path else Response(503, b"{}")
+
+    listener.handler, alice.patience_seconds = answer, 0
+    via = "&".join(f"via={server.name}" for server in (old.host, member, last))
     (await alice.request("POST", f"/join/{old.room.id}?{via}", {})).ok()
-    expected = {key: event.id for key, event in old.room.state.items() if event is not forged}
-    assert await alice.state(old.room.id) == expected
-    asked = honest.lacks = Counted(honest.lacks)
-    cairn.run("key", "retry", old.room.id)
-    await eventually(lambda: asked.times > 1, 60)
-    assert await alice.state(old.room.id) == expected
+    await old.has_the_state(alice)
 
 
 async def rekeyed_and_mute(old):

@@ -1,6 +1,8 @@
 """A join that the room's server has taken, and that fails here, is taken back."""
 
 import json
+from secrets import token_urlsafe
+from urllib.parse import quote, unquote
 
 import pytest
 
@@ -84,6 +86,44 @@ async def test_a_join_by_invitation_is_not_taken_back(scene, peers):
     assert (await old.join(alice)).status == 502
     await leave_has_had_its_turn(peers, alice)
     assert (host.asked, host.membership) == (0, "join")
+
+
+async def test_nor_is_one_to_a_room_of_version_1(cairn, peers, new_user):
+    """No date would make a later join win against a leave that arrives late."""
+    host, alice, asked = await peers.add_server(), await new_user(cairn), []
+    alice.patience_seconds = 0
+
+    async def answer(request):
+        """It takes a join to a public room, and gives a state that lacks the create event."""
+        _, _, _, _, name, room_id, *_ = unquote(request.path).split("/")
+        asked.append((name, room_id))
+        user_id, content = alice.user_id, {"membership": "join"}
+        join = {"type": MEMBER, "room_id": room_id, "sender": user_id, "state_key": user_id}
+        join |= {"content": content, "depth": 9, "auth_events": [], "prev_events": []}
+        rule = {"type": "m.room.join_rules", "state_key": "", "content": {"join_rule": "public"}}
+        bodies = {
+            "make_join": {"room_version": room_id[1], "event": join},
+            "send_join": {"state": [rule], "auth_chain": []},
+        }
+        return Response(200 if name in bodies else 404, json.dumps(bodies.get(name, {})).encode())
+
+    peers._listeners[host.name].handler = answer
+    first, second = (f"!{version}:{host.name}" for version in "12")
+    for room_id in first, second:
+        path = f"/join/{quote(room_id)}?via={host.name}"
+        assert (await alice.request("POST", path, {})).status == 502
+        assert ("send_join", room_id) in asked
+    await eventually(lambda: ("make_leave", second) in asked, 60)
+    assert ("make_leave", first) not in asked
+
+
+async def large_room(peers, events):
+    """With that many state events of 60 kB."""
+    old = await OldRoom.hosted(peers)
+    old.host.known_keys.append(old.gone.signer)
+    for key in range(events):
+        old.add(old.bob, "org.example.ballast", {"text": token_urlsafe(45_000)}, str(key))
+    return old
 
 
 async def leave_has_had_its_turn(peers, alice):

@@ -1,7 +1,7 @@
 """After a restore, a member is still in a room that they, the last of ours, left after the backup.
 
-The peer shows a server with no member nothing, not even that leave, and could not have kicked
-the member. In the control another of our members stays.
+The peer shows a server with no member nothing, not even that leave. In the control another of our
+members stays.
 """
 
 from tests.known_bugs.rigs.basics import need, until
@@ -13,8 +13,7 @@ from tests.known_bugs.rigs.members import Member
 def test_room_that_all_members_left_stays(world):
     old, peer = world.blank().create(), world.cairn().start()
     ada, zoe, bob = Member(old, "ada"), Member(old, "zoe"), Member(peer, "bob")
-    levels = {"users": {ada.id: 100, bob.id: 100}}
-    room = bob.room(version="11", power_level_content_override=levels)
+    room = bob.room()
     for member in (ada, zoe) if CONTROL else (ada,):
         member.join(room, peer)
     old.must("backup", "--to", world.backups)

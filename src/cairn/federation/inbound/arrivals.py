@@ -18,8 +18,6 @@ class Arrival(msgspec.Struct, array_like=True):
     parent_states: dict[str, StateVersion] = {}
     """The state after the join's parent, if it had only one."""
     user_id: str = ""
-    named: list[str] = []
-    """The other servers through which we could have joined."""
 
 
 ARRIVALS = Records(153, "room arrivals", Arrival, Retention(Keep.FLOOR, "A row a remote room."))

@@ -83,12 +83,7 @@ def least_waiting_depth(shard: Shard, room_id: str, at_most: int) -> int:
 
 @operation
 def finish_import(
-    shard: Shard,
-    room_id: str,
-    version: str,
-    join: Event,
-    ancestors: list[str],
-    named: tuple[str, ...] = (),
+    shard: Shard, room_id: str, version: str, join: Event, ancestors: list[str]
 ) -> None:
     room = room_for_import(shard, room_id, room_version(version))
     with room.writing():
@@ -97,8 +92,7 @@ def finish_import(
             _drop_history(room, join, set(ancestors))
         is_known = len(join.prev_events) == 1 and state is not None
         parent_states = {join.prev_events[0]: state or 0} if is_known else {}
-        arrival = Arrival(join.depth, parent_states, join.sender, list(named))
-        ARRIVALS.put(shard, room_id, value=arrival)
+        ARRIVALS.put(shard, room_id, value=Arrival(join.depth, parent_states, join.sender))
         REFUSED_JOINS.delete(shard, room_id)
         UNFINISHED.delete(shard, room_id, join.sender)
         end_join(shard, room_id, join.event_id)

@@ -36,8 +36,6 @@ class Standing(msgspec.Struct):
     ranks: dict[str, float]
     """Of moderators' servers: the power of each one's highest."""
     create_id: str
-    named: list[str] = []
-    """See `Arrival`."""
 
     @property
     def leaders(self) -> list[str]:
@@ -70,8 +68,7 @@ def standing_in(shard: Shard, room_id: str) -> Standing:
     if room is None or not room.is_joined:
         return Standing([], {}, "")
     ranks = _moderator_ranks(room)
-    named = arrival_in(room).named
-    return Standing(_best_placed(room, ranks), ranks, room.head.create_id or "", named)
+    return Standing(_best_placed(room, ranks), ranks, room.head.create_id or "")
 
 
 @operation

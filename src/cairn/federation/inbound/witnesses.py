@@ -71,8 +71,6 @@ class Provenance:
     """Set while the join is under way."""
     others: Sequence[str] = ()
     """Servers to ask, for a room that does not know its own yet."""
-    named: Sequence[str] = ()
-    """The other servers through which we could have joined. The source did not choose them."""
 
 
 HISTORY = Provenance(is_state=False)
@@ -139,22 +137,14 @@ class Witnesses:
         standing: Standing,
         inquiry: Inquiry,
     ) -> bool:
-        known = [provenance.source, *standing.witnesses, *provenance.others]
-        useless = {"", self._front.server_name, *filter(self._keyring.is_silent, known[1:])}
+        named = [provenance.source, *standing.witnesses, *provenance.others]
+        useless = {"", self._front.server_name, *filter(self._keyring.is_silent, named[1:])}
         if len(owners := {server for server, _ in samples}) == 1:
             useless |= owners
-        witnesses = [server for server in dict.fromkeys(known) if server not in useless]
+        witnesses = [server for server in dict.fromkeys(named) if server not in useless]
         del witnesses[1 + MAX_WITNESSES :]
         offers = await self._collect(room_id, witnesses, samples)
         leaders, gone = (set(), set()) if provenance.join else await self._leaders(standing)
-
-        named = {*(provenance.named if provenance.join else standing.named)}
-
-        async def objects(server: str, event: UnverifiedEvent, owner: str) -> bool:
-            verdict = await inquiry.backs(server, event, owner)
-            if verdict is None and not provenance.join:
-                return await self._keyring.is_briefly_away(server)
-            return verdict is False
 
         async def is_upheld(owner: str, event: UnverifiedEvent, backers: set[str]) -> bool:
             if (
@@ -162,9 +152,6 @@ class Witnesses:
             ) is not None:
                 return verdict
             if await self._keyring.is_briefly_away(owner):  # It will have its own say.
-                return False
-            # The source can hide these, and can make up any number of servers to outvote them.
-            if any(await asyncio.gather(*(objects(s, event, owner) for s in named - backers))):
                 return False
             # After the join, whoever offers a key can choose a moment at which others are away.
             # So it takes the leaders' word, or with none left, those who are away count against.

@@ -1,7 +1,6 @@
 """The shard's side of the handshakes by which other servers' users join, leave and knock."""
 
 from collections.abc import Iterable
-from contextlib import suppress
 from itertools import chain, islice
 
 import msgspec
@@ -17,7 +16,6 @@ from cairn.protocol.errors import MatrixError, forbidden, not_found, retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.membership import join_rule_of
-from cairn.protocol.signing import signatures_by
 from cairn.protocol.versions import reads_alike, room_version
 from cairn.rooms.actions.blocking import refuse_if_blocked
 from cairn.rooms.actions.restricted import admitting_rooms, local_authoriser
@@ -149,8 +147,11 @@ def prepare_invite(
 def complete_invite(shard: Shard, room_id: str, invite: Event) -> None:
     room = _resident_room(shard, room_id, None)
     with room.writing():
-        if not is_judged(room, invite) and SENT.get(shard, room_id, invite.event_id) is None:
-            raise retry_later("The invite took too long, and has been withdrawn", 1000)
+        if not is_judged(room, invite):
+            if SENT.get(shard, room_id, invite.event_id) is None:
+                raise retry_later("The invite took too long, and has been withdrawn", 1000)
+            if _would_undo_kick(room, invite):
+                raise forbidden("The user was removed while the invite was under way")
         outcome = room.receive(invite)
     if isinstance(outcome, Missing) or outcome.verdict is not Verdict.ACCEPTED:
         raise forbidden("The room changed, and no longer allows the invite")
@@ -160,20 +161,11 @@ def complete_invite(shard: Shard, room_id: str, invite: Event) -> None:
 
 
 @operation
-def end_failed_invite(
-    shard: Shard, room_id: str, invite: Event, may_be_taken: bool, is_refused_here: bool
-) -> None:
-    """Have both servers agree about an invite whose handshake has failed.
-
-    A server in the room can be told only through the room. So the room takes the invite if it can.
-    """
-    room = open_room(shard, room_id)
-    if not may_be_taken:
-        SENT.delete(shard, room_id, invite.event_id)
-    elif room and not is_refused_here and server_of(invite.key[1]) in room.joined_servers:
-        with suppress(MatrixError):
-            complete_invite(shard, room_id, invite)
-    withdraw(shard, room_id, invite.event_id)
+def end_failed_invite(shard: Shard, room_id: str, invite_id: str, may_be_taken: bool) -> None:
+    if may_be_taken:
+        withdraw(shard, room_id, invite_id)
+    else:
+        SENT.delete(shard, room_id, invite_id)
 
 
 @operation
@@ -226,8 +218,15 @@ def consider_invite(shard: Shard, room_id: str, invite: Event, membership: Membe
 
 def _repeats(invite: Event, last: Event) -> bool:
     is_soon = abs(invite.origin_server_ts - last.origin_server_ts) < REPEAT_MS
-    is_same = last.sender == invite.sender and is_same_json(last.content, invite.content)
-    return is_soon and is_same and bool(signatures_by(last.pdu(), server_of(last.key[1])))
+    return is_soon and last.sender == invite.sender and is_same_json(last.content, invite.content)
+
+
+def _would_undo_kick(room: Room, invite: Event) -> bool:
+    """The invite goes on a fork from before its handshake, and resolution applies a kick first."""
+    last = room.state_event(invite.key)
+    if last is None or last.event_id in invite.auth_events:
+        return False
+    return last.membership == "leave" and last.sender != invite.key[1]
 
 
 def _resident_room(shard: Shard, room_id: str, origin: str | None) -> Room:

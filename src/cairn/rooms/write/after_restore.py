@@ -5,7 +5,7 @@ peer has said what it missed, and for a while our members' events wait for that.
 would fork from our own lost events, and be judged by a state that has since changed.
 """
 
-from itertools import chain, islice
+from itertools import islice
 
 from cairn.accounts.errands import Errand, add_errand
 from cairn.accounts.lost_names import note_acted
@@ -58,9 +58,12 @@ def mark(room: StoredRoom) -> None:
 
 
 def expected_servers(room: StoredRoom) -> list[str]:
-    """Those that the backup has only invited, or knocking. They may have joined since."""
-    users = chain(room.members("invite"), room.members("knock"))
-    servers = dict.fromkeys(server_of(user_id) for user_id, _ in islice(users, MAX_PENDING_READ))
+    """Those that the backup has only invited. They may have joined since.
+
+    Not those that have knocked: anyone can, and a server that is asked learns our members' IDs.
+    """
+    invited = islice(room.members("invite"), MAX_PENDING_READ)
+    servers = dict.fromkeys(server_of(user_id) for user_id, _ in invited)
     return [server for server in servers if server not in room.joined_servers][:MAX_EXPECTED]
 
 

@@ -42,7 +42,7 @@ from cairn.protocol.hashes import encode_pdu
 from cairn.protocol.identifiers import is_server_name, server_of
 from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
 from cairn.protocol.signing import signatures_by
-from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion, room_version
+from cairn.protocol.versions import ROOM_VERSIONS, Resolution, RoomVersion, room_version
 from cairn.rooms.remote.admission import complete_invite, end_failed_invite, prepare_invite
 from cairn.rooms.remote.intents import LIFE_MS, end_join, intend, intend_join, intend_knock
 from cairn.runtime.clock import monotonic_s, now_ms
@@ -51,7 +51,7 @@ from cairn.runtime.shared_work import SharedWork
 from cairn.runtime.tasks import Tasks
 from cairn.services.accounts.errands import errand
 from cairn.services.federation.lost_invitees import note_lost_invitees
-from cairn.services.federation.previews import senders_servers, stripped_state
+from cairn.services.federation.previews import stripped_state
 
 logger = logging.getLogger(__name__)
 
@@ -131,8 +131,7 @@ async def invite_remote(
     except (MatrixError, Unavailable) as error:
         is_declined = isinstance(error, Refused) and error.remote_status < 500
         may_be_taken = not (is_declined or isinstance(error, NotConnected))
-        is_refused_here = not isinstance(error, RemoteError | Unavailable)
-        await front.cluster.call(end_failed_invite, room_id, event, may_be_taken, is_refused_here)
+        await front.cluster.call(end_failed_invite, room_id, event.event_id, may_be_taken)
         raise
     return event.event_id
 
@@ -152,6 +151,16 @@ async def take_back_join(front: Front, pending: Errand) -> None:
                 unfinished_joins.forget_unfinished, room_id, user_id, owed.join_id
             )
         await asyncio.sleep(UNFINISHED_POLL_S)
+
+
+async def _can_be_taken_back(join: Event, answer: StateAnswer, version: RoomVersion) -> bool:
+    """Only if the member can then join again.
+
+    A leave uses up an invite. Version 1 resolves without dates, so a late leave could beat a retry.
+    """
+    if version.resolution is Resolution.V1:
+        return False
+    return JOIN_AUTHORISER in join.content or await claims_public(answer)
 
 
 def _weight(failure: MatrixError) -> tuple[bool, bool]:
@@ -320,10 +329,7 @@ class _Handshake:
             query = {"omit_members": "true" if is_resident else "false"}
             uri = endpoint("v2/send_join/{}/{}", self._room_id, event.event_id, query=query)
             answer = await fetch_state(self._front, server, "PUT", uri, self._sign(event, version))
-            # Elsewhere a leave would use up the invite, and the member could not try again.
-            if not is_resident and (
-                JOIN_AUTHORISER in event.content or await claims_public(answer)
-            ):
+            if not is_resident and await _can_be_taken_back(event, answer, version):
                 await self._call(unfinished_joins.note_taken, self._room_id, event, server)
             join = await self._countersigned(server, event, answer, version)
             if is_resident:
@@ -363,8 +369,7 @@ class _Handshake:
         if answer.members_omitted:
             raise Unreachable(server, "It left the members out, though all were asked for")
         others = [*self._candidates_found[:2], *commonest_signers(answer)]
-        named = tuple(each for each in self._candidates_found if each != server)
-        verifier = Verifier(self._front, Provenance(server, join=join, others=others, named=named))
+        verifier = Verifier(self._front, Provenance(server, join=join, others=others))
         # A room's version is fixed by its first import, so a wrong one would bar every later join.
         if not await proves_version(answer, room_id, version, verifier):
             await self._blame_keys(verifier.keyless_servers)
@@ -375,7 +380,7 @@ class _Handshake:
             unstored = await store_state(self._front, answer, room_id, version, verifier, store)
             await keep_unstored(self._front, room_id, version, unstored, verifier, server)
             ancestors = await ancestors_of(self._front, server, join, version)
-            await self._call(joining.finish_import, room_id, name, join, ancestors, named)
+            await self._call(joining.finish_import, room_id, name, join, ancestors)
         except NoSpace:
             raise
         except MatrixError as error:
@@ -430,7 +435,7 @@ class _Handshake:
     async def _candidates(self, via: Iterable[str]) -> list[str]:
         known = await self._call(membership_in, self._user_id, self._room_id)
         self.began_from = known.event_id if known else ""
-        hints = [server_of(known.sender), *senders_servers(known.shown)] if known else []
+        hints = [server_of(known.sender), *_senders_servers(known.shown)] if known else []
         servers = dict.fromkeys([*via, *hints])
         usable = [s for s in servers if is_server_name(s) and s != self._front.server_name]
         return usable[:MAX_SERVERS_TRIED]
@@ -452,6 +457,11 @@ class _Handshake:
 
     def _sign(self, event: Event, version: RoomVersion) -> bytes:
         return sign_event(event.json, version, self._front.service(Signer).key)
+
+
+def _senders_servers(shown: bytes) -> list[str]:
+    """A knock leaves no other trace of who is in the room."""
+    return [server_of(event.get("sender", "")) for event in decode_json(shown or b"[]")]
 
 
 def _with_signatures_of(server: str, event: Event, returned: Any, version: RoomVersion) -> Event:

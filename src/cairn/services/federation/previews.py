@@ -2,9 +2,8 @@
 
 import msgspec
 
-from cairn.protocol.canonical import JsonObject, decode_json, encode_checked
+from cairn.protocol.canonical import JsonObject, encode_checked
 from cairn.protocol.errors import MatrixError
-from cairn.protocol.identifiers import server_of
 
 MAX_EVENTS = 32
 MAX_BYTES = 128 << 10
@@ -29,8 +28,3 @@ def stripped_state(untrusted: object) -> list[JsonObject]:
         if size <= MAX_BYTES:
             events.append(event)
     return events
-
-
-def senders_servers(shown: bytes) -> list[str]:
-    """An invite or a knock leaves no other trace of who is in the room."""
-    return [server_of(event.get("sender", "")) for event in decode_json(shown or b"[]")]

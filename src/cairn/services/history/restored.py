@@ -45,7 +45,6 @@ from cairn.rooms.write.after_restore import (
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.accounts.errands import errand
-from cairn.services.history.lost_leaves import follow_lost_leaves
 
 logger = logging.getLogger(__name__)
 
@@ -106,14 +105,11 @@ def _announce_devices(shard: Shard, user_id: str) -> None:
 async def catch_up(front: Front, pending: Errand) -> None:
     """Every peer is asked, as one may be behind too. It is repeated while none has answered."""
     room_id = pending.user_id
-    members, peers, expected = await front.cluster.call(members_and_peers, room_id)
-    servers = peers + expected
+    members, servers = await front.cluster.call(members_and_peers, room_id)
     answers = await asyncio.gather(*(_take_tips(front, each, room_id, members) for each in servers))
     tips = [tip for answer in answers if isinstance(answer, list) for tip in answer]
     if not tips and any(isinstance(each, RemoteError) and not _is_final(each) for each in answers):
         raise Unavailable("no peer has answered")
-    if not tips:
-        await follow_lost_leaves(front, room_id, peers)
     deadline = monotonic_s() + PATIENCE_S
     while unknown := await front.cluster.call(unknown_tips, room_id, tips):
         if monotonic_s() > deadline:
@@ -162,20 +158,20 @@ async def _tips_at(front: Front, server: str, room_id: str, members: list[str]) 
 
 
 @operation
-def members_and_peers(shard: Shard, room_id: str) -> tuple[list[str], list[str], list[str]]:
-    """Our members, servers in the room, and servers that may have joined it since the backup.
+def members_and_peers(shard: Shard, room_id: str) -> tuple[list[str], list[str]]:
+    """Our members, and the servers that are in the room or may have joined it since the backup.
 
     Nobody after a day. Then the room catches up when its next event arrives.
     """
     room, since_ms = require_room(shard, room_id), BEHIND.get(shard, room_id)
     if since_ms is None or aged_ms(shard) > since_ms + DAY_S * 1000:
-        return [], [], []
+        return [], []
     joined = islice(room.members("join", server=shard.server_name), MAX_MEMBERS)
     members = [member[0] for member in joined]
     if not members:
-        return [], [], []
+        return [], []
     expected = [server for server in expected_servers(room) if is_allowed(room, server)]
-    return members, survey_of(room).sources, expected
+    return members, survey_of(room).sources + expected
 
 
 @operation

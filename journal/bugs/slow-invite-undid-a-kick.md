@@ -1,0 +1,13 @@
+# A slow invite undid a later kick
+
+**Found by** an independent tester of fixes, a model: `failed_invite_undoes_kick`.
+
+**How it showed.** An invite hung at the other server's proxy. The user was invited again, joined, and was kicked. When the first request ended, they were invited once more, and joined the private room.
+
+**Cause.** An invite is built before its handshake, so it lands on a fork. Resolution applies the kick first, as a power event, and then the invite. That held for an invite that succeeded late, and for a while [for one that failed](invites-went-stale.md#tried-and-undone).
+
+**Fix.** A failed invite never enters the room. A signed one is refused if someone else has removed or unbanned its user since it was built (`complete_invite` in `rooms/remote/admission.py`). The room's own rules already refuse it after a ban or a join.
+
+**Cost.** Such an invite gets a 403, and must be sent again.
+
+**Test.** `test_a_slow_invite_does_not_undo_a_later_kick` in `tests/federation/test_invites_that_go_stale.py`. Both endings fail without the fix.
