@@ -38,6 +38,9 @@ def http_server(owner: Front, answer: Callable[[Request], Awaitable[Answer]]) ->
             return 408, (), b""
         with abandoned_if(request.connection.has_hung_up, lambda: request.sender) as withdraw:
             request.on_hang_up = withdraw
-            return await answer(request)
+            try:
+                return await answer(request)
+            finally:
+                request.on_hang_up = None  # Else a cycle would keep the request in memory.
 
     return HttpServer(FrontRequest, serve, (sends, transactions, syncs, reads), lane_of)
