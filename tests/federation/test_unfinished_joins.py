@@ -1,5 +1,6 @@
 """A join that the room's server has taken, and that fails here, is taken back."""
 
+import asyncio
 import json
 from secrets import token_urlsafe
 from urllib.parse import quote, unquote
@@ -7,8 +8,11 @@ from urllib.parse import quote, unquote
 import pytest
 
 from cairn.federation.inbound.unfinished_joins import MARGIN_MS
+from sim.clients import Client
 from sim.matrix.events import Event
 from sim.remote import hosting
+from sim.remote.federation import Federation
+from sim.target import Target
 from sim.wire.client import Response
 from tests.federation.dead_servers import MEMBER, OldRoom
 from tests.rigs.waiting import eventually
@@ -124,6 +128,32 @@ async def large_room(peers, events):
     for key in range(events):
         old.add(old.bob, "org.example.ballast", {"text": token_urlsafe(45_000)}, str(key))
     return old
+
+
+async def test_a_join_that_does_not_fit_in_the_budget_is_taken_back(start_cairn):
+    server = start_cairn(budget="5GB")
+    ada = await Client(Target.of(server)).register("ada")
+    ada.patience_seconds = 0
+    with Federation(server.authority.issue(), Target.of(server)) as peers:
+        (await (await large_room(peers, 400)).join(ada)).ok()
+        old = await large_room(peers, 4)
+        host, listener = Host(old, ada.user_id), peers._listeners[old.host.name]
+        usual = listener.handler
+
+        async def is_full():
+            return "sends" in (await asyncio.to_thread(server.report, "budget", "show"))["refusing"]
+
+        async def fill_up_meanwhile(request):
+            """A server that is full beforehand does not begin the join."""
+            if "/send_join/" in request.path:
+                await asyncio.to_thread(server.run, "budget", "set", "20MB", "--yes")
+                await eventually(is_full, 60)
+            return await usual(request)
+
+        listener.handler = fill_up_meanwhile
+        assert (await old.join(ada)).status == 429
+        await eventually(lambda: host.membership == "leave", 60)
+        assert old.room.id not in (await ada.call("GET", "joined_rooms"))["joined_rooms"]
 
 
 async def leave_has_had_its_turn(peers, alice):
