@@ -88,6 +88,18 @@ async def test_compacted_messages_stop_counting(cairn, ada, bob, room):
     assert await counts(bob, room) == (0, 0)
 
 
+async def test_compacted_mentions_stop_counting_on_every_device(cairn, ada, bob, room):
+    for _ in range(5):
+        await ada.send(room, mention(bob))
+    connection = Connection(bob, lists=window(1))
+    assert (await connection.next())["rooms"][room]["highlight_count"] == 5
+    await bob.now()
+    cairn.run("compact", "--room", room, "--keep-newest", "0")
+    await ada.send(room, mention(bob))
+    assert (await connection.next())["rooms"][room]["highlight_count"] == 1
+    assert await counts(bob, room) == (1, 1)
+
+
 async def test_receipts_on_compacted_events_only_move_forward(cairn, ada, bob, room):
     async def after_reading(event_id):
         await bob.act(room, "receipt", "m.read", event_id)

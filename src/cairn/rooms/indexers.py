@@ -91,6 +91,7 @@ _indexers.cut.indexers[:0] = [
     spans.drop_spans,
     loud.drop_blocks,
     tallies.drop_blocks,
+    live.publish_cut,
 ]
 _indexers.gap_hidden.indexers[:0] = [
     live.publish_start,

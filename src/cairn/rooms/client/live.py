@@ -26,8 +26,8 @@ from cairn.rooms.client.sight import is_withheld, visibility_at
 from cairn.rooms.client.stand_ins import stand_in
 from cairn.rooms.client.summary import SUMMARY_TYPES, summary_of
 from cairn.rooms.client.unread import remember_mentions
-from cairn.rooms.client.updates import ANYWHERE, ROOM, Alert, Correction, Line, Stale, Start
-from cairn.rooms.model import ACCEPTED, Entry, StateChange, StateVersion
+from cairn.rooms.client.updates import ANYWHERE, ROOM, Alert, Correction, Cut, Line, Stale, Start
+from cairn.rooms.model import ACCEPTED, Checkpoint, Entry, StateChange, StateVersion
 from cairn.rooms.relations.index import on_bundle_change
 from cairn.rooms.room import Room
 from cairn.rooms.store.ground import Ground
@@ -59,6 +59,11 @@ def _publish_resolution(room: Room, changes: list[StateChange]) -> None:
 
 def publish_start(room: Room) -> None:
     ROOM.add(room.shard, room.room_id, Start(room.position, copy(card_of(room))))
+
+
+def publish_cut(room: Room, checkpoint: Checkpoint) -> None:
+    if ROOM.is_followed(room.shard, room.room_id):
+        ROOM.add(room.shard, room.room_id, Cut(room.shard.next_position()))
 
 
 def publish_redaction(room: Room, target: Entry, redaction: Entry) -> None:

@@ -227,7 +227,9 @@ def _older_mentions(sight: Sight, after: int, before: int) -> list[Alert]:
     shard, room_id = sight.room.shard, sight.room.room_id
     rows = [MENTIONS.get(shard, room_id, user) or [] for user in (EVERYONE, sight.viewer.user_id)]
     older = [alert for row in rows for alert in row if after < alert.position < before]
-    return sorted(older, key=lambda alert: alert.position)
+    # A cut keeps a few bodies for other servers, so having one does not show that it counts.
+    kept = (alert for alert in older if alert.number > sight.room.head.cut)
+    return sorted(kept, key=lambda alert: alert.position)
 
 
 def _recent(room: Room, after: int) -> list[Alert]:

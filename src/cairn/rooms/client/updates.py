@@ -128,14 +128,18 @@ class Stale(_Update, tag=7):
     is_redacted: bool
 
 
-Update = Start | Line | Typing | Receipt | DeviceChange | Presence | Correction | Stale
+class Cut(_Update, tag=8):
+    """Unread counts from before this position may include events that are now compacted."""
+
+
+Update = Start | Line | Typing | Receipt | DeviceChange | Presence | Correction | Stale | Cut
 _LINES = Line, Correction
 
 
 class Chunk(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     first: int = 0
     position: int = 0
-    """Of its first and last updates, not counting `start` and `stale`."""
+    """Of its first and last updates, not counting `start`, `stale` and `cut_at`."""
     memory_bytes: int = _CHUNK_BYTES
     typing: Typing | None = None
     receipts: list[Receipt] = []
@@ -149,6 +153,7 @@ class Chunk(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     stale: list[Stale] = []
     encrypts: bool = False
     start: Start | None = None
+    cut_at: int = 0
 
 
 def merge(shard: Shard, updates: list[Update]) -> Chunk:
@@ -167,6 +172,9 @@ def merge(shard: Shard, updates: list[Update]) -> Chunk:
             chunk.devices.append(update)
         elif isinstance(update, Stale):
             chunk.stale.append(update)
+            continue
+        elif isinstance(update, Cut):
+            chunk.cut_at = update.position
             continue
         else:
             chunk.start, chunk.active_ms, chunk.bumped_ms = update, 0, 0

@@ -75,6 +75,8 @@ def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer, known
 
     That is usually the excerpt which the reader is being sent.
     """
+    if unread.through < tail.cut_at and unread.counts:
+        return False
     if unread.through >= tail.position:
         return tail.is_followed
     is_same = known.follows <= unread.through < known.first

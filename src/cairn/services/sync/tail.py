@@ -62,6 +62,7 @@ class Tail:
         "changes",
         "chunks",
         "covers_from",
+        "cut_at",
         "held_from",
         "hole",
         "lineage",
@@ -85,6 +86,8 @@ class Tail:
         """The same, but also past the last event that was redacted after it came."""
         self.position = UNKNOWN
         """Nothing has happened in the room after this position, as far as has been pushed."""
+        self.cut_at = 0
+        """The shard's position at the last cut that was pushed."""
         self.lineage = Lineage()
         self.hole: Span | None = None
         """What was missed while the feed was lost. Until it is filled, nobody reads."""
@@ -117,6 +120,7 @@ class Tail:
     def begin(self, start: Start) -> None:
         """Take a follower's first update."""
         self.card, self.lineage = start.card, start.lineage or self.lineage
+        self.cut_at = min(self.cut_at, start.position)  # The shard may have been rolled back.
         if (hole := self.hole) is None:
             self._typists = start.typists
             self.restart(start.position)
@@ -142,6 +146,7 @@ class Tail:
             self.card = Card(chunk.active_ms, bumped_ms, is_encrypted, old.room_type)
         if chunk.encrypts:
             self.card = msgspec.structs.replace(self.card, is_encrypted=True)
+        self.cut_at = chunk.cut_at or self.cut_at
         if chunk.movers or chunk.stale:
             self._note_marks(chunk)
         self.announce(has_events=bool(chunk.lines or chunk.devices or chunk.start))
