@@ -71,7 +71,10 @@ class Stretch:
 
     def end_at_departure(self, was_in: bool) -> None:
         """Show no state past what the reader had as a member, and none if they were not one."""
-        self._farewell = self._room.state_number(self._own_key, self._state)
+        # A change that came with a peer's state, at a join, is in no state of the timeline yet.
+        is_latest = self._sight.standing.position == self._through
+        state = self._room.current if is_latest else self._state
+        self._farewell = self._room.state_number(self._own_key, state)
         self._state = self._sight.standing.left_state
         self._shows_state = was_in
         self._through = min(self._through, self._sight.standing.left_position)
