@@ -12,7 +12,8 @@ from cairn.federation import stranger_keys
 from cairn.protocol.canonical import MAX_INTEGER, JsonObject
 from cairn.protocol.signing import KEY_PREFIX, decode_base64, verify_json
 
-MAX_KEYS = 128
+MAX_KEYS = 1024
+"""Names, of which a Cairn that rotates its key publishes two each time."""
 MAX_VALIDITY_MS = 7 * 24 * 3600 * 1000
 LONG_SILENCE_MS = DAY_MS
 MAX_UNASKED_MS = DAY_MS // 2
@@ -30,7 +31,7 @@ KEYS = Records(
     140,
     "remote keys",
     Keys,
-    Retention(Keep.FLOOR, "A row of up to 128 keys a server. Those of strangers expire."),
+    Retention(Keep.FLOOR, "A row of up to 1,024 keys a server. Those of strangers expire."),
 )
 SILENCES = Records(
     167,

@@ -13,11 +13,12 @@ from cairn.federation.own_keys import OVERLAP_MS, public_key_in
 from cairn.federation.signer import Signer
 from cairn.protocol.signing import short_key_id
 
-MAX_PUBLISHED = 16
+MAX_PUBLISHED = 256
+"""With both names of each, they take a quarter of the largest key document that Cairn reads."""
 SHARE_INTERVAL_S = 2.0
 
 LOST_KEYS = Records(
-    217, "keys that a restore lost", list[str], Retention(Keep.FLOOR, "One row, of up to 16 IDs.")
+    217, "keys that a restore lost", list[str], Retention(Keep.FLOOR, "One row, of up to 256 IDs.")
 )
 
 
@@ -27,6 +28,7 @@ class LostKeys:
         self._front = front
         self._signer = front.service(Signer)
         self._seen: list[str] = []
+        self._published: tuple[object, Keys] = None, {}
         front.tasks.repeat(self._share, SHARE_INTERVAL_S)
 
     def find(self, key_id: str) -> Keys:
@@ -38,8 +40,11 @@ class LostKeys:
 
     def seen(self) -> Keys:
         """Each under its short ID too, which says nothing by itself."""
-        keys = self._keys(self._seen)
-        return keys | {short_key_id(key_id): key for key_id, key in keys.items()}
+        # Anyone can ask for these, and each takes a while to check.
+        if (basis := (tuple(self._seen), self._restored_ms())) != self._published[0]:
+            keys = self._keys(self._seen)
+            self._published = basis, keys | {short_key_id(name): k for name, k in keys.items()}
+        return self._published[1]
 
     def _keys(self, key_ids: list[str]) -> Keys:
         """None was in use after the last restore, and without one, none is lost."""
