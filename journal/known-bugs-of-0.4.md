@@ -25,7 +25,7 @@ A test in `tests/known_bugs/` is an expected failure, and has its line in the RE
 | K18 | etcd's own faults | Not reproduced | All three faults on real nodes with etcd 3.4.23, but not 3.5.16: [etcds-own-faults](bugs/etcds-own-faults.md) |
 | K19 | Folded forks | Fixed to 512 forks, open beyond | `tests/rooms/test_room_extremities.py`; `tests/known_bugs/rooms/test_folded_forks_change_state.py` |
 | K20 | An event comes twice | Open | `tests/known_bugs/rooms/test_moved_event_comes_twice.py` |
-| K21 | State that is verified late | Fixed for short forks, open for long | `tests/federation/test_states_before_a_key_came.py`; `tests/known_bugs/rooms/test_late_state_shows_on_another_fork.py` |
+| K21 | State that is verified late | Fixed for whole forks, open for those with a gap | `tests/federation/test_states_before_a_key_came.py`; `tests/known_bugs/rooms/test_late_state_shows_on_another_fork.py` |
 | K22 | An ancestor after its descendant | Open (the unmarked parent: not reproduced) | `tests/known_bugs/known/test_k22_ancestor_after_descendant.py`; check_marks in `tests/rooms/test_gaps_end_as_the_whole_graph.py`, 240 rooms |
 | K23 | Clients keep removed state | Fixed | `tests/client/test_news_that_a_token_passed.py` |
 | K24 | Expired state returns empty | Fixed | `tests/rooms/test_room_lapsing.py` |

@@ -8,6 +8,7 @@ import pytest
 
 from tests.federation.dead_servers import MEMBER, OldRoom, verify
 from tests.federation.scenes import bodies, text
+from tests.federation.test_gaps_and_cuts import forget
 from tests.rigs.waiting import eventually
 
 TOPIC, VISIBILITY = "m.room.topic", "m.room.history_visibility"
@@ -143,16 +144,18 @@ async def test_history_that_was_fetched_past_it(peers, alice, was):
         await assert_every_reader_has_the_state_at(old, alice, message)
 
 
-async def shows_beside(peers, alice, length):
+async def shows_beside(peers, alice, length, *, has_gap=False):
     """Whether a topic that was verified late is in the state at the end of another fork."""
     old = await OldRoom.hosted(peers)
     beside = old.say(old.bob, "start")
     late = old.add(old.mod, TOPIC, {"topic": "late"}, "")
     for body in range(length):
-        signer, content = old.host.signer, text(body)
+        signer, content, parent = old.host.signer, text(body), beside
         beside = old.room.build(signer, old.bob, "m.room.message", content, parents=[beside])
         old.room.publish(beside)
     merge = old.say(old.bob, "merge")
+    if has_gap:
+        forget(old, parent, beside, knows_state=True)
     (await old.join(alice)).ok()
     assert "start" in await bodies(alice, old.room.id)
     await peers.revive(old.gone)
@@ -168,3 +171,7 @@ async def shows_beside(peers, alice, length):
 
 async def test_but_not_a_fork_beside_it(peers, alice):
     assert not await shows_beside(peers, alice, 3)
+
+
+async def test_nor_a_long_fork(peers, alice):
+    assert not await shows_beside(peers, alice, 140)

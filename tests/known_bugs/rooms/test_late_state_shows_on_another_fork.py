@@ -1,9 +1,8 @@
-"""A topic's key is found late, and the topic is then in the state at the end of a long fork.
+"""A topic's key is found late, and the topic is then in the state on a fork that has a gap.
 
-In the control the fork is short.
+In the control the fork is whole.
 """
 
-from cairn.rooms.write.past_states import MAX_FORK_DEPTH
 from tests.federation.conftest import new_user, peers  # noqa: F401
 from tests.federation.test_states_before_a_key_came import shows_beside
 from tests.known_bugs.rigs.marks import CONTROL, bug_if, known_bug
@@ -11,5 +10,4 @@ from tests.known_bugs.rigs.marks import CONTROL, bug_if, known_bug
 
 @known_bug("late-verified-state")
 async def test_late_state_shows_on_another_fork(cairn, peers, new_user):  # noqa: F811
-    length = MAX_FORK_DEPTH + (0 if CONTROL else 2)
-    bug_if(await shows_beside(peers, await new_user(cairn), length))
+    bug_if(await shows_beside(peers, await new_user(cairn), 6, has_gap=not CONTROL))

@@ -19,12 +19,11 @@ from cairn.rooms.store.record import DISPLACED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write.amended_states import RESTORED, Restored, follows, was_stored_without
+from cairn.rooms.write.ancestry import may_descend
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
 _NUMBER_BITS, _HASH_BITS = 40, 24
-MAX_FORK_DEPTH, MAX_FORK_EVENTS = 64, 256
-"""How far parents are followed, to tell a descendant from an event on another fork."""
 
 _indexes: Cache[tuple[int, int], Sequence[int]] = Cache(
     MemoryClass("keys of restored events", 4 * MIB), lambda _, index: 200 + 8 * len(index)
@@ -130,23 +129,7 @@ def _was_fetched_past(
         return False
     own = room.event(number)
     is_between = own.depth < entry.event.depth and (not held or room.event(held).depth < own.depth)
-    return is_between and _may_descend(room, entry.event, own)
-
-
-def _may_descend(room: StoredRoom, event: Event, ancestor: Event) -> bool:
-    """False only if all its lines of parents are known to lead past the other."""
-    if event.depth - ancestor.depth > MAX_FORK_DEPTH:
-        return True
-    pending, seen = list(event.prev_events), set(event.prev_events)
-    while pending:
-        record = room.events.find(pending.pop())
-        entry = room.entry(record.number) if record else None
-        if entry is None or ancestor.event_id in seen or len(seen) > MAX_FORK_EVENTS:
-            return True
-        if entry.event.depth > ancestor.depth:
-            pending += (new := set(entry.event.prev_events) - seen)
-            seen |= new
-    return False
+    return is_between and may_descend(room, entry.event, own)
 
 
 def _restored_under(room: StoredRoom, key: StateKey) -> list[int]:
