@@ -66,6 +66,11 @@ def old_key(name, key, expired_ts):
     )
 
 
+def test_a_directory_in_place_of_the_file_is_named(tmp_path):
+    with pytest.raises(SetupError, match="cannot be read: Is a directory"):
+        load_settings(tmp_path, [])
+
+
 def test_an_old_key_must_be_a_whole_public_key(tmp_path):
     key = SigningKey.from_text("a.test", "ed25519 a " + "c2VlZA" * 7 + "A")
     public, seed, when = encode_base64(key.public_key), key.to_text().split()[2], 17 * 10**11

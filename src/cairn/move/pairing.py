@@ -95,7 +95,7 @@ def read_invitation(path: Path) -> Invitation:
     if not path.is_file():
         return invite(Home.around(path))
     try:
-        invitation = msgspec.json.decode(path.read_bytes(), type=Invitation)
+        invitation = msgspec.json.decode(path.read_text("utf-8-sig"), type=Invitation)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise SetupError(f"{path} is not an invitation ({error}).") from error
     if invitation.format != FORMAT_VERSION:
@@ -109,7 +109,7 @@ def read_invitation(path: Path) -> Invitation:
 
 def read_farewell(path: Path) -> Farewell:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Farewell)
+        return msgspec.json.decode(path.read_text("utf-8-sig"), type=Farewell)
     except (OSError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise SetupError(f"{path} is not a record of a handover ({error}).") from error
 

@@ -66,6 +66,8 @@ def _read(file: Path) -> Tables:
         tables = tomllib.loads(text)
     except FileNotFoundError:
         return {}
+    except OSError as error:
+        raise SetupError(f"{file} cannot be read: {error.strerror}.") from error
     except UnicodeDecodeError as error:
         raise SetupError(f"{file} is not UTF-8 ({error}). Save it as that.") from error
     except tomllib.TOMLDecodeError as error:

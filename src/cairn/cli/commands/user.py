@@ -43,4 +43,7 @@ def add(name: str, password: str | None, admin: bool, directory: Path, as_json: 
 def _read_password() -> str:
     if sys.stdin.isatty():
         return str(click.prompt("Password", hide_input=True, confirmation_prompt=True))
-    return sys.stdin.readline().rstrip("\r\n")
+    try:
+        return sys.stdin.buffer.readline().decode("utf-8-sig").rstrip("\r\n")
+    except UnicodeDecodeError as error:
+        raise click.ClickException("The password is not UTF-8. Save it as that.") from error
