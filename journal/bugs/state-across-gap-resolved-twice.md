@@ -10,7 +10,7 @@
 
 That was left to chance at first, since only the server that sent the merge was asked. Now up to two such servers are asked before another's word is taken (`gaps.better_sources`).
 
-**Cost.** One that hangs delays that crossing by 10 s.
+**Cost.** One that hangs delays that crossing by 10 s. It is then [passed over for a minute](hanging-administrator-stalled-each-merge.md).
 
 **Options that lost.** Taking it from anyone lets any member replace the room's state, by citing our extremity and a withheld parent. Taking it from a moderator's server lets a moderator drop an administrator. Keeping our extremity brings the second resolution back.
 

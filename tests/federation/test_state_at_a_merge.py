@@ -1,9 +1,13 @@
 """A merge's parent never comes. Resolving the true state with the other parent again gives a wrong
 one, so that state is sought from a server whose word is taken as it is."""
 
+import threading
+
 import pytest
 
 from tests.federation.scenes import Scene
+from tests.known_bugs.conftest import world  # noqa: F401
+from tests.known_bugs.rigs.graphs import Federation, Graph, Local
 from tests.rigs.waiting import eventually
 
 TOPIC, LEVELS = ("m.room.topic", ""), ("m.room.power_levels", "")
@@ -40,3 +44,37 @@ async def test_the_administrators_server_is_asked(cairn, peers, new_user, admin_
     if admin_answers:
         state = (await scene.link.read("state_ids", room.id, event_id=merge.id)).ok()["pdu_ids"]
         assert before[TOPIC].id in state and topic.id not in state
+
+
+def test_one_that_hangs_is_not_asked_at_the_next_merge(world):  # noqa: F811
+    home = world.cairn().start()
+    peers, alice = Federation(world, home), Local(home)
+    admins, peer = peers.peer(), peers.peer()
+    room = Graph(admins)
+    room.join(bob := peer.user("bob"))
+    alice.join(room)
+    peer.send(room, base := room.say(bob, "hello"))
+    alice.awaits(room, base)
+    world.cleanups.callback((over := threading.Event()).set)
+    asked, sent = [], []
+
+    def hang_over_states(path, query, body, answer=admins.answer):
+        if path[2] not in ("state", "state_ids"):
+            return answer(path, query, body)
+        if query["event_id"][0] in room.withheld:
+            return None
+        asked.extend(query["event_id"])
+        over.wait()
+        return None
+
+    def lack_the_parents(path, query, body, answer=peer.answer):
+        return None if room.withheld & {*query.get("event_id", ())} else answer(path, query, body)
+
+    admins.answer, peer.answer = hang_over_states, lack_the_parents
+    for number in range(2):
+        room.withheld.add(lost := room.say(bob, f"lost {number}", prev=[base]))
+        sent.append(side := room.say(bob, f"side {number}", prev=[base]))
+        sent.append(base := room.say(bob, f"merge {number}", prev=[side, lost]))
+    peer.send(room, *sent)
+    alice.awaits(room, base, 90)
+    assert len(set(asked)) == 1

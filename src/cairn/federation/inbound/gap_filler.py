@@ -56,12 +56,28 @@ HEAD_START_S = 2.0
 """That one server has over the next, where one that hangs must not hold up the room."""
 BETTER_PATIENCE_S = 10.0
 """For the state at a merge from an administrator's server, when another has given one already."""
+BETTER_REST_S = 60.0
+"""For which one that has run out of that is not asked again, so that the waits do not add up."""
 
 _decode_errand = msgspec.msgpack.Decoder(Errand).decode
 
 
 class _InboxFull(Exception):
     """After an outage of ours it is, until the senders have caught up. So the walk waits."""
+
+
+class _Hung:
+    """Administrators' servers that have lately not answered in time."""
+
+    def __init__(self, front: Front) -> None:
+        self._until_s: dict[str, float] = {}
+
+    def add(self, server: str) -> None:
+        self._until_s = {each: end_s for each, end_s in self._until_s.items() if each in self}
+        self._until_s[server] = clock.monotonic_s() + BETTER_REST_S
+
+    def __contains__(self, server: str) -> bool:
+        return server in self._until_s and clock.monotonic_s() < self._until_s[server]
 
 
 @standing
@@ -311,8 +327,10 @@ class _Run:
         """Whether a server whose state at a merge is taken as it is has got us across."""
         if (survey := self._errand.survey) is None:
             return False
-        event_id = blocked.event_id
+        event_id, hung = blocked.event_id, self._front.service(_Hung)
         for server in await self._call(better_sources, self._room_id, event_id, source.server):
+            if server in hung:
+                continue
             better = Source(self._front, server, self._room_id, survey)
             try:
                 async with asyncio.timeout(BETTER_PATIENCE_S):
@@ -320,6 +338,8 @@ class _Run:
                 if states is not None and await self._cross(blocked, better, states, is_bypass):
                     return True
             except (MatrixError, TimeoutError) as error:
+                if isinstance(error, TimeoutError):
+                    hung.add(server)
                 logger.info("%s gives no state at %s: %r", server, event_id, error)
         return False
 
