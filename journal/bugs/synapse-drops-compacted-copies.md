@@ -13,6 +13,6 @@ Synapse asks only after it has answered, so that lasts for an hour after the deb
 
 **Options that lost.** Sending all other servers' events would fill the share with a public room's talk. Pinning the parents would let a dead server hold back every cut.
 
-**Not tried.** By its source, Synapse keeps only the newest of a room's events once 100 wait to be judged, and later fetches ten. A long catch-up that outruns it may so lose copies, since `/backfill` serves them only for that hour.
+**Later.** A long catch-up [outran Synapse](long-replay-pruned-by-synapse.md), which then dropped copies from its queue.
 
 **Test.** `test_the_parents_of_a_copy_are_served_until_a_while_after_it_was_taken` in `tests/federation/test_undelivered.py`. It fails without the fix.

@@ -5,6 +5,7 @@ import pytest
 
 from cairn.cluster.budget.classes import OUTBOUND
 from cairn.cluster.budget.reservations import held, most_for_one
+from cairn.federation.client import FederationClient
 from cairn.federation.outbound import absences, catch_up, destination
 from cairn.federation.outbound.transmitter import Transmitter
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
@@ -19,6 +20,10 @@ from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 PEER = "b.test"
 
 
+async def shows_every_event(*_):
+    return b"{}"
+
+
 @pytest.fixture
 def heard(monkeypatch):
     """The contents that the peer takes. It fails every other transaction."""
@@ -31,6 +36,7 @@ def heard(monkeypatch):
         return 200
 
     attempts, contents = [], []
+    monkeypatch.setattr(FederationClient, "call_raw", shows_every_event)
     monkeypatch.setattr(Transmitter, "_attempt", attempt)
     monkeypatch.setattr(absences, "FIRST_REST_MS", 1)
     return contents
@@ -143,6 +149,7 @@ async def test_a_page_of_redactions_pays_for_no_message_before_it(rig, monkeypat
 
     attempts, first = [], await rig.local.on_shard(0, talk)
     monkeypatch.setattr(Transmitter, "_attempt", attempt)
+    monkeypatch.setattr(FederationClient, "call_raw", shows_every_event)
     monkeypatch.setattr(destination, "LONGEST_REPLAY_S", 0)  # A replay would send the message.
     await write_off(rig.local, first)
     rig.start()

@@ -11,6 +11,7 @@ from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.outbound.absences import caught_up, owed_to, write_off
+from cairn.federation.outbound.read_back import ReadBack
 from cairn.federation.outbound.refusals import set_aside
 from cairn.federation.outbound.transmitter import Transmitter
 from cairn.federation.signer import Signer
@@ -148,7 +149,7 @@ async def catch_up(
     edus = [edu for _, edu in owed.edus]
     pdus = [removal for removal in owed.rooms.values() if removal]
     unread, unsettled = dict.fromkeys(owed.rooms, 0), set[str]()
-    paid = set(owed.rooms)
+    paid, read_back = set(owed.rooms), ReadBack(front, transmitter)
     while unread or edus:
         began_s = monotonic_s()
         if replay.left_s <= 0:
@@ -160,6 +161,11 @@ async def catch_up(
         if not await _send(front, transmitter, edus + queued, pdus, unsettled):
             return False
         forget()
+        if long := [room for room, page in pages.items() if page.more_after or unread[room]]:
+            await asyncio.gather(*[read_back.wait_for(room, pages[room].pdus) for room in long])
+            if transmitter.is_abandoned:
+                replay.left_s -= monotonic_s() - began_s
+                return False
         unread = {room_id: page.more_after for room_id, page in pages.items() if page.more_after}
         paid &= {room_id for room_id, page in pages.items() if page.is_whole} - unsettled
         await asyncio.gather(
@@ -167,6 +173,8 @@ async def catch_up(
         )
         replay.left_s -= monotonic_s() - began_s if unread else 0
         edus, pdus = [], []
+    if not await _send(front, transmitter, [], list(read_back.to_repeat), unsettled):
+        return False
     settled = owed.rooms.keys() - unsettled
     await asyncio.gather(*[cluster.call(settle, room_id, server) for room_id in settled])
     await asyncio.gather(*[cluster.call(end_replay, room_id, server) for room_id in unsettled])

@@ -72,6 +72,11 @@ class Transmitter:
     def is_connected(self) -> bool:
         return self._connection is not None and self._connection.is_open
 
+    @property
+    def is_abandoned(self) -> bool:
+        """Since the last delivery began."""
+        return self._is_abandoned
+
     async def deliver(
         self, edus: Sequence[bytes], pdus: Sequence[bytes], patience_s: float
     ) -> bool:
