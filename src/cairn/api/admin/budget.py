@@ -28,7 +28,7 @@ MAX_OWNERS = 1000
 Count = Annotated[int, Meta(ge=0, le=2**62)]
 
 
-class _Budget(Struct, omit_defaults=True):
+class _Budget(Struct, omit_defaults=True, forbid_unknown_fields=True):
     budget_bytes: Count
     set_aside: bool = False
 
