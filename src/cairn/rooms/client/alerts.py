@@ -30,6 +30,8 @@ def alert_of(room: Room, entry: Entry, rendered: bytes = b"") -> Alert:
     event = entry.event
     alert = Alert(entry.position, entry.number, event.sender, SILENT, room.member_count("join"))
     alert.is_speech = is_speech(event)
+    if entry.redacted_by:
+        return alert
     json, level = rendered or event.json, _PLAIN_LEVELS.get(event.type)
     # Most events need no parsing: canonical JSON can spell these names in only one way.
     if level is not None and (
@@ -68,6 +70,8 @@ def level_in_line(viewer: Viewer, room_id: str, line: Line) -> int:
     if has_stock_rules(viewer, room_id) and viewer.user_id not in line.alert.mentions:
         return line.alert.level
     event = decode_object(line.json) | {"room_id": room_id}
+    if "redacted_because" in _object(event, "unsigned"):
+        return SILENT
     return level_of(rules_of(viewer.user_id, viewer.rules).actions(occasion_of(line.alert, event)))
 
 
