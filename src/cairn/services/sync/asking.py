@@ -103,9 +103,9 @@ class _Drafts:
                     self._weigh(key, draft, draft.size)
                     await asyncio.sleep(0)
 
-    def keep(self, key: _Key, drafts: list[_Draft]) -> None:
+    def keep(self, key: _Key, views: list[View], drafts: list[_Draft]) -> None:
         if (folder := self.folders.get(key)) is None:
-            self.folders.put(key, folder := _Folder({}, 0.0), deep_size(key))
+            self.folders.put(key, folder := _Folder({}, 0.0), deep_size(key, views))
         folder.used_at = monotonic_s()
         for draft in drafts:
             old = folder.drafts.get(draft.want.room_id)
@@ -132,7 +132,7 @@ async def ask_in_parts(hub: Hub, shard: int, question: Question) -> Answer | Non
         if (part := await hub.front.cluster.call(catch_up, shard, rest)) is None:
             return None
         if (folder or monotonic_s() - began >= PART_S) and not part.was_rolled_back:
-            store.keep(key, _drafts_in(part, rest, before))
+            store.keep(key, question.views, _drafts_in(part, rest, before))
         wants = part.unanswered
         if answer is None:
             answer = part
