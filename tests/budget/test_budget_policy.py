@@ -98,3 +98,11 @@ def test_uploads_cost_no_history_while_nothing_is_set_aside():
             uploads += 5000
             assert gauge(lasting, uploads).undivided().excess() == 0
         assert uploads or lasting > 750_000
+
+
+def test_sends_go_on_though_the_classes_hold_more_than_their_shares():
+    for reserved, lasting in product((350_000, 500_000, 700_000), range(0, SPACE, 10_000)):
+        for divide in (lambda each: each, Gauge.undivided):
+            left = lasting - divide(gauge(lasting, reserved)).excess()
+            assert divide(gauge(left, reserved)).pace(COSTS, False)[1] > 0
+    assert gauge(0, reserved=500_000, cached=200_000).room() == gauge(0).room()

@@ -64,8 +64,9 @@ class Gauge:
         return max(0, self.normal - self.reserved - self.unproven)
 
     def room(self) -> int:
-        """For lasting data."""
-        taken = self.shares + self.outage + self._snapshot_overhang()
+        """For lasting data. After a change of budget, the classes can exceed their shares."""
+        classes = max(self.shares, self.reserved - self.cached)
+        taken = classes + self.outage + self._snapshot_overhang()
         return max(0, int(ALL_FULL * self.space) - taken)
 
     def undivided(self) -> "Gauge":
