@@ -15,7 +15,7 @@ import msgspec
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.fragments import loss_mark
-from cairn.cluster.deployment.reports import REPORT_TIMEOUT_S
+from cairn.cluster.deployment.reports import REPORT_TIMEOUT_S, node_report
 from cairn.cluster.deployment.roster import NodeEntry
 from cairn.cluster.ownership.controller import ShardController
 from cairn.cluster.ownership.directory import View, manifest_key, parse_manifest
@@ -90,6 +90,10 @@ class Inspector:
         self._tasks = Tasks()
         self._lost: dict[int, str] = {}
         self._search_at_s: dict[int, float] = {}
+
+    async def own_disk(self) -> dict[str, int]:
+        access = self._access
+        return (await access.dialer.call(access.supervisor_of(access.node), node_report)).disk
 
     async def whole_shards(self, demand: Demand) -> dict[int, Verdict]:
         await self._check_roster(demand)
@@ -267,7 +271,13 @@ async def lost_blobs(inspector: Inspector) -> dict[int, str]:
     return inspector.lost_blobs()
 
 
-OFFERED = (whole_shards, audited_shards, lost_blobs)
+@remote
+async def own_disk(inspector: Inspector) -> dict[str, int]:
+    """For one who cannot reach the node's supervisor. A call to a worker can take a detour."""
+    return await inspector.own_disk()
+
+
+OFFERED = (whole_shards, audited_shards, lost_blobs, own_disk)
 
 
 async def make_demand(access: Access, view: View, up: Collection[str]) -> Demand:

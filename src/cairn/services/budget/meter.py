@@ -4,9 +4,11 @@ The disks say how much is used. The shards say how much they would use at rest w
 up, which leaves out narrow stripes, dead nodes' engines, scratch space and garbage.
 """
 
+import asyncio
 import copy
 import math
 from collections import Counter, deque
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -16,13 +18,22 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, log_reserve
 from cairn.cluster.deployment.home import Charter
-from cairn.cluster.deployment.reports import DISKS_KEY, Disks, gather_reports, recorded_disks
+from cairn.cluster.deployment.repair import own_disk
+from cairn.cluster.deployment.reports import (
+    DISKS_KEY,
+    REPORT_TIMEOUT_S,
+    Disks,
+    gather_reports,
+    recorded_disks,
+)
 from cairn.cluster.front import Front
 from cairn.cluster.ownership import directory
 from cairn.cluster.settings import Settings
 from cairn.cluster.site import Site
+from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.surveying import Ages, message_ages, stored_layers
 from cairn.runtime import clock
+from cairn.runtime.errors import Unavailable
 from cairn.services.budget.holdings import Survey, survey
 from cairn.services.budget.policy import OUTAGE_WRITES, Gauge
 from cairn.storage.log import Change
@@ -94,6 +105,7 @@ class Meter:
         reports = await gather_reports(self._access)
         if any(not report and name not in self._disks for name, report in reports.items()):
             self._disks = await recorded_disks(self._access.log) | self._disks
+        await asyncio.gather(*[self._ask_worker(name) for name, r in reports.items() if not r])
         self._up = {name for name, report in reports.items() if report}
         self._disks = {
             name: report.disk if report else self._disks.get(name, {})
@@ -102,6 +114,15 @@ class Meter:
         serving = self._cluster.view.workers.keys()
         self._note_sizes([n for n, r in reports.items() if r and serving >= set(r.shard_workers)])
         return self.gauge()
+
+    async def _ask_worker(self, node: str) -> None:
+        """A node behind a cut link is silent only to us, and the others go on filling it."""
+        cluster = self._cluster
+        if worker := next((w for w in cluster.view.workers.values() if w.node == node), None):
+            with suppress(Unavailable, MatrixError, TimeoutError):
+                async with asyncio.timeout(REPORT_TIMEOUT_S):
+                    address = cluster.address_of(worker.name)
+                    self._disks[node] = await cluster.dialer.call(address, own_disk)
 
     async def survey(self) -> None:
         self.surveys = await self._cluster.call_all(survey)
