@@ -49,7 +49,7 @@ A test in `tests/known_bugs/` is an expected failure, and has its line in the RE
 | K42 | Slow late queues and stampedes | Open for history reads; the late queue that closes a room was not run | `tests/known_bugs/limits/test_history_reads_time_out_in_a_stampede.py` |
 | K43 | Stray tracebacks | Fixed | `tests/cluster/test_expected_faults_are_quiet.py` |
 | K44 | Vouched keys | Fixed, but for the join's own answer | `tests/federation/test_keys_from_the_room.py`; `tests/known_bugs/limits/test_joins_server_forges_a_dead_servers_event.py` |
-| K45 | One member fills the budget | Fixed for our members, and for a remote one's large events. Open for a hostile server | `tests/budget/test_allowances.py`, `tests/budget/test_remote_allowances.py`; `tests/known_bugs/known/test_k45_remote_member_fills_the_floor.py` |
+| K45 | One member fills the budget | Fixed for our members; open for a remote one | `tests/budget/test_allowances.py`; `tests/known_bugs/known/test_k45_remote_member_fills_the_floor.py` |
 | K46 | A restore revives credentials | Open | The key is fixed: `tests/backup/test_a_key_that_a_restore_lost.py`. Tokens and passwords: `tests/known_bugs/backup/test_k46_restore_revives_credentials.py` |
 | K47 | A removed machine's keys | A leak can be mended in a stopped cluster; open, as a removal revokes nothing by itself | `tests/operations/test_replacing_secrets.py`; `tests/known_bugs/known/test_k47_removed_machine_gets_rotated_key.py` |
 | K48 | Pushers reach private networks | Fixed | `tests/federation/test_private_networks.py` |

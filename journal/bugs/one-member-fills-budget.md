@@ -1,6 +1,6 @@
 # One member's messages cost everyone else their history
 
-`known/k45_one_member_cuts_all_history`, `known/k45_remote_member_fills_the_floor` and K45, shown by an independent tester of the known bugs, a model. **Fixed for our own members, and for a remote member's large events.**
+`known/k45_one_member_cuts_all_history`, `known/k45_remote_member_fills_the_floor` and K45, shown by an independent tester of the known bugs, a model. **Fixed for our own members.**
 
 **How it showed.** Within the rate limits, one member's 60 kB messages filled a budget of 30 MB in a minute. Another's private room kept 3 of its 45 messages.
 
@@ -17,24 +17,21 @@ A new room's state and invites count as events, and a member event's profile cou
 
 **Option that lost.** Cutting the heaviest sender's rooms first. It ends "oldest first", and her messages are the ones that are too young to cut.
 
-**A remote member.** One with no power changed its member event 1,100 times, at 60 kB each, and a private room kept 3 of its 200 messages. It now has the same allowance (`services/federation/large_events.py`).
-Past it, a large message or member event is stored in redacted form, with a member's name and avatar, and gets an error in the transaction's answer. So it is not acknowledged, its server is not held up,
-and later events can cite it. Its ID and all that auth reads are the same, so the state has the same events as on other servers. With rate limits on, the same case then kept 200 of 200.
+**What stays open: a remote member.** Each fix that we found breaks a promise or does nothing:
 
-Only events with over 2 KiB of content count, so a busy bridge is left alone. They count once their transaction has succeeded, and only when the member's own server sends them, so neither a retry nor a replay spends the allowance.
-The cost is two calls to the member's shard for a transaction with such an event, and that our members see those messages empty.
-
-| Option that lost | Why |
+| Option | Why not |
 |---|---|
 | A 429 for the origin | One member of a large, honest server would stop all of that server's traffic, in every room |
-| Storing nothing of that member's events | The next event by anyone cites them. Each member event cites the one before in its auth chain, so we must fetch them all or differ from the room |
-| An allowance for each server | The largest honest servers send most of all traffic |
+| An error for each of that member's events | The next event by anyone cites them. Each member event cites the one before in its auth chain, so we must fetch them all or differ from the room |
+| Keeping only the redacted form of replaced member events | Auth events are promised whole, and resolution can bring one back. Small events would still grow the floor without bound |
 
-**What stays open.** Each valid state event costs some bytes for good, and a server that stays in the room cannot refuse it. So no fix bounds a flood of small events, or a server that makes up members,
-pads the fields that a redaction keeps, or has us fetch its events. Settings are stored whole, as they act by their content. The remedy is a ban, or leaving.
-`tests/known_bugs/known/test_k45_remote_member_fills_the_floor.py` shows it with 150 members.
+**One was built, and undone.** A remote member got the same allowance, for events with over 2 KiB of content. Past it, a large message or member event was stored in redacted form, with an error in the transaction's answer.
+With rate limits on, the private room then kept 200 of its 200 messages. But a tester, a model, showed an honest Synapse user's long encrypted messages stored empty for good, on a budget with room to spare (`honest_messages_stored_blank`).
+The error reaches neither the sender nor the readers. A repeated transaction also spent the allowance again, and a server that made up 150 members still cut the private room to 3 messages. Silent loss in plain use is worse than this bug.
 
-**Test.** `tests/budget/test_allowances.py`. Its first two cases fail without the fix. So does `tests/budget/test_remote_allowances.py`.
+Valid state cannot be refused by a server that stays in the room. The remedy is a ban, or leaving. `tests/known_bugs/known/test_k45_remote_member_fills_the_floor.py` shows it.
 
-A later tester, a model, found that a large `/createRoom` was charged for its body and then refused by its own second charge. That charge now [refuses only later requests](forgotten-charge.md),
+**Test.** `tests/budget/test_allowances.py`. Its first two cases fail without the fix.
+
+A later tester, a model, found that a large `/createRoom` was charged for its body and then refused by its own second charge. That charge is now left for the next request to pay,
 as `test_a_new_room_is_not_refused_by_its_own_charge` shows. It failed without that.

@@ -1,7 +1,8 @@
-"""A server with no power makes ours cut an unrelated private room's history, by joining members
-with large profiles, each within a member's allowance.
+"""One remote member with no power makes the server cut an unrelated private room's history, by
+changing its own member event.
 
-In the control: the same number of short profiles.
+One remote member with no power renames itself until a private room's history is cut. In the
+control: the same number of short names.
 """
 
 import os
@@ -10,12 +11,11 @@ import time
 from tests.known_bugs.rigs.basics import b64, count, until
 from tests.known_bugs.rigs.graphs import MEMBER, Federation, Graph, Local
 from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
-from tests.known_bugs.rigs.servers import RATE_LIMITS
 
 
 @known_bug("one-member-fills-budget", strict=False, slow=True)
 def test_k45_remote_member_fills_the_floor(world):
-    home = world.cairn(RATE_LIMITS, budget="60MB", shards=2).start()
+    home = world.cairn(budget="60MB", shards=2).start()
     remote, alice = Federation(world, home), Local(home)
     founder, hostile = remote.peer(), remote.peer()
     room, mallory, private = (
@@ -37,9 +37,8 @@ def test_k45_remote_member_fills_the_floor(world):
                 "org.example.more": b64(os.urandom(9 if CONTROL else 45_000)),
             }
 
-        name = hostile.user(f"mallory{taken}")
         pdus, number = (
-            [room.events[room.add(name, MEMBER, content(), name)] for _ in range(10)],
+            [room.events[room.add(mallory, MEMBER, content(), mallory)] for _ in range(10)],
             next(count),
         )
         try:

@@ -7,7 +7,6 @@ from cairn.api.http import MAX_JSON_BYTES, Reply, Request, route
 from cairn.federation.inbound.receiver import Receiver
 from cairn.federation.transactions import MAX_EDUS, MAX_PDUS
 from cairn.protocol.parsing import MAX_EVENT_BYTES
-from cairn.services.federation.large_events import LargeEvents
 
 MAX_TRANSACTION_BYTES = (MAX_PDUS + MAX_EDUS + 50) * MAX_EVENT_BYTES
 
@@ -18,11 +17,9 @@ async def send(request: Request, transaction_id: str) -> Reply:
     claim, key = await identify(request)
     body = await request.body(MAX_TRANSACTION_BYTES)
     signed = await check_signature(request, claim, key, body)
-    large = LargeEvents(request.front, signed.origin)
-    receiver = request.front.service(Receiver).screened_by(large.screen)
+    receiver = request.front.service(Receiver)
     if len(body) > MAX_JSON_BYTES:
         results = await receiver.receive_in_parts(signed.origin, body)
     else:
         results = await receiver.receive(signed.origin, signed.content)
-    await large.count(results)
     return orjson.dumps({"pdus": results})

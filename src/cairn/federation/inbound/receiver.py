@@ -5,10 +5,9 @@ fails the whole request, which the sender repeats; it would never repeat a per-e
 """
 
 import asyncio
-import copy
 import logging
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Coroutine, Sized
+from collections.abc import Coroutine, Sized
 from contextlib import suppress
 from hashlib import blake2b
 from operator import attrgetter
@@ -60,8 +59,6 @@ _BY_DEPTH = attrgetter("depth")
 
 _Parsed = tuple[UnverifiedEvent, RoomVersion, JsonObject]
 _Contents = dict[str, list[JsonObject]]
-Screen = Callable[[Event, RoomVersion], Awaitable[tuple[Event, str]]]
-"""Gives the form in which a verified event is stored, and any error for its sender."""
 
 
 class _Share(NamedTuple):
@@ -95,13 +92,6 @@ class Receiver:
         self._cluster = front.cluster
         self._versions: Cache[str, RoomVersion] = Cache(VERSIONS, lambda key, _: 50 + len(key))
         self._finishing: set[str] = set()
-        self._screen: Screen | None = None
-
-    def screened_by(self, screen: Screen) -> "Receiver":
-        """For one transaction."""
-        other = copy.copy(self)
-        other._screen = screen
-        return other
 
     async def receive(self, origin: str, transaction: JsonObject) -> JsonObject:
         """The answer's `pdus`."""
@@ -223,7 +213,7 @@ class Receiver:
         for unverified, version, pdu in pdus:
             event_id, room_id, error = unverified.event_id, unverified.room_id, ""
             try:
-                event = delivery.verifier.verify(unverified, version)
+                events.append(delivery.verifier.verify(unverified, version))
             except KeysUnavailable:
                 if delivery.ahead:
                     await delivery.ahead.stored
@@ -233,10 +223,6 @@ class Receiver:
                 )
             except MatrixError as refusal:
                 error = refusal.message
-            else:
-                if self._screen:
-                    event, error = await self._screen(event, version)
-                events.append(event)
             delivery.results[event_id] = {"error": error} if error else {}
         return sorted(events, key=_BY_DEPTH)
 
