@@ -10,6 +10,9 @@ With 2 GB it stayed up.
 **Fix.** Four times a second, each worker limits every class to what it holds and a quarter of the memory that is spare beyond 64 MiB, but to no less than 32 MiB (`runtime/spare_memory.py`).
 A class that is full by that limit does what it always did: a cache drops its oldest, and the heaviest address loses a connection. The same case then kept its front in three runs of three.
 
+**A fault of the first fix.** A tester, a model, filled a small front's caches, and it then kept only 682 of 2,000 idle connections (`small_front_keeps_few_connections`). Each counts as 48 KiB and takes about 2.
+So their limit no longer falls. Other classes can still be left at their floors by full caches: new syncs then get a 429 once 32 MiB of sessions are in use.
+
 **Option that lost.** Dividing the machine's memory among the classes in advance. Few are ever full at once, so it would shrink the caches and the number of connections on machines that have room for them.
 
 **Cost.** About 0.1 ms a look. With memory to spare, no limit changes.

@@ -4,6 +4,7 @@ import resource
 
 import pytest
 
+from cairn.net.http.connection import CONNECTIONS
 from cairn.runtime import memory, spare_memory
 from cairn.runtime.memory import MIB, MemoryClass
 
@@ -42,3 +43,11 @@ async def test_a_class_stops_short_of_the_limit_and_recovers(tmp_path, monkeypat
 
     assert 200 * MIB < await fill(300 * MIB) < 300 * MIB - spare_memory.MARGIN_BYTES
     assert await fill(PLENTY) == 140 * MIB + 256 * MIB // REPLY * REPLY
+
+
+async def test_connections_are_kept_when_caches_have_taken_what_was_spare(monkeypatch):
+    monkeypatch.setattr(CONNECTIONS, "limit_bytes", CONNECTIONS.limit_bytes)
+    monkeypatch.setattr(spare_memory, "CLASSES", {CONNECTIONS.name: CONNECTIONS})
+    monkeypatch.setattr(spare_memory, "_spare_bytes", lambda: [spare_memory.MARGIN_BYTES])
+    await spare_memory.fit_classes()
+    assert CONNECTIONS.limit_bytes == CONNECTIONS.most_bytes

@@ -40,10 +40,14 @@ class MemoryClass:
     newest first, to any owner that would hold less, so a light user always finds room.
     """
 
-    def __init__(self, name: str, limit_bytes: int, owner_bytes: int | None = None) -> None:
+    def __init__(
+        self, name: str, limit_bytes: int, owner_bytes: int | None = None, *, is_fixed: bool = False
+    ) -> None:
         self.name = name
         self.most_bytes = self.limit_bytes = limit_bytes
         """The limit is below the most while memory is short. See `spare_memory`."""
+        self.is_fixed = is_fixed
+        """Its limit never falls, as its weights are far above what is usually taken."""
         self.owner_bytes = limit_bytes // 4 if owner_bytes is None else owner_bytes
         self.used_bytes = 0
         self._accounts: dict[Hashable, _Account] = {}

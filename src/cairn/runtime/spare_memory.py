@@ -27,7 +27,8 @@ async def fit_classes() -> None:
         return
     growth = int(max(0, spare - MARGIN_BYTES) * GROWTH_SHARE)
     for each in CLASSES.values():
-        each.limit_bytes = min(each.most_bytes, max(LEAST_BYTES, each.used_bytes + growth))
+        if not each.is_fixed:
+            each.limit_bytes = min(each.most_bytes, max(LEAST_BYTES, each.used_bytes + growth))
 
 
 def _spare_bytes() -> Iterator[int]:

@@ -19,7 +19,7 @@ from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import KIB, MIB, RETRY_AFTER_MS, MemoryClass, Reservation
 
 # One address may stand for many users, so it can have all of a class that nobody else wants.
-CONNECTIONS = MemoryClass("connections", 2048 * MIB, owner_bytes=2048 * MIB)
+CONNECTIONS = MemoryClass("connections", 2048 * MIB, owner_bytes=2048 * MIB, is_fixed=True)
 INPUT = MemoryClass("unread requests", 128 * MIB, owner_bytes=128 * MIB)
 OUTPUT = MemoryClass("unsent replies", 256 * MIB, owner_bytes=256 * MIB)
 CONNECTION_BYTES = 48 * KIB
