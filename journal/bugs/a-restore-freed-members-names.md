@@ -16,8 +16,8 @@ stores such events, and waits for the lock, before the room can be read. Only ev
 **Cost.** Registration is closed while rooms catch up, for at most an hour. On a restored server it asks every shard, and a name that was invited before it was registered needs an admin.
 An owner who registers their own name again is locked too, as they cannot be told from a stranger. When a room catches up by itself, the lock lands one commit after the room's.
 
-**What the account kept,** found by a reviewer, a model. The owner inherited the stranger's ignore list, push rules, secret storage, key backups and profile. The admin's `reset_password` now empties them before it unlocks.
-The lock itself deletes none of that, as the holder may be the owner: `logout_devices: false` is the admin's word for that, and keeps it. For the same reason the locked tokens get a soft logout (table 247), where a hard one made the client discard its room keys.
+**What the account kept,** found by a reviewer, a model. The owner inherited the stranger's ignore list, push rules, secret storage, key backups and profile. The admin's `reset_password` with `"keep_data": false` empties them before it unlocks.
+The lock itself deletes none of that, as the holder may be the owner: `"keep_data": true` is the admin's word for that, and keeps it. For the same reason the locked tokens get a soft logout (table 247), where a hard one made the client discard its room keys.
 Rooms that the holder joined, and its uploads, stay with the account.
 
 **Invites show a name too** (`services/federation/lost_invitees.py`). We countersign a remote invite only for an account that exists, so one with our signature from before the restore is proof that no other server can make.

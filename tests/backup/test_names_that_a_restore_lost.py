@@ -75,8 +75,18 @@ async def test_the_account_is_locked_when_a_room_shows_the_name(start_cairn, tmp
         path = f"/_synapse/admin/v1/reset_password/{quote(carol.user_id)}"
         was_stranger = way == "joining"
         reset = {"new_password": "the owner's own"}
-        reset |= {} if was_stranger else {"logout_devices": False}
-        await in_thread(operator(new).ok, "POST", path, reset)
+        admin, details = operator(new), f"/_synapse/admin/v2/users/{quote(carol.user_id)}"
+        for call in (
+            ("PUT", details, {"password": "the owner's own"}),
+            ("PUT", details, {"locked": False}),
+            ("POST", path, reset),
+            ("POST", path, reset | {"logout_devices": False}),
+        ):
+            assert await in_thread(admin.refusal, *call) == (400, "M_INVALID_PARAM")
+        # Tools send back what they have read.
+        assert (await in_thread(admin.ok, "PUT", details, {"locked": True}))["locked"] is True
+        await in_thread(admin.ok, "POST", path, reset | {"keep_data": not was_stranger})
+        assert (await in_thread(admin.ok, "GET", details))["locked"] is False
         owner = await Client(Target.of(new)).login("carol", "the owner's own")
         await owner.wait_for_event(room_id, secret)
         keys = await owner.call("POST", "keys", "query", body={"device_keys": {carol.user_id: []}})

@@ -25,7 +25,7 @@ from cairn.cluster.shard.restores import Restore, last_restore
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.canonical import decode_object
-from cairn.protocol.errors import MatrixError
+from cairn.protocol.errors import MatrixError, invalid_param
 from cairn.protocol.identifiers import localpart_of
 
 CLOSING = Records(
@@ -68,11 +68,16 @@ def create_account(
 
 @command
 def set_password(
-    shard: Shard, user_id: str, password_hash: str, sign_out: bool, keep_device: str | None
+    shard: Shard,
+    user_id: str,
+    password_hash: str,
+    sign_out: bool,
+    keep_device: str | None,
+    keep_data: bool | None = None,
 ) -> None:
-    """A member gives the device that asks, and an admin none."""
+    """A member gives the device that asks, and an admin none. A locked one needs `keep_data`."""
     if keep_device is None and require_account(shard, user_id).is_locked:
-        _clear_for_owner(shard, user_id, distrusts_holder=sign_out)
+        _clear_for_owner(shard, user_id, keep_data)
     account = require_account(shard, user_id)
     refuse_if_deactivated(shard, user_id)
     if keep_device is not None:
@@ -130,10 +135,16 @@ def finish_deactivations(shard: Shard) -> None:
         _empty(shard, *parts_of(key, str))
 
 
-def _clear_for_owner(shard: Shard, user_id: str, distrusts_holder: bool) -> None:
+def _clear_for_owner(shard: Shard, user_id: str, keep_data: bool | None) -> None:
     """A stranger's ignore list, push rules, secret storage or key backup must not be inherited."""
     refuse_if_deactivated(shard, user_id)
-    if distrusts_holder:
+    if keep_data is None:
+        raise invalid_param(
+            "This account is locked, as it took the name of one that a restore lost. If its owner "
+            'registered it, add "keep_data": true. If a stranger did, add "keep_data": false, '
+            "which deletes its account data, key backups and profile"
+        )
+    if not keep_data:
         put_profile(shard, user_id, {"displayname": localpart_of(user_id)})
         add_errand(shard, Errand(SPREAD_PROFILE, user_id))
         CLOSING.put(shard, user_id, value=True)

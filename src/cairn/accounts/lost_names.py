@@ -48,8 +48,8 @@ def note_acted(shard: Shard, user_id: str, at_ms: int) -> None:
         ACCOUNTS.put(shard, user_id, value=account)
         logger.warning(
             "%s is locked: it was registered under the name of an account that a restore lost. "
-            "Set a password for its owner with the admin API's reset_password. That drops what "
-            "the account has stored, unless logout_devices is false",
+            "Set a password for its owner with the admin API's reset_password, and say with "
+            "keep_data whether what the account has stored is the owner's",
             user_id,
         )
         # Their private halves may be a stranger's, and the owner's devices would be judged by them.

@@ -66,5 +66,11 @@ def _member(shard: Shard, user_id: str, account: Account) -> Member:
     profile = decode_object(PROFILES.get(shard, user_id) or b"{}")
     name, avatar = profile.get("displayname"), profile.get("avatar_url")
     return Member(
-        user_id, name, avatar, account.is_admin, account.is_deactivated, account.created_ms
+        user_id,
+        name,
+        avatar,
+        account.is_admin,
+        account.is_deactivated,
+        account.created_ms,
+        locked=account.is_locked,
     )

@@ -28,6 +28,8 @@ MAX_PAGE = 1000
 class Changes(msgspec.Struct):
     password: str | None = None
     logout_devices: bool = True
+    keep_data: bool | None = None
+    """Whether what a locked account has stored is its owner's."""
     displayname: str | None = None
     avatar_url: str | None = None
     admin: bool | None = None
@@ -45,6 +47,7 @@ class NewUser(msgspec.Struct, forbid_unknown_fields=True):
 class Reset(msgspec.Struct):
     new_password: str
     logout_devices: bool = True
+    keep_data: bool | None = None
 
 
 class Deactivation(msgspec.Struct):
@@ -87,10 +90,13 @@ async def get_user(request: Request, user_id: str) -> Reply:
 async def put_user(request: Request, user_id: str) -> Reply:
     front, admin = request.front, await _require_admin_for(request, user_id)
     changes = await request.json(Changes)
-    if changes.locked or changes.threepids:
-        raise invalid_param("This server has no locked accounts, email addresses or phone numbers")
+    account = await front.cluster.call(read_account, user_id)
+    is_new, is_locked = account is None, account is not None and account.is_locked
+    if changes.threepids or (changes.locked and not is_locked):
+        raise invalid_param("This server locks no account on request, and has no emails or phones")
+    if is_locked and changes.locked is False and changes.password is None:
+        raise invalid_param("Only a new password unlocks this account")
     _check_not_demoting_self(admin, user_id, changes.admin)
-    is_new = await front.cluster.call(read_account, user_id) is None
     if is_new:
         await _create(front, user_id, changes.password, bool(changes.admin))
         changes.password = None
@@ -112,7 +118,8 @@ async def post_user(request: Request) -> Reply:
 async def post_reset_password(request: Request, user_id: str) -> Reply:
     await _require_admin_for(request, user_id)
     reset = await request.json(Reset)
-    await _apply(request.front, user_id, Changes(reset.new_password, reset.logout_devices))
+    changes = Changes(reset.new_password, reset.logout_devices, reset.keep_data)
+    await _apply(request.front, user_id, changes)
     return {}
 
 
@@ -196,7 +203,8 @@ async def _apply(front: Front, user_id: str, changes: Changes) -> None:
         await call(lifecycle.reactivate, user_id)
     if changes.password is not None:
         new_hash = await hash_password(changes.password)
-        await call(lifecycle.set_password, user_id, new_hash, changes.logout_devices, None)
+        sign_out, keep_data = changes.logout_devices, changes.keep_data
+        await call(lifecycle.set_password, user_id, new_hash, sign_out, None, keep_data)
     if changes.admin is not None:
         await call(lifecycle.set_admin, user_id, changes.admin)
     if changes.displayname is not None:
