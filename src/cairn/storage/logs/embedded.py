@@ -1,6 +1,7 @@
 """The log of a server with one node: a SQLite file, synced before any commit is answered."""
 
 import asyncio
+import errno
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -58,6 +59,8 @@ class EmbeddedLog:
         except apsw.Error as error:
             if is_damage(error):
                 raise DamagedLog(directory) from error
+            if isinstance(error, apsw.FullError):
+                raise OSError(errno.ENOSPC, str(error), str(directory)) from error
             raise
         self._thread = ThreadPoolExecutor(1, "log")
         self._waiting: list[_Call] = []
