@@ -4,8 +4,11 @@ import shutil
 from asyncio import to_thread
 from functools import partial
 
+import pytest
+
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
+from cairn.node.changes import replace_node
 from cairn.node.etcd.standing import declare_lost
 from cairn.node.set_aside import Declaration
 from cairn.runtime.retrying import persist
@@ -57,3 +60,34 @@ async def test_so_does_one_whose_machine_was_only_suspended(start_cairn):
     server.resume(away)
     await status_when(server, says(f"{away.name} came back"))
     assert any(away.directory.glob("set-aside/*/log/etcd/member/wal/*.wal"))
+
+
+@pytest.mark.parametrize("way", ["return, remove", "remove", "replace", "replace elsewhere"])
+async def test_neither_removing_nor_replacing_it_erases_the_copy(start_cairn, tmp_path, way):
+    server = start_cairn(nodes=3, shards=1)
+    *others, away = server.nodes()
+    server.kill(away, *others)
+    held = files_in(away.directory)
+    assert held
+    server.restart(*others)
+    await status_when(server, says(f"waiting for {away.name}"))
+    await to_thread(server.run, "node", "lost", away.name)
+
+    if way == "return, remove":
+        server.restart(away)
+        await healthy(server)
+    if way.endswith("remove"):
+        said = await to_thread(server.run, "node", "remove", away.name, "--yes")
+        assert f"{away.directory} is left" in said.stdout
+        assert [path.name for path in away.directory.iterdir()] == ["set-aside"]
+    else:
+        access = Access(Home(server.data))
+        if way == "replace elsewhere":  # As from a machine that does not have the node's disk.
+            access.home.nodes = tmp_path / "no nodes"
+        await replace_node(access, away.name, None)
+        await access.close()
+        server.restart(away)
+        await healthy(server)
+    (kept,) = away.directory.glob("set-aside/*")
+    now = files_in(kept)
+    assert [name for name, content in held.items() if now.get(name) != content] == []

@@ -13,7 +13,7 @@ from cairn.cluster.commit.ensembles import write_off
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.health import Health, examine
-from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.home import Home, SetupError, explaining_a_full_disk
 from cairn.cluster.deployment.repair import count_unaudited
 from cairn.cluster.deployment.reports import NodeReport, gather_reports
 from cairn.cluster.deployment.roster import ROSTER_KEY, NodeEntry, Roster
@@ -25,7 +25,7 @@ from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.etcd.standing import ask_each, declare_lost
 from cairn.node.founding import check_roster, create_access_secrets
 from cairn.node.life_signs import find_living
-from cairn.node.set_aside import Declaration
+from cairn.node.set_aside import Declaration, Keeper, kept_copies
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.storage.files import sync_directory
@@ -86,6 +86,12 @@ async def replace_node(access: Access, name: str, host: str | None) -> None:
     if node.is_storage and not access.charter.has_etcd:
         raise SetupError(f"{name} holds the only copy of the data, so nothing can replace it.")
     if host in (None, node.host):
+        try:
+            await _set_aside_if_lost(access, node)
+        except Unavailable as error:
+            raise SetupError(
+                f"{name} was not replaced, as {error}. Mend that, or move {directory.path} away."
+            ) from error
         directory.clear_for_successor(access.charter.cluster_id)
     await _edit_nodes(access, [name], host=host or node.host, generation=node.generation + 1)
 
@@ -106,8 +112,9 @@ async def give_up_on(access: Access, names: list[str], progress: Progress) -> No
         if living := await _find_living(access, named, health.reports):
             raise SetupError(
                 f"{living[0]} is running but does not answer here, so it is not lost. It may have "
-                "the only copy of the newest data. Wake it, mend its link, or restart it. If its "
-                "disk is beyond use, kill its processes and run this again."
+                "the only copy of the newest data. Wake it, mend its link, or restart it with "
+                "the secrets/ that the others have. If its disk is beyond use, kill its processes "
+                "and run this again."
             )
         if not any(health.reports.values()):
             raise SetupError("No node is running. Start those that are left, then run this again.")
@@ -127,10 +134,19 @@ async def replace_secrets(access: Access) -> None:
     Only in a stopped cluster: whoever has the old ones could hear or steer an exchange of them,
     and a log whose members trust different authorities would lose its quorum.
     """
+    home, charter = access.home, access.charter
+    if home.pairing_file.exists() and not (charter.is_adopted and home.key_file.exists()):
+        # Only its log, which is stopped, knows whether that secret already locks the signing key.
+        raise SetupError(
+            "This is a standby, and its pairing secret cannot be replaced. Abort any move to it, "
+            "and create a new standby. If the server has already moved here, run this on a "
+            "machine whose node has served since."
+        )
     living = await find_living(access, access.charter.roster.nodes, [])
     if living or RunDirectory(access.home.path).holder() is not None:
         raise SetupError(f"Stop every node first. Running: {', '.join(living) or 'cairn up'}")
-    create_access_secrets(access.home, access.charter.cluster_id)
+    with explaining_a_full_disk(home.path):
+        create_access_secrets(home, charter.cluster_id)
 
 
 async def wait_until_joined(access: Access, name: str, progress: Progress) -> None:
@@ -255,11 +271,28 @@ async def _await_quorum_without(access: Access, name: str, progress: Progress) -
 
 
 async def _drop(access: Access, name: str) -> None:
+    dropped = find_node(access, name)
     await _edit(access, lambda nodes: [node for node in nodes if node.name != name])
     directory = NodeDirectory(access.home, name)
     while directory.run.is_awake():
         await asyncio.sleep(POLL_S)
-    shutil.rmtree(directory.path, ignore_errors=True)
+    try:
+        await _set_aside_if_lost(access, dropped)
+    except (Unavailable, SetupError):
+        return  # The whole directory is left to the operator.
+    if kept_copies(directory):
+        directory.clear_all_but({directory.set_aside})
+    else:
+        shutil.rmtree(directory.path, ignore_errors=True)
+
+
+async def _set_aside_if_lost(access: Access, node: NodeEntry) -> None:
+    """Do for a stopped node, whose data is about to be erased, what it would do on its return."""
+    directory = NodeDirectory(access.home, node.name)
+    with contextlib.suppress(OSError):  # Its disk is dead.
+        if access.charter.has_etcd and directory.log.exists():
+            directory.check_belonging(access.charter.cluster_id)
+            await Keeper(access, directory, node).before_erasing()
 
 
 async def _require_room_to_grow(access: Access) -> None:

@@ -104,7 +104,9 @@ class NodeDirectory:
         """
         with contextlib.suppress(OSError):  # It is on another machine, or its disk is dead.
             self.check_belonging(cluster_id)
-        kept = {self.vault, self.log, self.ledger, self.declared_lost, self.set_aside}
+        self.clear_all_but({self.vault, self.log, self.ledger, self.declared_lost, self.set_aside})
+
+    def clear_all_but(self, kept: set[Path]) -> None:
         for folder in (self.path, self.log):
             with contextlib.suppress(OSError):
                 for path in set(folder.iterdir()) - kept:

@@ -45,10 +45,13 @@ class Declaration(msgspec.Struct, frozen=True):
 
 
 class Keeper:
-    def __init__(self, access: Access, directory: NodeDirectory) -> None:
+    def __init__(
+        self, access: Access, directory: NodeDirectory, entry: NodeEntry | None = None
+    ) -> None:
+        """A command gives the `entry` of the stopped node that it acts for."""
         self._access = access
         self._directory = directory
-        self._entry = access.entry()
+        self._entry = entry or access.entry()
         self._known: set[Declaration] = set()
         """About other nodes, and those about this one that it has acted on."""
         with contextlib.suppress(OSError, msgspec.DecodeError):
@@ -78,7 +81,8 @@ class Keeper:
 
     async def _settle(self) -> None:
         began, own = _now(), self._entry.generation
-        if new := {each for each in await self._ask() if each.generation == own} - self._known:
+        # A successor may have been started on the disk of the node that it replaced.
+        if new := {each for each in await self._ask() if each.generation <= own} - self._known:
             if self._had_ledger or self._directory.etcd.exists():
                 try:
                     kept = await asyncio.to_thread(_set_aside, self._directory)

@@ -12,6 +12,7 @@ from cairn.cli import options
 from cairn.cli.batches import ADMIN
 from cairn.cli.connect import AdminClient, with_access
 from cairn.cli.quantities import format_time
+from cairn.cluster.deployment.home import Home
 from cairn.federation.own_keys import OwnKey, key_in_use
 from cairn.node import changes
 from cairn.node.rotation import read_own_keys, rotate_key
@@ -48,6 +49,11 @@ def replace_secrets(directory: Path) -> None:
     click.echo("The cluster has a new certificate authority and a new admin secret.")
     click.echo("Copy secrets/ privately to every other machine, and start the nodes.")
     click.echo("Then take a signing key that the old secrets cannot get: cairn key rotate")
+    if (pairing_file := Home.around(directory).pairing_file).exists():
+        click.echo(
+            f"{pairing_file.name} is unchanged, and opens the port that the old cluster forwards "
+            "to. Once that cluster is shut down, delete it on every machine, and restart the nodes."
+        )
 
 
 @command.command()

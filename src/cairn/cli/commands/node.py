@@ -17,9 +17,10 @@ from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.cluster.settings import Settings
 from cairn.node import changes
-from cairn.node.directories import RunDirectory
+from cairn.node.directories import NodeDirectory, RunDirectory
 from cairn.node.launcher import borrow
 from cairn.node.ports import local_node
+from cairn.node.set_aside import kept_copies
 from cairn.node.settings_file import apply_overrides, load_settings_apart
 from cairn.node.start import run_node
 from cairn.runtime.errors import Unavailable
@@ -114,6 +115,12 @@ def remove(names: tuple[str, ...], directory: Path, yes: bool) -> None:
     with show_progress() as progress:
         with_access(directory, lambda access: changes.remove_nodes(access, list(names), progress))
     click.echo(f"Removed {', '.join(names)}. The cluster no longer needs the data there.")
+    for left in (NodeDirectory(Home.around(directory), name) for name in names):
+        if os.path.exists(left.log) or kept_copies(left):
+            click.echo(
+                f"{left.path} is left for you to delete. If that node was declared lost beside a "
+                "second bad disk, it may have the only copy of acknowledged writes."
+            )
     if not Home.around(directory).read_charter().is_local:
         click.echo(
             "Its secrets/ still let it in. Erase it, or see: cairn key replace-secrets --help"
