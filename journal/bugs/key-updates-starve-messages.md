@@ -6,9 +6,10 @@
 
 **Cause.** An update travels alone and EDUs went first, so nothing else left while an update was at the head of the queue. And the queue grew for as long as updates came faster than round trips.
 
-**Fix.** Events, receipts and typing that were queued before the first update go before it. An update that has waited 5 s is skipped if a newer one for that member is queued, as for a server that is away.
-None is skipped when the newest is a sign-out, since the fetch that follows a skip [could hide that](last-sign-out-unannounced.md). The message then took 1.2 s.
+**Fix.** Events, receipts and typing that were queued before the first update go before it. The message then took 1.2 s.
 
-**Cost.** A server that lags fetches those members' device lists, and is open to `late-identity-update` like one that is away. A message can still wait one round trip for each member with an update ahead of it.
+**Option that lost.** Skipping a member's older updates for a server that lags. It [hid a last sign-out](skipped-update-hides-sign-out.md).
 
-**Test.** The last two in `tests/federation/test_late_copies_of_key_updates.py`, seen to fail without the fix.
+**Test.** `test_a_message_waits_for_no_update_that_was_queued_after_it` in `tests/federation/test_late_copies_of_key_updates.py`, seen to fail without the fix.
+
+**Still open**, as `key-update-backlog`. A message waits one round trip for each update ahead of it, and the queue grows while updates come faster than that. `tests/known_bugs/federation/test_key_update_backlog.py` shows it.

@@ -13,3 +13,7 @@
 **Option that lost.** Giving a handshake up when its client leaves. A client that waits 30 s could then never decline the invite of a dead server, or join a large room.
 
 **Test.** The last in `tests/federation/test_invites_that_go_stale.py`, seen to fail without the fix.
+
+**Still open**, as `crossed-handshakes`, found by a second tester, a model. If the slow step is `send_leave` or `send_join`, the check has passed already. The two events are then siblings, and the room's server can resolve them to a leave while we have the member joined.
+`tests/known_bugs/federation/test_slow_send_undoes_newer.py` shows it. No fix has been tried. A 429 for the second handshake needs a record of the member's event in flight: a leave's intent names no member, and does not end with its request.
+It would also miss an event that lands after its request has timed out.

@@ -82,6 +82,7 @@ async def test_a_message_waits_for_no_update_that_was_queued_after_it():
     assert sent == [["a1"], [b"first"], ["b1"], [b"second"], ["c1"]]
 
 
-async def test_a_server_that_lags_gets_each_members_newest_update_unless_that_signs_out():
-    sent = await sent_from("a1", "b1", "a2", "b out", "a3", waited_s=3600)
-    assert sent == [["b1"], ["b out"], ["a3"]]
+async def test_a_server_that_lags_gets_every_update():
+    """After a gap Synapse fetches the list, which hides a last sign-out that is made meanwhile."""
+    names = "a1", "b1", "a2", "b out", "a3"
+    assert await sent_from(*names, waited_s=3600) == [[name] for name in names]

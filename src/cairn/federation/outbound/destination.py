@@ -41,8 +41,6 @@ MAX_QUEUED = 10_000
 MAX_SIGNALS = 2000
 """Past this, more typing and presence are dropped. Receipts are not."""
 WRITE_OFF_INTERVAL_S = 1.0
-LONGEST_LAG_S = 5.0
-_SIGN_OUT = b'{"content":{"deleted":true'
 
 
 class Parcel(Struct, gc=False):
@@ -217,7 +215,6 @@ class Destination:
         self._is_checked = self._has_begun = True
 
     async def _send_queued(self) -> None:
-        self._skip_overtaken_updates()
         edus = [parcel.json for parcel in self._edus[:MAX_EDUS]]
         durable_count, most_pdus, is_alone = how_many_edus_fit(edus), MAX_PDUS, starts_alone(edus)
         if is_alone and self._has_older_than(self._edus[0]):
@@ -248,23 +245,6 @@ class Destination:
     def _has_older_than(self, edu: Parcel) -> bool:
         others = chain(self.pdus[:1], self._signals_sent, self._signals.values())
         return any(parcel.arrival < edu.arrival for parcel in others)
-
-    def _skip_overtaken_updates(self) -> None:
-        """Each takes a round trip, so a server that lags gets the newest, like one that is away.
-
-        It then fetches the list, which would hide a last sign-out. So none is skipped before one.
-        """
-        oldest_at = monotonic_s() - LONGEST_LAG_S
-        if not self._edus or self._edus[0].arrived_at > oldest_at:
-            return
-        newest = {_subject_of(parcel): parcel for parcel in self._edus}
-
-        def is_overtaken(parcel: Parcel) -> bool:
-            last = newest[_subject_of(parcel)]
-            is_late = parcel.arrived_at <= oldest_at and starts_alone([parcel.json])
-            return is_late and last is not parcel and not last.json.startswith(_SIGN_OUT)
-
-        self._edus = [parcel for parcel in self._edus if not is_overtaken(parcel)]
 
     async def _sending(self, delivery: Awaitable[bool]) -> bool:
         self._is_sending = True
@@ -334,10 +314,6 @@ class Destination:
             del self._edus[: len(rows)]
 
         return rows, forget
-
-
-def _subject_of(parcel: Parcel) -> str:
-    return parcel.row.subject if isinstance(parcel.row, DurableEdu) else ""
 
 
 def _fitting(queue: list[Parcel], most: int) -> list[bytes]:
