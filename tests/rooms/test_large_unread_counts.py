@@ -2,14 +2,19 @@
 
 import random
 
+import orjson
+import pytest
+
 from cairn.rooms.client import tallies
 from cairn.rooms.client.catch_up import count_unread
+from cairn.rooms.client.default_rules import default_rules
 from cairn.rooms.client.news import Viewer
 from cairn.rooms.client.receipts import add_receipt
 from cairn.rooms.client.updates import MAIN_THREAD
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.registry import require_room
 from tests.rigs.local import LocalCluster
+from tests.rooms.conftest import on_shard  # noqa: F401
 from tests.rooms.room_rig import ADA, BEN, new_room
 
 ROOM = "!a:cairn.test"
@@ -70,3 +75,57 @@ async def test_they_follow_receipts_redactions_a_restart_and_a_cut(tmp_path, mon
         await local.call(compact_room, ROOM, 1100)
         forget_through(await local.on_shard(0, lambda shard: require_room(shard, ROOM).head.cut))
         await check()
+
+
+def three_speak(shard):
+    """Gives how many messages each has sent, all unread by Ben."""
+    room, speakers = new_room(shard, "11"), [ADA, "@cy:cairn.test", "@di:cairn.test"]
+    for user_id in [BEN, *speakers[1:]]:
+        with room.writing():
+            room.send(user_id, "m.room.member", {"membership": "join"}, user_id)
+    senders = random.Random(1).choices(speakers, k=700)
+    for sender in senders:
+        with room.writing():
+            room.send(sender, "m.room.message", {"msgtype": "m.text", "body": "x"})
+        shard.pause()
+    return {speaker: senders.count(speaker) for speaker in speakers}
+
+
+def total(shard, viewer):
+    return count_unread(shard, 0, viewer, [ROOM])[ROOM].totals()[0]
+
+
+def test_they_leave_out_just_those_who_are_ignored(on_shard):  # noqa: F811
+    def check(shard):
+        sent = three_speak(shard)
+        for ignored in ([ADA], [*sent][1:], [*sent]):
+            expected = sum(count for sender, count in sent.items() if sender not in ignored)
+            assert total(shard, Viewer(BEN, ignored=frozenset(ignored))) == expected
+
+    on_shard(check)
+
+
+@pytest.mark.parametrize(
+    ("kind", "rule_id", "fields", "expected"),
+    [
+        ("content", "cake", {"pattern": "cake", "actions": ["notify"]}, 700),
+        ("room", ROOM, {"actions": ["notify"]}, 700),
+        ("override", ".m.rule.suppress_notices", {"enabled": False}, 700),
+        ("room", ROOM, {"actions": []}, 0),
+        ("content", "x", {"pattern": "x", "actions": []}, 0),
+        ("override", ".m.rule.master", {"enabled": True}, 0),
+        ("underride", ".m.rule.message", {"enabled": False}, 0),
+        ("underride", ".m.rule.message", {"actions": []}, 0),
+    ],
+)
+def test_they_follow_a_members_own_rule(on_shard, kind, rule_id, fields, expected):  # noqa: F811
+    rules = orjson.loads(orjson.dumps(default_rules(BEN)))
+    if not rule_id.startswith("."):
+        rules[kind].insert(0, {"rule_id": rule_id, "default": False, "enabled": True})
+    next(rule for rule in rules[kind] if rule["rule_id"] == rule_id).update(fields)
+
+    def check(shard):
+        three_speak(shard)
+        assert total(shard, Viewer(BEN, rules=orjson.dumps({"global": rules}))) == expected
+
+    on_shard(check)

@@ -1,4 +1,7 @@
-"""150 unread messages count as 100 for a member with a keyword. In the control there are 90."""
+"""150 unread messages count as 100 for a member with a rule that silences a sender.
+
+In the control there are 90.
+"""
 
 import time
 
@@ -11,7 +14,7 @@ from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
 def test_k29_unread_message_not_counted(world):
     home = world.cairn(shards=2, budget="1GB").start()
     alice, bob = Local(home), Local(home, "bob")
-    bob.ok("PUT", "/pushrules/global/content/cake", {"pattern": "cake", "actions": ["notify"]})
+    bob.ok("PUT", "/pushrules/global/sender/" + q("@bot:far.test"), {"actions": []})
     quiet, busy = alice.own_room(), alice.own_room()
     for room in quiet, busy:
         bob.ok("POST", f"/join/{q(room.id)}", {})

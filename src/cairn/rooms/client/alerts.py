@@ -66,6 +66,10 @@ def has_stock_rules(viewer: Viewer, room_id: str) -> bool:
     return not viewer.rules or rules_of(viewer.user_id, viewer.rules).is_stock_in(room_id)
 
 
+def may_silence(viewer: Viewer, room_id: str) -> bool:
+    return bool(viewer.rules) and rules_of(viewer.user_id, viewer.rules).may_silence_in(room_id)
+
+
 def level_in_line(viewer: Viewer, room_id: str, line: Line) -> int:
     if has_stock_rules(viewer, room_id) and viewer.user_id not in line.alert.mentions:
         return line.alert.level

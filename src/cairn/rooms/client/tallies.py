@@ -1,6 +1,7 @@
-"""Counting unread messages without reading them, for members with the predefined rules.
+"""Counting unread messages without reading them, for members whose rules silence none of them.
 
 Each message that notifies sets a bit in a row for its thread and its block of event numbers.
+The row also says who sent it, for members who ignore someone.
 """
 
 from bisect import bisect_right
@@ -8,6 +9,7 @@ from collections.abc import Iterator
 from itertools import islice
 
 import msgspec
+from xxhash import xxh32_intdigest
 
 from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.rooms.client.push_rules import SILENT
@@ -37,9 +39,27 @@ class _Row(msgspec.Struct, array_like=True, gc=False):
     last: int
     """None of its messages has a position outside these."""
     bits: bytes
+    senders: list[int] = []
+    """Hashes of their IDs."""
+    whose: bytes = b""
+    """By offset in the block: a place in `senders`, from 1."""
+
+    def note_sender(self, offset: int, sender: int) -> None:
+        if sender not in self.senders:
+            self.senders.append(sender)
+        place = bytes([self.senders.index(sender) + 1])
+        self.whose = self.whose[:offset].ljust(offset, b"\0") + place + self.whose[offset + 1 :]
+
+    def not_from(self, senders: frozenset[int]) -> int:
+        kept = {place for place, each in enumerate(self.senders, 1) if each not in senders}
+        return sum(1 << offset for offset, place in enumerate(self.whose) if place in kept)
 
 
 _encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.Decoder(_Row).decode
+
+
+def hash_of(user_id: str) -> int:
+    return xxh32_intdigest(user_id.encode())
 
 
 def note(room: Room, entry: Entry, alert: Alert) -> None:
@@ -55,6 +75,7 @@ def note(room: Room, entry: Entry, alert: Alert) -> None:
     stored = TALLIES.get(room.shard, key)
     row = _decode(stored) if stored else _Row(entry.position, 0, b"")
     row.last = entry.position
+    row.note_sender(offset, hash_of(alert.sender))
     _put(room, key, row, int.from_bytes(row.bits) | 1 << offset)
 
 
@@ -74,10 +95,15 @@ def drop_blocks(room: Room, checkpoint: Checkpoint) -> None:
 
 
 def unread_bits(
-    room: Room, is_threads: bool, marks: dict[str, int], floor: int, through: int
+    room: Room,
+    is_threads: bool,
+    marks: dict[str, int],
+    floor: int,
+    through: int,
+    ignored: frozenset[int],
 ) -> Iterator[tuple[str, int, int, int]]:
     """A thread, a block, its bits past the thread's mark and `floor`, and a position that none of
-    those is after. Newest first."""
+    those is after. Newest first, and without the senders whose hashes are in `ignored`."""
     floor = floor if is_threads else max(floor, marks.get(MAIN_THREAD, 0))
     read_block = 0
     for block, thread, row in islice(_newest_first(room, is_threads), MAX_ROWS):
@@ -86,6 +112,8 @@ def unread_bits(
         if row.first <= floor:
             read_block = block
         bits = _after(room, block, row, max(floor, marks.get(thread, 0)))
+        if bits and not ignored.isdisjoint(row.senders):
+            bits &= row.not_from(ignored)
         if bits := bits & ~_after(room, block, row, through):
             yield thread, block, bits, min(row.last, through)
 

@@ -2,8 +2,8 @@
 
 An ordinary event writes only a few bits, however many members it notifies. The room's newest events
 are judged when someone asks, and `tallies` has the number of the rest. That is of no use to a
-member with rules of their own, whose counts stop at a hundred. Mentions are stored, so that one
-still counts when it is further back.
+member whose own rules silence some events, and their counts stop at a hundred. Mentions are stored,
+so that one still counts when it is further back.
 """
 
 from collections import Counter
@@ -19,7 +19,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol import names
 from cairn.protocol.client_format import client_event
-from cairn.rooms.client.alerts import has_stock_rules, occasion_of
+from cairn.rooms.client.alerts import has_stock_rules, may_silence, occasion_of
 from cairn.rooms.client.loud import is_loud
 from cairn.rooms.client.news import MAX_UNREAD, Unread, Viewer
 from cairn.rooms.client.push_rules import HIGHLIGHT, SILENT, Actions, level_of, rules_of
@@ -27,7 +27,7 @@ from cairn.rooms.client.read_marks import ALL_THREADS, MAX_THREADS, read_marks
 from cairn.rooms.client.recent import alerts_after, has_more_after, loud_alerts_before
 from cairn.rooms.client.sight import Sight
 from cairn.rooms.client.summary import NAME, setting
-from cairn.rooms.client.tallies import BLOCK_EVENTS, unread_bits
+from cairn.rooms.client.tallies import BLOCK_EVENTS, hash_of, unread_bits
 from cairn.rooms.client.updates import Alert
 from cairn.rooms.model import Entry
 from cairn.rooms.registry import open_room, peek_head
@@ -106,27 +106,23 @@ def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
 
 
 def unread_in(sight: Sight, through: int) -> Unread:
-    unread, marks = Unread(through, is_capped=not _is_tallied(sight)), read_marks(sight)
+    room, marks = sight.room, read_marks(sight)
+    unread = Unread(through, is_capped=may_silence(sight.viewer, room.room_id))
     judged = Counter[int]()  # By block, a bit for each event that has been counted.
     for alert, level, is_read in _notifying(sight, marks, marks[ALL_THREADS], through):
         if not is_read:
             unread.add(alert, level)
             judged[alert.number // BLOCK_EVENTS] |= 1 << alert.number % BLOCK_EVENTS
-    room, floor = sight.room, marks[ALL_THREADS]
+    floor = marks[ALL_THREADS]
     if not unread.is_capped and has_more_after(room, floor, MAX_UNREAD - 1):
+        ignored = frozenset(map(hash_of, sight.viewer.ignored))
         # A thread whose mark has been forgotten would be unread from its start.
         for is_threads in (False, True) if len(marks) <= MAX_THREADS else (False,):
-            for thread, block, bits, newest in unread_bits(room, is_threads, marks, floor, through):
+            rows = unread_bits(room, is_threads, marks, floor, through, ignored)
+            for thread, block, bits, newest in rows:
                 if more := (bits & ~judged[block]).bit_count():
                     unread.add_many(thread, more, 0, newest)
     return unread
-
-
-def _is_tallied(sight: Sight) -> bool:
-    room, viewer = sight.room, sight.viewer
-    if not has_stock_rules(viewer, room.room_id) or len(viewer.ignored) > MAX_SCANNED:
-        return False
-    return not any(room.state_number((names.MEMBER, user_id)) for user_id in viewer.ignored)
 
 
 @operation
