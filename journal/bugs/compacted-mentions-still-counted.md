@@ -10,7 +10,7 @@
 
 **Cost.** One more count for each syncing device with something unread, at each cut.
 
-**What it does not promise.** The lower count may reach a device only with the room's next news. A front that has lost its feed at the moment of the cut keeps the old count until the member reads, or the session ends.
+**What it does not promise.** The lower count may reach a device only with the room's next news. A front that had lost its feed at the cut [was mended later](a-front-missed-a-cut.md).
 
 **Option that lost.** Pushing a fresh start would empty the tail, and send slow readers to the shard for messages that it no longer has.
 

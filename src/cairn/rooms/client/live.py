@@ -62,8 +62,8 @@ def publish_start(room: Room) -> None:
 
 
 def publish_cut(room: Room, checkpoint: Checkpoint) -> None:
-    if ROOM.is_followed(room.shard, room.room_id):
-        ROOM.add(room.shard, room.room_id, Cut(room.shard.next_position()))
+    """It takes a position even if nobody follows, so that every count is before or after it."""
+    ROOM.add(room.shard, room.room_id, Cut(room.shard.next_position(), checkpoint.cut))
 
 
 def publish_redaction(room: Room, target: Entry, redaction: Entry) -> None:

@@ -13,6 +13,7 @@ from cairn.cluster.subscriptions.topics import MergedTopic
 from cairn.protocol.names import MEMBER
 from cairn.rooms.client.cards import BUMP_TYPES, ENCRYPTION_KEY, current_card
 from cairn.rooms.client.failures import contained
+from cairn.rooms.registry import peek_head
 from cairn.rooms.store.head import Card
 
 PRIVATE_RECEIPT = "m.read.private"
@@ -58,7 +59,8 @@ class Start(_Update, tag=0):
     card: Card
     lineage: Lineage | None = None
     typists: list[str] = []
-    """These two are only in a follower's first update."""
+    cut: int = 0
+    """These three are only in a follower's first update."""
 
 
 class Line(_Update, tag=1):
@@ -131,6 +133,8 @@ class Stale(_Update, tag=7):
 class Cut(_Update, tag=8):
     """Unread counts from before this position may include events that are now compacted."""
 
+    cut: int
+
 
 Update = Start | Line | Typing | Receipt | DeviceChange | Presence | Correction | Stale | Cut
 _LINES = Line, Correction
@@ -139,7 +143,7 @@ _LINES = Line, Correction
 class Chunk(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     first: int = 0
     position: int = 0
-    """Of its first and last updates, not counting `start`, `stale` and `cut_at`."""
+    """Of its first and last updates, not counting `start`, `stale` and `cut`."""
     memory_bytes: int = _CHUNK_BYTES
     typing: Typing | None = None
     receipts: list[Receipt] = []
@@ -153,7 +157,7 @@ class Chunk(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     stale: list[Stale] = []
     encrypts: bool = False
     start: Start | None = None
-    cut_at: int = 0
+    cut: Cut | None = None
 
 
 def merge(shard: Shard, updates: list[Update]) -> Chunk:
@@ -174,7 +178,7 @@ def merge(shard: Shard, updates: list[Update]) -> Chunk:
             chunk.stale.append(update)
             continue
         elif isinstance(update, Cut):
-            chunk.cut_at = update.position
+            chunk.cut = update
             continue
         else:
             chunk.start, chunk.active_ms, chunk.bumped_ms = update, 0, 0
@@ -212,11 +216,12 @@ class TypingNow:
 
 
 def _start(shard: Shard, room_id: str) -> Chunk:
-    card = Card()
+    card, head = Card(), None
     with contained(shard, room_id):
-        card = current_card(shard, room_id)
+        card, head = current_card(shard, room_id), peek_head(shard, room_id)
     typists = shard.local(TypingNow).rooms.get(room_id, [])
-    return Chunk(start=Start(shard.position, card, shard.local(Eras).lineage, typists))
+    lineage = shard.local(Eras).lineage
+    return Chunk(start=Start(shard.position, card, lineage, typists, head.cut if head else 0))
 
 
 ROOM: MergedTopic[Chunk, Update] = MergedTopic("room", Chunk, _start, merge)

@@ -75,7 +75,7 @@ def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer, known
 
     That is usually the excerpt which the reader is being sent.
     """
-    if unread.through < tail.cut_at and unread.counts:
+    if unread.through < tail.cut_at and (unread.counts or _has_cut_lines(tail, unread.through)):
         return False
     if unread.through >= tail.position:
         return tail.is_followed
@@ -94,6 +94,10 @@ def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer, known
         unread.add_many(MAIN_THREAD, excerpt.notifying, 0, excerpt.last_notifying)
     unread.through = tail.position
     return True
+
+
+def _has_cut_lines(tail: Tail, after: int) -> bool:
+    return any(chunk.lines and chunk.first <= tail.cut_at for chunk in tail.chunks_after(after))
 
 
 def _count_one_by_one(unread: Unread, tail: Tail, viewer: Viewer) -> bool:

@@ -52,6 +52,7 @@ class Changes:
 
 class Tail:
     __slots__ = (
+        "_cut",
         "_ends",
         "_excerpt_bytes",
         "_excerpts",
@@ -87,7 +88,7 @@ class Tail:
         self.position = UNKNOWN
         """Nothing has happened in the room after this position, as far as has been pushed."""
         self.cut_at = 0
-        """The shard's position at the last cut that was pushed."""
+        """The shard's position at the last cut, or soon after it."""
         self.lineage = Lineage()
         self.hole: Span | None = None
         """What was missed while the feed was lost. Until it is filled, nobody reads."""
@@ -105,6 +106,7 @@ class Tail:
         """Those who have read everything. Each is told once, however much then happens."""
         self.waiting_for_events: set[Watcher] = set()
         """Those who have been told only of typing and the like, which can wait longer."""
+        self._cut = 0
         self._ends: list[int] = []
         self._redacted = 0
         self._typists: list[str] = []
@@ -121,6 +123,8 @@ class Tail:
         """Take a follower's first update."""
         self.card, self.lineage = start.card, start.lineage or self.lineage
         self.cut_at = min(self.cut_at, start.position)  # The shard may have been rolled back.
+        if start.cut != self._cut:  # It came while no feed could tell of it.
+            self.cut_at, self._cut = start.position, start.cut
         if (hole := self.hole) is None:
             self._typists = start.typists
             self.restart(start.position)
@@ -146,7 +150,8 @@ class Tail:
             self.card = Card(chunk.active_ms, bumped_ms, is_encrypted, old.room_type)
         if chunk.encrypts:
             self.card = msgspec.structs.replace(self.card, is_encrypted=True)
-        self.cut_at = chunk.cut_at or self.cut_at
+        if chunk.cut is not None:
+            self.cut_at, self._cut = chunk.cut.position, chunk.cut.cut
         if chunk.movers or chunk.stale:
             self._note_marks(chunk)
         self.announce(has_events=bool(chunk.lines or chunk.devices or chunk.start))
