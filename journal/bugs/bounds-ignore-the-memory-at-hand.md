@@ -18,6 +18,7 @@ So their limit no longer falls. Other classes can still be left at their floors 
 **Cost.** About 0.1 ms a look. With memory to spare, no limit changes.
 
 **What remains.** The floors add up to more than a very small machine has. Caches that are sized when they are made, the engines, and what lies outside the classes do not follow. Version 1 of control groups is not read.
+A front with 16 MiB to spare under `RLIMIT_DATA` is still ended by unread replies, and restarted: `tests/known_bugs/limits/test_front_with_less_than_its_floors.py`.
 
 **K34 did not recur.** That was a node killed in a three-node `abuse` run. One more run of `python -m sim scenario abuse` lost no node and gave no wrong answer. The highest node took 1,046 MB of its 1,500.
 
