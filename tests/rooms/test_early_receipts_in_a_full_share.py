@@ -1,11 +1,18 @@
+from types import SimpleNamespace
+
 import pytest
 
 from cairn.cluster.budget.classes import INBOX
-from cairn.cluster.budget.reservations import charge, make_room, most_for_one
+from cairn.cluster.budget.reservations import charge, make_room, most_for_one, release
+from cairn.federation.inbound import receipt_refusals
+from cairn.federation.inbound.receiving import receive_events
+from cairn.protocol.errors import MatrixError
 from cairn.rooms.client import early_receipts
 from cairn.rooms.client.updates import Receipt
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import pass_time
+from tests.rooms.conftest import on_shard  # noqa: F401
+from tests.rooms.room_rig import Branch, new_room, receive
 
 
 @pytest.mark.parametrize(("days", "is_kept"), [(29.9, True), (30.1, False)])
@@ -37,3 +44,46 @@ async def test_receipts_wait_even_if_events_have_filled_the_share_but_not_withou
         found = await local.on_shard(0, kept)
     assert found[:45] == readers[:45]
     assert len(found) < len(readers)
+
+
+EARLY = Receipt(0, "@bob:b.test", "m.read", "", "$read", 1)
+
+
+def overdrawn_room(shard):
+    """One that b.test is in, while its share has no space at all."""
+    room = new_room(shard)
+    receive(room, Branch(room).member("@eve:b.test"))
+    charge(shard, INBOX, "b.test", 2 * most_for_one(shard, INBOX))
+    return room
+
+
+def status_of_receipt(room):
+    try:
+        receive_events(room.shard, 0, "b.test", [], {room.room_id: [EARLY]})
+    except MatrixError as refusal:
+        return refusal.status
+    return 200
+
+
+def test_one_with_no_space_is_refused_and_kept_once_there_is_some(on_shard):  # noqa: F811
+    def check(shard):
+        room = overdrawn_room(shard)
+        assert status_of_receipt(room) == 429
+        release(shard, INBOX, "b.test", 2 * most_for_one(shard, INBOX))
+        assert status_of_receipt(room) == 200
+        assert early_receipts.take(shard, room.room_id, EARLY.user_id) == [EARLY]
+
+    on_shard(check)
+
+
+def test_its_server_is_refused_for_a_minute_in_an_hour(on_shard, monkeypatch):  # noqa: F811
+    def status_at(room, now_s):
+        monkeypatch.setattr(receipt_refusals, "clock", SimpleNamespace(monotonic_s=lambda: now_s))
+        return status_of_receipt(room)
+
+    def check(shard):
+        room = overdrawn_room(shard)
+        statuses = [status_at(room, now_s) for now_s in (0, 59, 61, 3599, 3601)]
+        assert statuses == [429, 429, 200, 200, 429]
+
+    on_shard(check)

@@ -1,21 +1,26 @@
-"""A receipt whose reader's join waits is dropped if its server has overdrawn its share of the
-inbox. In the control the share is empty.
+"""A receipt whose reader's join waits is dropped, if its server's share of the inbox stays
+overdrawn for longer than it is refused. In the control there is space again by then.
 """
 
 from cairn.cluster.budget.classes import INBOX
-from cairn.cluster.budget.reservations import charge, most_for_one
+from cairn.cluster.budget.reservations import held, release
+from cairn.federation.inbound import receipt_refusals
 from cairn.rooms.client import early_receipts
-from cairn.rooms.client.updates import Receipt
+from tests.known_bugs.rigs.basics import need
 from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
 from tests.rigs.local import LocalCluster
+from tests.rooms.test_early_receipts_in_a_full_share import EARLY, overdrawn_room, status_of_receipt
 
 
 @known_bug("early-receipts")
-async def test_early_receipt_dropped_past_the_overdraft(tmp_path):
+async def test_early_receipt_dropped_past_the_overdraft(tmp_path, monkeypatch):
     def kept(shard):
-        charge(shard, INBOX, "b.test", 0 if CONTROL else 2 * most_for_one(shard, INBOX))
-        early_receipts.hold(shard, "!room", Receipt(0, "@bob:b.test", "m.read", "", "$a", 1), True)
-        return early_receipts.take(shard, "!room", "@bob:b.test")
+        room = overdrawn_room(shard)
+        need(status_of_receipt(room) == 429, "a refusal")
+        monkeypatch.setattr(receipt_refusals, "PATIENCE_S", 0)
+        release(shard, INBOX, "b.test", held(shard, INBOX, "b.test") if CONTROL else 0)
+        need(status_of_receipt(room) == 200, "the transaction's success")
+        return early_receipts.take(shard, room.room_id, EARLY.user_id)
 
     async with LocalCluster(tmp_path, shards=1) as local:
         bug_unless(await local.on_shard(0, kept))

@@ -8,6 +8,7 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.inbound.edu_barriers import SET_ASIDE, Escort, Escorted, size_of
 from cairn.federation.inbound.inbox import Inbox
+from cairn.federation.inbound.receipt_refusals import take_receipts
 from cairn.federation.inbound.releasing import (
     absent_parents,
     first_needs,
@@ -20,7 +21,7 @@ from cairn.federation.inbound.withdrawals import pass_on_withdrawal
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.names import SERVER_ACL
-from cairn.rooms.client.receipts import ByRoom, receive_receipts
+from cairn.rooms.client.receipts import ByRoom
 from cairn.rooms.model import Missing
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote.intents import join_under_way
@@ -60,7 +61,7 @@ def receive_events(
     """
     errors = _receive_all(shard, origin, events, is_acknowledged=False, assumed=assumed)
     if receipts:
-        receive_receipts(shard, receipts)
+        take_receipts(shard, origin, receipts)
     return errors
 
 
@@ -122,7 +123,7 @@ def set_aside(
         return False
     if receipts:
         shard.pause()
-        receive_receipts(shard, receipts)
+        take_receipts(shard, escort.origin, receipts)
     return True
 
 

@@ -56,9 +56,9 @@ class _Rooms:
         """Every join asks, and most rooms never have any."""
 
 
-def hold(shard: Shard, room_id: str, receipt: Receipt, is_server_in_room: bool) -> None:
-    """A refusal would also hold up the join that it waits for. So receipts may overdraw a share
-    that events have filled, and only past that are they dropped."""
+def hold(shard: Shard, room_id: str, receipt: Receipt, is_server_in_room: bool) -> bool:
+    """A refusal may also hold up the join that it waits for. So receipts may overdraw a share
+    that events have filled. False if it is not kept, as that is used up too."""
     user_id = receipt.user_id
     known = WAITING.get(shard, room_id, user_id)
     others = (
@@ -68,11 +68,13 @@ def hold(shard: Shard, room_id: str, receipt: Receipt, is_server_in_room: bool) 
     waiting = _Waiting([*others, receipt][-MAX_THREADS:], payer, stamp_ms(shard))
     size = waiting.size(room_id)
     overdraft = int(reservations.own_part(shard, payer.budget_class) * OVERDRAFT_SHARE)
-    if not reservations.is_overdrawn(shard, payer.budget_class, payer.owner, size - overdraft):
-        take(shard, room_id, user_id)
-        WAITING.put(shard, room_id, user_id, value=waiting)
-        shard.local(_Rooms).may_have_rows[room_id] = True
-        payer.charge(shard, size)
+    if reservations.is_overdrawn(shard, payer.budget_class, payer.owner, size - overdraft):
+        return False
+    take(shard, room_id, user_id)
+    WAITING.put(shard, room_id, user_id, value=waiting)
+    shard.local(_Rooms).may_have_rows[room_id] = True
+    payer.charge(shard, size)
+    return True
 
 
 def take(shard: Shard, room_id: str, user_id: str) -> list[Receipt]:

@@ -166,8 +166,12 @@ def _position_of(room: Room, event_id: str) -> int | None:
     return record.position if (record := room.events.record(number)) else 0
 
 
-def receive_receipts(shard: Shard, by_room: ByRoom) -> None:
-    """A remote server has put its users' receipts in order, so the last to arrive is the newest."""
+def receive_receipts(shard: Shard, by_room: ByRoom) -> bool:
+    """A remote server has put its users' receipts in order, so the last to arrive is the newest.
+
+    False if one from a server in its room had to wait for a join, and there was no space for it.
+    """
+    has_space = True
     for room_id, receipts in by_room.items():
         for start in range(0, len(receipts), MAX_IN_STEP):
             some = receipts[start : start + MAX_IN_STEP]
@@ -177,21 +181,23 @@ def receive_receipts(shard: Shard, by_room: ByRoom) -> None:
             if room and allowed:
                 _take(room, allowed)
             if len(allowed) < len(some):
-                _hold(shard, room_id, room, [each for each in some if each.user_id not in readers])
+                early = [each for each in some if each.user_id not in readers]
+                has_space &= _hold(shard, room_id, room, early)
             shard.pause()
+    return has_space
 
 
-def _hold(shard: Shard, room_id: str, room: Room | None, receipts: list[Receipt]) -> None:
-    """All are from one server."""
+def _hold(shard: Shard, room_id: str, room: Room | None, receipts: list[Receipt]) -> bool:
+    """All are from one server. False as for `receive_receipts`."""
     server = server_of(receipts[0].user_id)
     if room is not None and room.is_joined:
         if not is_allowed(room, server):
-            return
+            return True
     elif not join_under_way(shard, room_id):
-        return
-    for receipt in receipts:
-        is_in_room = room is not None and server in room.joined_servers
-        early_receipts.hold(shard, room_id, receipt, is_in_room)
+        return True
+    is_in_room = room is not None and server in room.joined_servers
+    kept = [early_receipts.hold(shard, room_id, receipt, is_in_room) for receipt in receipts]
+    return all(kept) or not is_in_room
 
 
 def apply_early_receipts(room: Room, changes: list[StateChange]) -> None:
