@@ -18,13 +18,13 @@ SLOW_S = 0.4
 
 
 class Network:
-    """Five watches. A call takes `delay(caller, callee, padding)`, or fails if that is None."""
+    """A watch a name. A call takes `delay(caller, callee, padding)`, or fails if that is None."""
 
-    def __init__(self, delay):
+    def __init__(self, delay, names):
         self.delay, self.tasks, self.now = delay, Tasks(), 0.0
-        self.watches = {name: self._watch(name) for name in "abcde"}
+        self.watches = {name: self._watch(name, names) for name in names}
 
-    def _watch(self, own):
+    def _watch(self, own, names):
         network = self
 
         class Dialer:
@@ -39,7 +39,7 @@ class Network:
                 network.now += seconds
                 return await function.function(network.watches[address], caller, padding)
 
-        peers = {name: name for name in "abcde" if name != own}
+        peers = {name: name for name in names if name != own}
         return LinkWatch(Dialer(), self.tasks, own, own, lambda: peers)
 
     async def blamed_after(self, rounds):
@@ -55,8 +55,8 @@ class Network:
 
 
 @pytest.fixture
-def network(monkeypatch):
-    network = Network(lambda *_: 0.001)
+def network(monkeypatch, request):
+    network = Network(lambda *_: 0.001, getattr(request, "param", "abcde"))
     monkeypatch.setattr(links, "elapsed_s", lambda: network.now)
     return network
 
@@ -137,6 +137,24 @@ async def test_a_node_that_reaches_no_peer_learns_of_the_majority_from_heartbeat
             assert await blamed_after(3 * links.FIRST_ROUNDS_TO_TRIAL) == ""
         finally:
             network.tasks.cancel()
+
+
+@pytest.mark.parametrize(
+    ("network", "shut", "blamed"),
+    [("abc", "ab", "c"), ("abcde", "abc", "de"), ("ab", "a", "b")],
+    indirect=["network"],
+)
+async def test_heartbeats_blame_only_nodes_that_can_call_no_majority(network, shut, blamed):
+    assert await network.blamed_after(3) == ""
+    network.delay = lambda one, other, _: None if one != other and other in shut else 0.001
+    ever_blamed = set()
+    for _ in range(60):
+        watches = network.watches.values()
+        for watch in watches:
+            is_heard = any(other.reaches_majority() for other in watches if other is not watch)
+            await links.compare_reach.function(watch, is_heard)
+        ever_blamed.update(found := await network.blamed_after(1))
+    assert (found, ever_blamed) == (blamed, set(blamed))
 
 
 async def test_a_view_that_is_no_longer_renewed_vouches_for_no_majority(tmp_path):
@@ -230,3 +248,20 @@ async def test_a_node_whose_workers_ports_are_shut_is_blamed(
     assert await blamed_after(40, "abcde" if is_running else "bcde") == blamed
     shut = ""
     assert await blamed_after(3 * links.FIRST_ROUNDS_TO_TRIAL) == ""
+
+
+@pytest.mark.parametrize("network", ["ab"], indirect=True)
+@pytest.mark.parametrize(("shut", "blamed"), [("a:1", "a"), ("a:1 b:1", ""), ("a a:1 b b:1", "")])
+async def test_one_of_two_nodes_is_blamed_if_only_its_workers_ports_are_shut(
+    network, monkeypatch, shut, blamed
+):
+    async def accepts_connections(address):
+        return address not in shut.split()
+
+    monkeypatch.setattr(links, "accepts_connections", accepts_connections)
+    ever_blamed = set()
+    for _ in range(60):
+        for name, watch in network.watches.items():
+            await links.is_link_slow.function(watch, f"{name}:1")
+        ever_blamed.update(found := await network.blamed_after(1))
+    assert (found, ever_blamed) == (blamed, set(blamed))

@@ -171,8 +171,14 @@ class LinkWatch:
         own = self._samples.get(self._own_address)
         expected_s = max(peers_s, own.trip_s if own else inf)
         one_way = {at for at, each in self._samples.items() if each.peer.fails_to_call_back}
+        if len(self._peers()) == 1:
+            one_way -= self._shut  # Two nodes that are both shut would both be blamed.
         in_reach = set(self._peers().values()) - self._out_of_reach - one_way
-        is_cut_off = self._is_majority_there() and not self._is_majority(len(in_reach))
+        # A heartbeat says only that its node can call a majority. This one may do just as well.
+        is_outdone = any(each.peer.reaches_majority for each in samples) or (
+            self._is_majority_there() and not self.reaches_majority()
+        )
+        is_cut_off = is_outdone and not self._is_majority(len(in_reach))
         self.verdict.note_round(self.usual_s, expected_s, is_cut_off)
 
     def _is_majority(self, peer_count: int) -> bool:
@@ -204,9 +210,12 @@ class LinkWatch:
             self._tasks.spawn(self._try_ports(address, peer.workers))
 
     def _shut_minority(self) -> set[str]:
-        """If half are shut, too few could take their shards, which open connections may reach."""
+        """If half are shut, too few could take their shards, which open connections may reach.
+
+        The only peer is an exception, as this node can take them all.
+        """
         shut = self._shut.intersection(self._peers().values())
-        return shut if 2 * len(shut) <= len(self._peers()) else set()
+        return shut if len(shut) <= max(1, len(self._peers()) // 2) else set()
 
     async def _try_ports(self, address: str, workers: tuple[str, ...]) -> None:
         try:
