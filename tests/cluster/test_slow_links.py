@@ -209,6 +209,31 @@ async def test_shards_leave_a_worker_that_can_commit_only_heartbeats(tmp_path, m
         assert await local.call(ledger.balance, "a") == 2
 
 
+async def test_blamed_workers_inherit_only_while_no_other_is_left(tmp_path, monkeypatch):
+    def serving():
+        return {name for name, each in local.cluster.view.workers.items() if each.serving}
+
+    async def heed():
+        for name in blamed:
+            local.running[name].worker.heed_link(is_slow=True)
+
+    monkeypatch.setattr(heartbeat, "AFTERMATH_S", 0)
+    blamed, tasks = {"w0", "w1"}, Tasks()
+    async with LocalCluster(tmp_path, workers=3, shards=4) as local:
+        tasks.repeat(heed, 0.1)
+        try:
+            await eventually(lambda: serving() == {"w2"}, 60)
+            await local.call(ledger.add, "a", 1)
+            await local.crash("w2")
+            await eventually(lambda: serving() == blamed, 60)
+            assert await local.call(ledger.add, "a", 1) == 2
+            await local.start_worker("w2")
+            await eventually(lambda: serving() == {"w2"}, 60)
+            assert await local.call(ledger.balance, "a") == 2
+        finally:
+            tasks.cancel()
+
+
 async def test_the_only_worker_keeps_its_shards_however_slow_its_link(tmp_path):
     async with LocalCluster(tmp_path) as local:
         worker = local.running["w0"].worker

@@ -132,7 +132,7 @@ class Worker:
         self._time = AgreedTime(identity.node)
         self.reaches_majority = False
         """Its supervisor's word, which its heartbeat passes on."""
-        self._is_draining = self._is_link_slow = False
+        self._is_draining = self._is_link_slow = self._gives_way = False
         self._silent_until = self._behind_at = -inf
 
     def start(self, server: Server) -> None:
@@ -157,15 +157,21 @@ class Worker:
             await asyncio.sleep(DRAIN_POLL_S)
 
     def heed_link(self, is_slow: bool) -> None:
-        """Hold no shard while the node's link is slow.
+        """Hold no shard while the node's link is slow, unless no better worker is left.
 
         A handover would take several calls over that link. So the worker falls silent until it
         has been declared dead, which takes none, and comes back as one that is draining.
         """
-        if is_slow and not self._is_link_slow and self._has_shards_to_hand_over():
+        workers = self.cluster.view.workers
+        is_last_resort = self.identity.name in workers and all(
+            each.is_draining or each.is_link_slow or name == self.identity.name
+            for name, each in workers.items()
+        )
+        gives_way = is_slow and not is_last_resort
+        if gives_way and not self._gives_way and self._has_shards_to_hand_over():
             timeout_s = self.settings.of(FailoverSettings).timeout
             self._silent_until = elapsed_s() + timeout_s + LATE_BEAT_S
-        self._is_link_slow = is_slow
+        self._is_link_slow, self._gives_way = is_slow, gives_way
 
     def hears_of_majority(self) -> bool:
         """Whether another node reaches one. An old view may only show nodes that have died."""
@@ -270,7 +276,7 @@ class Worker:
             incarnation=incarnation,
             beat=beat,
             timeout_s=float(self.settings.of(FailoverSettings).timeout),
-            is_draining=self._is_draining or self._is_link_slow,
+            is_draining=self._is_draining or self._gives_way,
             warm=[controller.index for controller in self.controllers if controller.is_warm],
             serving={holding.shard.index: holding.sequence for holding in self._holdings()},
             fronts=self._viewpoint.recent_fronts(),
@@ -281,6 +287,7 @@ class Worker:
             is_settling=self._is_settling(),
             wall_ms=now_ms(),
             reaches_majority=self.reaches_majority,
+            is_link_slow=self._is_link_slow,
         )
 
     def _is_settling(self) -> bool:

@@ -93,6 +93,8 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     """Those of its fronts that reach no other server."""
     reaches_majority: bool = False
     """Its supervisor can call enough storage nodes to make one."""
+    is_link_slow: bool = False
+    """It is then draining too, unless no worker with a sound link is staying."""
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):

@@ -14,7 +14,7 @@ def better_leader(view: View, node: str) -> str | None:
     pace_s: dict[str, float] = {}
     cores: dict[str, float] = {}
     for worker in view.workers.values():
-        if worker.load.pace_s and not worker.is_draining:
+        if worker.load.pace_s and not (worker.is_draining or worker.is_link_slow):
             pace_s[worker.node] = worker.load.pace_s
             used = worker.load.pace_s * sum(worker.load.work.values())
             cores[worker.node] = cores.get(worker.node, 0.0) + used
