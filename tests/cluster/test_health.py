@@ -5,7 +5,10 @@ from cairn.cluster.deployment.health import Health, after_handovers
 from cairn.cluster.deployment.reports import NodeReport
 from cairn.cluster.deployment.roster import NodeEntry, Roster
 from cairn.cluster.ownership.directory import PLAN_KEY, Seat, View, WorkerInfo, encode, worker_key
+from cairn.cluster.ownership.placement import is_resizing
 from cairn.node.changes import _departure_obstacles
+from tests.rigs.local import LocalCluster
+from tests.rigs.waiting import eventually
 
 
 def view(seat, serving, **changes):
@@ -52,6 +55,29 @@ def test_a_move_by_load_leaves_the_cluster_ready():
 def test_a_worker_that_comes_or_goes_is_waited_for():
     assert not is_ready(view(Seat("a", "b", True), serving="a", beat=3))
     assert not is_ready(view(Seat("b", "a", True), serving="b", is_draining=True))
+
+
+async def test_a_newcomer_is_waited_for_before_the_plan_names_it(tmp_path):
+    def keep_plan(worker):
+        async def commit(changes):
+            if any(key == PLAN_KEY for change in changes for key, _ in change.put):
+                return [False]
+            return await local.log.commit(changes)
+
+        local.running[worker].link.commit = commit
+
+    def newcomer():
+        return local.cluster.view.workers.get("w1")
+
+    async with LocalCluster(tmp_path, shards=4) as local:
+        keep_plan("w0")
+        await local.start_worker("w1")
+        keep_plan("w1")
+        await eventually(lambda: newcomer() and newcomer().beat > 5)
+        assert is_resizing(local.cluster.view)
+        del local.running["w1"].link.commit
+        await eventually(lambda: not is_resizing(local.cluster.view))
+        assert [seat.owner for seat in local.cluster.view.plan].count("w1") == 2
 
 
 async def test_the_pause_of_a_handover_is_waited_out(monkeypatch):

@@ -288,6 +288,7 @@ class Worker:
             wall_ms=now_ms(),
             reaches_majority=self.reaches_majority,
             is_link_slow=self._is_link_slow,
+            is_unplanned=self._heartbeat.is_unplanned,
         )
 
     def _is_settling(self) -> bool:

@@ -95,6 +95,8 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     """Its supervisor can call enough storage nodes to make one."""
     is_link_slow: bool = False
     """It is then draining too, unless no worker with a sound link is staying."""
+    is_unplanned: bool = False
+    """It has joined, and the plan may have yet to give it its share."""
 
 
 class Seat(msgspec.Struct, array_like=True, frozen=True):

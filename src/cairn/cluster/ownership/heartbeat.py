@@ -34,7 +34,6 @@ BLIND_S = 1.0
 AFTERMATH_S = 10.0
 """For this long after a worker has gone, its heirs have a backlog, and other work gives way."""
 BALANCE_INTERVAL_S = 3.0
-FIRST_BEATS = 3
 
 
 class Heartbeat:
@@ -48,6 +47,7 @@ class Heartbeat:
     ) -> None:
         self.incarnation = secrets.token_hex(8)
         self.is_member = False
+        self.is_unplanned = True
         self.lease_end = 0.0
         self.detector = FailureDetector(cluster, LATE_S, BLIND_S + BEAT_INTERVAL_S)
         self._name = name
@@ -84,17 +84,25 @@ class Heartbeat:
         await self._forget_expelled(stored)
         if await self._remove_dead(view, stored):
             view, stored = await self._look()
+        planned = await self._replan(view, stored.get(directory.PLAN_KEY))
+        if planned and self._is_in(view):
+            self.is_unplanned = False
         # If another worker's plan came first, that is to be followed now, and not a beat later.
-        return await self._replan(view, stored.get(directory.PLAN_KEY)) or (await self._look())[0]
+        return planned or (await self._look())[0]
 
     async def leave(self) -> None:
         """Call only once nothing is being answered under this worker's lease."""
         self.is_member, self.lease_end = False, 0.0
         await self._log.commit([Change([self.guard()], delete=_keys_of(self._name))])
 
+    def _is_in(self, view: View) -> bool:
+        own = view.workers.get(self._name)
+        return own is not None and own.incarnation == self.incarnation
+
     async def _join(self, describe: Callable[[str, int], WorkerInfo]) -> None:
         # A fresh incarnation for each try, so that a delayed try cannot revive a removed one.
         self.incarnation, self._beats, self._has_applied = secrets.token_hex(8), 0, True
+        self.is_unplanned = True
         version = (directory.FORMAT_KEY, b"%d" % directory.FORMAT_VERSION)
         await self._renew(describe, [(self.guard()[0], None)], [self.guard(), version])
 
@@ -162,7 +170,7 @@ class Heartbeat:
         # One worker balances, as each has slightly different figures. One that has just joined
         # asks for its share at once, so that the cluster never looks settled without it.
         staying = [name for name, worker in view.workers.items() if not worker.is_draining]
-        may_balance = (self.is_member and self._beats <= FIRST_BEATS) or (
+        may_balance = (self.is_unplanned and self._is_in(view)) or (
             min(staying, default="") == self._name and not self.has_lately_lost_workers()
         )
         inputs = (stored_plan, wishes, may_balance)

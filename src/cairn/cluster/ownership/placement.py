@@ -17,7 +17,9 @@ def seniority(worker: WorkerInfo) -> int:
 
 
 def is_resizing(view: View) -> bool:
-    """Whether shards are moving because a worker has come or is going, and not just by load."""
+    """Whether shards move, or are about to, as a worker has come or is going, and not by load."""
+    if len(view.workers) > 1 and any(worker.is_unplanned for worker in view.workers.values()):
+        return True
     new = {name for name, worker in view.workers.items() if worker.beat < FOUNDER_BEATS}
     going = {name for name, worker in view.workers.items() if worker.is_draining}
     return any(s.is_moving and (s.standby in new or s.owner in going) for s in view.plan)
