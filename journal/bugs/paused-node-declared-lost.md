@@ -29,7 +29,17 @@ it copies its log and ledger, and links its fragments, into `set-aside/`, and `c
 | Merge the copy back | Both histories have acknowledged writes, as plain puts over the same rows, and the others have swept their fragments of the old blobs |
 
 That costs one small call a second between each two storage nodes, and disk outside the budget until the operator deletes the copy. Engines are not kept, as they are derived.
-A node that was only cut off still runs its etcd, which may take the new leader's entries in the second before the copy is made. Its ledger and fragments have no such window.
+
+**A node that was only cut off still runs its etcd**, which asks nobody. A developer let that hear the others before its supervisor did. Their leader sent a database, which replaced the only one with an acknowledged row before it was set aside.
+So each supervisor keeps etcd's files open as they were when it last heard from half of the nodes (`node/etcd/held_files.py`), and sets aside those that have gone since, as `etcd-replaced/`.
+That costs a few descriptors, and the room of replaced files for as long as the node hears from too few.
+A replaced file is still lost if the supervisor dies before it has heard. And if the old disk's leader happens to have this member's term, etcd can apply its entries in place.
+
+| Option that lost | Why |
+|---|---|
+| Rebuild the membership at each `node lost`, which shuts the old member out | The log would rest on one copy, and take no writes until others had joined |
+| Remove the lost node's seat | Only one seat may be empty, and two of five nodes can be lost |
+| Pause a member that hears from too few | It stops elections while only the supervisors' ports are shut, and misses a suspended machine |
 
 **Twins.** `replace` judged by this machine's copy of the roster, and so could look for the node at a host that it had left. See [stale-copy-of-the-roster.md](stale-copy-of-the-roster.md).
 

@@ -1,9 +1,10 @@
 """A node that was declared lost comes back, and may have the only copy of acknowledged writes."""
 
 import shutil
-from asyncio import to_thread
+from asyncio import gather, to_thread
 from functools import partial
 
+import psutil
 import pytest
 
 from cairn.cluster.deployment.access import Access
@@ -12,7 +13,11 @@ from cairn.node.changes import replace_node
 from cairn.node.etcd.standing import declare_lost
 from cairn.node.set_aside import Declaration
 from cairn.runtime.retrying import persist
+from cairn.storage.log import Change
 from tests.node.notes import Notes, healthy, says, status_when
+from tests.node.test_node_damaged_database import VALUE, store_row
+from tests.node.test_node_old_disks import control_of, copy_disk, roll_back
+from tests.rigs.waiting import eventually
 
 
 def files_in(directory):
@@ -60,6 +65,44 @@ async def test_so_does_one_whose_machine_was_only_suspended(start_cairn):
     server.resume(away)
     await status_when(server, says(f"{away.name} came back"))
     assert any(away.directory.glob("set-aside/*/log/etcd/member/wal/*.wal"))
+
+
+async def test_so_does_one_whose_etcd_hears_of_the_others_first(start_cairn, tmp_path):
+    """Their leader sends it a database, which has not the row that only this node had."""
+    server = start_cairn(nodes=3, shards=1)
+    away, old, stale = server.nodes()
+    database = away.directory / "log/etcd/member/snap/db"
+    server.kill(stale)
+    await status_when(server, lambda status: status["ready"])
+    copy_disk(server, old, tmp_path / "old")
+    await store_row(server)
+    await eventually(lambda: VALUE in database.read_bytes())
+    server.pause(away)
+    server.kill(old)
+    roll_back(old, tmp_path / "old")
+    server.restart(old, stale)
+
+    access, word = Access(Home(server.data)), [Declaration(away.name, 0, "test")]
+
+    async def go_on_without_it():
+        for node in (old, stale):
+            await access.dialer.call(access.supervisor_of(node.name), declare_lost, word)
+        await control.commit(Change(put=[(b"t/other", b"")]))
+
+    control = control_of(server, stale)
+    await persist(go_on_without_it, 0.1, 120)
+    write = partial(control.commit, Change(put=[(b"t/other", b"")]))
+    for _ in range(80):  # Until the leader keeps no entry that the other could go on from.
+        await gather(*[persist(write, 0.1, 60) for _ in range(100)])
+    await control.close()
+    await access.close()
+
+    (etcd,) = [each for each in psutil.Process(away.pid).children() if each.name() == "etcd"]
+    etcd.resume()
+    await eventually(lambda: VALUE not in database.read_bytes(), 120)
+    server.resume(away)
+    await status_when(server, says(f"{away.name} came back"))
+    assert any(VALUE in path.read_bytes() for path in away.directory.glob("set-aside/**/db"))
 
 
 @pytest.mark.parametrize("way", ["return, remove", "remove", "replace", "replace elsewhere"])

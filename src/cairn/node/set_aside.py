@@ -6,6 +6,9 @@ erases anything, it always puts its log, ledger and fragments where only the ope
 
 The nodes that go on are a majority, and each stores the declaration first. So a node that has just
 heard from half of the nodes knows of any declaration about itself.
+
+One that was only cut off still runs its etcd, which asks nobody before it takes a database from the
+others' leader. So etcd's files are held open, as they were when the node last heard.
 """
 
 import asyncio
@@ -23,6 +26,7 @@ from cairn.cluster.deployment.home import write_whole
 from cairn.cluster.deployment.roster import NodeEntry
 from cairn.net.rpc.peers import remote
 from cairn.node.directories import NodeDirectory
+from cairn.node.etcd.held_files import HeldFiles
 from cairn.protocol.errors import MatrixError
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
@@ -34,7 +38,7 @@ logger = logging.getLogger(__name__)
 FRESH_S = 1.0
 """How long the others' word is trusted. Going on without a node takes them longer."""
 ANSWER_TIMEOUT_S = 5.0
-_UNFINISHED = ".unfinished"
+_UNFINISHED, _REPLACED = ".unfinished", "etcd-replaced"
 
 
 class Declaration(msgspec.Struct, frozen=True):
@@ -60,6 +64,7 @@ class Keeper:
         self._had_ledger = any(directory.ledger.glob("*"))
         self._asked_at: tuple[float, float] | None = None
         self._asking: SharedWork[None] = SharedWork()
+        self._held = HeldFiles(directory.etcd)
 
     def note(self, declarations: list[Declaration]) -> None:
         """Call before going on without these nodes."""
@@ -73,6 +78,24 @@ class Keeper:
         if not self._is_fresh():
             await self._asking.run(None, self._settle)
 
+    async def hold_log(self, is_running: bool) -> None:
+        """Repeat it. The earlier files of etcd are let go only if nothing needs keeping."""
+        other = HeldFiles(self._directory.etcd)
+        try:
+            if is_running:
+                await asyncio.to_thread(other.open)
+            if self._held:
+                await self.before_erasing()
+            self._held, other = other, self._held
+        finally:
+            await asyncio.to_thread(other.close)
+        await self.before_erasing()
+
+    async def before_erasing_log(self) -> None:
+        """Its successor may need the room."""
+        await self.before_erasing()
+        self._held.close()
+
     def _is_fresh(self) -> bool:
         """By both clocks, as the monotonic one stands still while a machine is suspended."""
         if self._asked_at is None:
@@ -85,7 +108,7 @@ class Keeper:
         if new := {each for each in await self._ask() if each.generation <= own} - self._known:
             if self._had_ledger or self._directory.etcd.exists():
                 try:
-                    kept = await asyncio.to_thread(_set_aside, self._directory)
+                    kept = await asyncio.to_thread(_set_aside, self._directory, self._held)
                 except OSError as error:
                     raise Unavailable(
                         f"it was declared lost, and its data cannot be set aside: {error}"
@@ -141,7 +164,7 @@ def _now() -> tuple[float, float]:
     return clock.monotonic_s(), clock.wall_s()
 
 
-def _set_aside(directory: NodeDirectory) -> Path:
+def _set_aside(directory: NodeDirectory, held: HeldFiles) -> Path:
     """The log's files are written over in place. Fragments never are, so links to them will do."""
     scratch = directory.set_aside / _UNFINISHED
     shutil.rmtree(scratch, ignore_errors=True)
@@ -149,6 +172,11 @@ def _set_aside(directory: NodeDirectory) -> Path:
     try:
         _copy_tree(directory.log, scratch / directory.log.name, may_link=False)
         _copy_tree(directory.vault, scratch / directory.vault.name, may_link=True)
+        if gone := held.gone():  # Only now, as etcd may be running.
+            (replaced := scratch / _REPLACED).mkdir()
+            for name, source in gone.items():
+                _copy_file(source, replaced / name, may_link=False)
+            sync_directory(replaced)
         sync_directory(scratch)
         date = time.strftime("%Y-%m-%dT%H%M%SZ", time.gmtime(clock.wall_s()))
         kept = scratch.rename(directory.set_aside / date)

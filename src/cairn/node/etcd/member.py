@@ -128,8 +128,7 @@ class Member:
         ledger = Ledger(self._directory.ledger, crowded_bytes)
         ledger.is_offered = lambda: self._process.has_had_fit_program
         serve_ledger(server, ledger, self._access.log, self._tasks, self.before_erasing)
-        # A member that was only cut off still runs, and its leader will write over its copy.
-        self._tasks.repeat(self.before_erasing, UPKEEP_INTERVAL_S)
+        self._tasks.repeat(self._hold_log, UPKEEP_INTERVAL_S)
         self._tasks.repeat(self._live_once, RETRY_S)
         self._tasks.repeat(self._keep_small, UPKEEP_INTERVAL_S)
         self._tasks.repeat(self._feel_pulse, UPKEEP_INTERVAL_S)
@@ -209,6 +208,9 @@ class Member:
     async def before_erasing(self) -> None:
         await self._keeper.before_erasing()
 
+    async def _hold_log(self) -> None:
+        await self._keeper.hold_log(self._process.is_running)
+
     async def _live_once(self) -> None:
         """Try to get in, and if that works, stay until etcd ends."""
         try:
@@ -283,7 +285,7 @@ class Member:
         raise Unavailable("waiting for the leader")
 
     async def _join(self, leader: str) -> None:
-        await self.before_erasing()
+        await self._keeper.before_erasing_log()
         admission = await self._dialer.call(leader, calls.admit, self._entry, self._run_id)
         self._joining.begin()
         self._phase = Phase.LEARNING
