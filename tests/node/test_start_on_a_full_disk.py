@@ -1,4 +1,4 @@
-"""A node that cannot start for want of space says so."""
+"""A node that is out of space says so."""
 
 import subprocess
 import sys
@@ -21,6 +21,19 @@ def refuse_as_sqlite(*_):
 {fault}
 main()
 """
+
+FULL_NODES = """
+import shutil
+
+real = shutil.disk_usage
+shutil.disk_usage = lambda path: real(path)._replace(free=0 if "/nodes/" in str(path) else 1 << 40)
+"""
+
+
+def test_status_names_a_full_disk_that_holds_only_the_node(start_cairn, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(FULL_NODES)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    assert "is nearly full" in " ".join(start_cairn(shards=1).status()["problems"])
 
 
 @pytest.mark.parametrize(

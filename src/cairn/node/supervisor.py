@@ -137,7 +137,7 @@ class Supervisor:
             run_id=self._run.id,
             directory=str(self._directory.path),
             disk=await self._meter.parts(),
-            free_bytes=shutil.disk_usage(self._access.home.path).free,
+            free_bytes=self._free_bytes(),
             is_voting=self._log_part.is_voting,
             log_state=self._log_part.state,
             shard_workers=[prefix + child.program.name for child in workers.shard_workers],
@@ -146,6 +146,13 @@ class Supervisor:
             is_link_slow=self._links.verdict.is_slow,
             set_aside=kept_copies(self._directory),
         )
+
+    def _free_bytes(self) -> int:
+        """The node's directory may be on a disk of its own, or have just been erased."""
+        try:
+            return shutil.disk_usage(self._directory.path).free
+        except OSError:
+            return shutil.disk_usage(self._access.home.path).free
 
     def _other_stores(self) -> dict[str, str]:
         nodes = self._access.charter.roster.storage()
