@@ -1,9 +1,13 @@
 """A copy of a cluster's secrets, as a removed machine has, is shut out once they are replaced."""
 
 import asyncio
+import json
 import shutil
 import socket
+import subprocess
+import sys
 from asyncio import to_thread
+from pathlib import Path
 
 import pytest
 
@@ -23,6 +27,8 @@ from sim.clients import Client
 from sim.target import Target
 from tests.node.notes import Notes, healthy
 from tests.rigs.waiting import eventually
+
+CAIRN = Path(sys.executable).with_name("cairn")
 
 
 async def test_old_secrets_open_nothing_and_the_data_stays(start_cairn, tmp_path):
@@ -101,3 +107,7 @@ def test_a_node_with_other_secrets_is_not_taken_for_dead(start_cairn, tmp_path):
         create_access_secrets(home, cluster_id)
         found = asyncio.run(find_living(Access(home), nodes, []))
         assert found == [node.name for node in living]
+        command = [CAIRN, "status", "--json", "--dir", home.path]
+        said = subprocess.run(command, capture_output=True, timeout=120, check=False).stdout
+        problems = json.loads(said)["problems"]
+        assert [each.split()[0] for each in problems if "secrets/ differ" in each] == found

@@ -3,10 +3,10 @@
 import asyncio
 import contextlib
 import socket
-import ssl
 from collections.abc import Sequence
 
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.reports import has_other_secrets
 from cairn.cluster.deployment.roster import NodeEntry
 from cairn.net.rpc.peers import remote, split_address
 from cairn.node.directories import NodeDirectory
@@ -14,8 +14,6 @@ from cairn.node.etcd.standing import ask_each
 
 CONNECT_PATIENCE_S = 1.5
 WITNESS_PATIENCE_S = 3 * CONNECT_PATIENCE_S
-_WRONG_SIGNATURE = 7
-"""OpenSSL's X509_V_ERR_CERT_SIGNATURE_FAILURE: the issuer has our authority's name, not its key."""
 
 
 async def find_living(
@@ -49,11 +47,9 @@ async def _shows_life(access: Access, node: NodeEntry) -> bool:
                 with contextlib.suppress(TimeoutError):
                     tls.wrap_socket(link, server_hostname=split_address(address)[0]).close()
                 return True
-        except ssl.SSLCertVerificationError as error:
-            # It is of this cluster, and one of us was missed when the secrets were replaced.
-            return error.verify_code == _WRONG_SIGNATURE
-        except OSError:
-            return False  # Nothing is there, or something that is not this node.
+        except OSError as error:
+            # Otherwise nothing is there, or something that is not this node.
+            return has_other_secrets(error)
 
     if NodeDirectory(access.home, node.name).run.holder():
         return True

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from dataclasses import replace
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any
@@ -20,6 +21,7 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.deployment.reports import find_estranged
 from cairn.cluster.deployment.roster import NodeEntry
 from cairn.cluster.ownership.directory import View
 from cairn.monitoring.disk_room import disk_room_warnings
@@ -54,6 +56,7 @@ def command(directory: Path, as_json: bool) -> None:
 
 async def _status(access: Access) -> dict[str, Any]:
     health = await examine(access)
+    health = replace(health, estranged=await find_estranged(access, health.down()))
     if health.view and health.view.arrival:
         with contextlib.suppress(Unavailable):
             await adopt_terms(access)

@@ -44,6 +44,8 @@ class Health:
     ledgers: dict[int, set[str]] | None = None
     """By shard, the nodes whose ledgers hold its newest records. None if the log did not say."""
     recorded_disks: Disks = field(default_factory=dict)
+    estranged: list[str] = field(default_factory=list)
+    """Nodes that count as down, as they run with other secrets. `examine` does not look for any."""
 
     def disk_of(self, node: str) -> dict[str, int]:
         """By part. A node that is down still holds what it last reported."""
@@ -64,6 +66,11 @@ class Health:
     def problems(self) -> list[str]:
         """The obstacles, and what to do about each node that is down, slow or short of disk."""
         found, down = self.obstacles(), self.down()
+        found += [
+            f"{name} is running, but its secrets/ differ from this machine's. Copy those that "
+            "cairn key replace-secrets wrote to the machine that lacks them, and restart its node."
+            for name in self.estranged
+        ]
         if len(down) == len(self.reports):
             return found
         if self.unreadable and not self.lost:
@@ -80,6 +87,7 @@ class Health:
             f"{name} is down. Start it there with: cairn node run --name {name}. "
             f"If it is gone for good: cairn node {remedy} {name}"
             for name in down
+            if name not in self.estranged
         ]
         found += [
             f"The link of {name} is slow, or reaches too few nodes. "
