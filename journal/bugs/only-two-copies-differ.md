@@ -1,6 +1,6 @@
 # The only two copies of the log can differ, with nobody to decide
 
-**Found by** the developer who fixed [a-flipped-bit-in-one-etcd.md](a-flipped-bit-in-one-etcd.md), a model. **Fixed, but for rows that no audit has seen.**
+**Found by** the developer who fixed [a-flipped-bit-in-one-etcd.md](a-flipped-bit-in-one-etcd.md), a model. **Fixed, but for damage that the last audit does not show.**
 
 **How it showed.** Of three nodes, one has no copy of the log, and a bit flips in another's while it is stopped. The two that are left differ, and the third is not let in.
 A developer then followed the advice of `cairn status`, and emptied the damaged copy. That stopped the cluster for good: "more than a minority of the disks is gone".
@@ -13,7 +13,8 @@ A developer then followed the advice of `cairn status`, and emptied the damaged 
 
 **Cost.** One small file is written every 3 s, without a sync. The note of idle seats is in memory, so the sound node must keep running until the damaged one has stepped aside.
 
-**Still open.** A row that was written after the last audit, up to 3 s before the stop, proves nothing. Letting the third node join would give the leader's copy a majority, right or wrong. So the operator chooses, which now works.
+**Still open.** A row that was written after the last audit, up to 3 s before the stop, proves nothing. Nor does one that damage has hidden, or given a later revision, as it looks deleted or written since. A power cut can take the audit's file, and 0.4.0 wrote none.
+Letting the third node join would give the leader's copy a majority, right or wrong. So the operator chooses, which now works.
 
 | Option that lost | Why |
 |---|---|

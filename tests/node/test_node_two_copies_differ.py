@@ -11,10 +11,11 @@ from tests.node.test_node_old_disks import control_of
 from tests.rigs.waiting import eventually
 
 
-async def damage_at_rest(server, *, is_audited, flips=True):
+async def damage_at_rest(server, *, is_audited, flips=True, keeps_audit=True):
     """Without an audit of the row, nothing says which copy of it is right."""
     _, damaged, emptied = nodes = server.nodes()
     path = damaged.directory / "log/etcd/member/snap/db"
+    audit = damaged.directory / "log/etcd/audit"
     if not is_audited:
         os.kill(damaged.pid, signal.SIGSTOP)  # Only its supervisor.
     await store_row(server)
@@ -25,10 +26,11 @@ async def damage_at_rest(server, *, is_audited, flips=True):
         control = control_of(server, damaged)
         revision = (await control.status(30)).header.revision
         await control.close()
-        audit = damaged.directory / "log/etcd/audit"
         await eventually(lambda: (each := audit_file.load(audit)) and each.revision >= revision, 60)
     server.kill(*nodes)
     shutil.rmtree(emptied.directory / "log")
+    if not keeps_audit:
+        audit.unlink()
     if flips:
         path.write_bytes(path.read_bytes().replace(VALUE, bytes([VALUE[0] ^ 1]) + VALUE[1:]))
     server.restart(*nodes)
