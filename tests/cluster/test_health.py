@@ -77,7 +77,8 @@ async def test_a_newcomer_is_waited_for_before_the_plan_names_it(tmp_path):
         assert is_resizing(local.cluster.view)
         del local.running["w1"].link.commit
         await eventually(lambda: not is_resizing(local.cluster.view))
-        assert [seat.owner for seat in local.cluster.view.plan].count("w1") == 2
+        heirs = [seat.standby if seat.is_moving else seat.owner for seat in local.cluster.view.plan]
+        assert heirs.count("w1") == 2
 
 
 async def test_the_pause_of_a_handover_is_waited_out(monkeypatch):

@@ -14,6 +14,7 @@ from cairn.node.etcd.standing import declare_lost
 from cairn.node.set_aside import Declaration
 from cairn.runtime.retrying import persist
 from cairn.storage.log import Change
+from cairn.storage.logs.etcd import is_leader
 from tests.node.notes import Notes, healthy, says, status_when
 from tests.node.test_node_damaged_database import VALUE, store_row
 from tests.node.test_node_old_disks import control_of, copy_disk, roll_back
@@ -67,9 +68,8 @@ async def test_so_does_one_whose_machine_was_only_suspended(start_cairn):
     assert any(away.directory.glob("set-aside/*/log/etcd/member/wal/*.wal"))
 
 
-async def test_so_does_one_whose_etcd_hears_of_the_others_first(start_cairn, tmp_path):
-    """Their leader sends it a database, which has not the row that only this node had."""
-    server = start_cairn(nodes=3, shards=1)
+async def wake_only_etcd(server, tmp_path):
+    """A lost node is left paused, once it has been sent a database without a row that it had."""
     away, old, stale = server.nodes()
     database = away.directory / "log/etcd/member/snap/db"
     server.kill(stale)
@@ -77,7 +77,10 @@ async def test_so_does_one_whose_etcd_hears_of_the_others_first(start_cairn, tmp
     copy_disk(server, old, tmp_path / "old")
     await store_row(server)
     await eventually(lambda: VALUE in database.read_bytes())
+    own = control_of(server, away)
+    term = (await own.status(30)).raftTerm
     server.pause(away)
+    await own.close()
     server.kill(old)
     roll_back(old, tmp_path / "old")
     server.restart(old, stale)
@@ -89,20 +92,37 @@ async def test_so_does_one_whose_etcd_hears_of_the_others_first(start_cairn, tmp
             await access.dialer.call(access.supervisor_of(node.name), declare_lost, word)
         await control.commit(Change(put=[(b"t/other", b"")]))
 
-    control = control_of(server, stale)
+    async def outlast_its_term():
+        """Otherwise it could win the next election."""
+        statuses = [await each.status() for each in controls]
+        while statuses[0].raftTerm <= term + 1:
+            leader = int(is_leader(statuses[1]))
+            await controls[leader].hand_over(statuses[1 - leader].header.member_id)
+            statuses = [await each.status() for each in controls]
+
+    control, _ = controls = [control_of(server, node) for node in (stale, old)]
     await persist(go_on_without_it, 0.1, 120)
+    await persist(outlast_its_term, 0.1, 120)
     write = partial(control.commit, Change(put=[(b"t/other", b"")]))
     for _ in range(80):  # Until the leader keeps no entry that the other could go on from.
         await gather(*[persist(write, 0.1, 60) for _ in range(100)])
-    await control.close()
-    await access.close()
+    await gather(access.close(), *[each.close() for each in controls])
 
     (etcd,) = [each for each in psutil.Process(away.pid).children() if each.name() == "etcd"]
     etcd.resume()
     await eventually(lambda: VALUE not in database.read_bytes(), 120)
-    server.resume(away)
-    await status_when(server, says(f"{away.name} came back"))
-    assert any(VALUE in path.read_bytes() for path in away.directory.glob("set-aside/**/db"))
+    return away
+
+
+async def has_set_the_row_aside(server, node):
+    await status_when(server, says(f"{node.name} came back"))
+    return any(VALUE in path.read_bytes() for path in node.directory.glob("set-aside/**/db"))
+
+
+async def test_so_does_one_whose_etcd_hears_of_the_others_first(start_cairn, tmp_path):
+    server = start_cairn(nodes=3, shards=1)
+    server.resume(away := await wake_only_etcd(server, tmp_path))
+    assert await has_set_the_row_aside(server, away)
 
 
 @pytest.mark.parametrize("way", ["return, remove", "remove", "replace", "replace elsewhere"])
