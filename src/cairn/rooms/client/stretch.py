@@ -62,8 +62,12 @@ class Stretch:
         self._own_key = (names.MEMBER, sight.viewer.user_id)
         self._farewell = 0
         """The number of the event that ended the reader's membership. They always see it."""
+        self._is_farewell_unplaced = False
+        """It came with a peer's state, and is not in this stretch of the timeline."""
         self._shows_state = True
         self._entries: list[Entry] = []
+        self._last_senders: list[str] = []
+        """Of what the timeline has after `_entries`."""
         self._sent: set[StateKey] = set()
         self._crowd: set[int] = set()
         """Changes that are many, and so are read together and known only by their numbers."""
@@ -75,6 +79,9 @@ class Stretch:
         is_latest = self._sight.standing.position == self._through
         state = self._room.current if is_latest else self._state
         self._farewell = self._room.state_number(self._own_key, state)
+        self._is_farewell_unplaced = self._farewell != self._room.state_number(
+            self._own_key, self._state
+        )
         self._state = self._sight.standing.left_state
         self._shows_state = was_in
         self._through = min(self._through, self._sight.standing.left_position)
@@ -89,6 +96,7 @@ class Stretch:
                 break
         if self._shows_state:
             self._stop_at_loser(newest_first)
+        farewell = self._unplaced_farewell(newest_first)
         entries = self._entries = newest_first[::-1]
         if self._since is not None and self._view.limit and (stop or START) < room.cut:
             missed = missed_redactions.stand_ins(
@@ -99,6 +107,9 @@ class Stretch:
             self._sight.render(entry, with_room_id=False, is_late=self._is_late(entry))
             for entry in entries
         ]
+        if farewell:
+            self._news.timeline.append(self._sight.render(farewell, with_room_id=False))
+            self._last_senders.append(farewell.event.sender)
         if entries:
             self._news.shown = entries[0].position, entries[-1].position
         low = (entries[0].cursor or START) if entries else self._end
@@ -133,7 +144,7 @@ class Stretch:
             self._add_crowd()
         self._sent.update(changes, in_timeline)
         if self._shows_state:
-            self._add_members(entry.event.sender for entry in self._entries)
+            self._add_members([*(e.event.sender for e in self._entries), *self._last_senders])
         return changes_summary
 
     def add_heroes(self, summary: Summary) -> None:
@@ -187,6 +198,25 @@ class Stretch:
         if loser := newest_loser(self._view, keyed, self._is_final):
             del newest_first[newest_first.index(loser) :]
             self._news.is_limited, self._news.cut = True, None
+
+    def _unplaced_farewell(self, newest_first: list[Entry]) -> Entry | None:
+        """What must end a timeline that has an older membership of the reader's. Makes room for it.
+
+        If the timeline has none, the farewell goes in the state.
+        """
+        own = (e for e in newest_first if (e.event.type, e.event.state_key) == self._own_key)
+        last = next(own, None) if self._is_farewell_unplaced else None
+        if last is None or any(entry.number == self._farewell for entry in newest_first):
+            return None
+        farewell = self._room.entry(self._farewell) if self._farewell else None
+        if farewell is None or not self._is_wanted(farewell):
+            del newest_first[newest_first.index(last) :]
+        elif len(newest_first) == self._view.limit:
+            newest_first.pop()
+        else:
+            return farewell
+        self._news.is_limited, self._news.cut = True, None
+        return farewell if last in newest_first else None
 
     def _is_final(self, key: StateKey, entry: Entry) -> bool:
         winner = self._room.state_number(key, self._state)
