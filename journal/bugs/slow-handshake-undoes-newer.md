@@ -14,6 +14,19 @@
 
 **Test.** The last in `tests/federation/test_invites_that_go_stale.py`, seen to fail without the fix.
 
-**Still open**, as `crossed-handshakes`, found by a second tester, a model. If the slow step is `send_leave` or `send_join`, the check has passed already. The two events are then siblings, and the room's server can resolve them to a leave while we have the member joined.
-`tests/known_bugs/federation/test_slow_send_undoes_newer.py` shows it. No fix has been tried. A 429 for the second handshake needs a record of the member's event in flight: a leave's intent names no member, and does not end with its request.
-It would also miss an event that lands after its request has timed out.
+## If the slow step is the sending
+
+**Found by** a second tester, a model: `slow_send_undoes_newer`, with Cairn and with Synapse as the room's server.
+
+**Cause.** The check above had passed already. The leave and the join were siblings, and the room's server resolved them to a leave while we had the member joined.
+
+**Fix.** The room's join lock names its user, whose decline gets a 429 while it is held. A decline is kept for ten minutes (`rooms/remote/sent_declines.py`). Under the lock, a join sends an unconfirmed one again and then asks for a new template, so the held request is a duplicate when it lands. A new invite or a refusal of the leave lets the join go on.
+
+**Cost.** A table. A member who declined cannot take that back by joining, though the room's server had not heard yet. A hung server delays a decline by five minutes. An answer with a room's state now has an hour in all, or a server that trickles it would bar the decline for good.
+
+**Option that lost.** A 429 for the join while the decline's request is open. It misses a request that arrives after its timeout.
+
+**Test.** `tests/federation/test_overtaken_handshakes.py`, seen to fail without the fix.
+
+**Still open**, as `crossed-handshakes`. If another member of ours joins in between, the join is a local event, with no handshake to send the decline first: `tests/known_bugs/federation/test_slow_send_undoes_newer.py`. Refusing that join for ten minutes would bar it after every lost decline. By reading, a decline that is held for over ten minutes does the same.
+So does one in a room of version 1 after a new invite, as seen with Cairn and Synapse: that version resolves without dates. Sending the decline again there could use up the new invite.

@@ -8,6 +8,8 @@
 
 **Fix.** A failed invite never enters the room. A signed one is refused if someone else has removed or unbanned its user since it was built (`complete_invite` in `rooms/remote/admission.py`). The room's own rules already refuse it after a ban or a join.
 
+A second tester of fixes, a model, found that a knock after the kick hid it (`slow_invite_undoes_kick_after_knock`), as only the newest member event was read. Now the user's member events are followed back to the one that the invite cites. Over 100 of them also refuse it. A knock alone does not.
+
 **Cost.** Such an invite gets a 403, and must be sent again.
 
-**Test.** `test_a_slow_invite_does_not_undo_a_later_kick` in `tests/federation/test_invites_that_go_stale.py`. Both endings fail without the fix.
+**Test.** `test_a_slow_invite_does_not_undo_a_later_kick` in `tests/federation/test_invites_that_go_stale.py`. Both endings fail without the fix. So do the cases with a kick in the first test of `test_overtaken_handshakes.py`.

@@ -286,8 +286,13 @@ def as_shown(user_id: str, held: Membership, ignored: frozenset[str]) -> Members
     return msgspec.structs.replace(declined, position=held.position, is_forgotten=True)
 
 
+def declined_id(pending_id: str) -> str:
+    """Of the leave that ends an invite or knock for the user alone."""
+    return f"$declined-{pending_id[1:]}"
+
+
 def _declined(user_id: str, pending: Membership, ts: int) -> Membership:
-    event_id = f"$declined-{pending.event_id[1:]}"
+    event_id = declined_id(pending.event_id)
     leave = {
         "content": {"membership": "leave"},
         "event_id": event_id,

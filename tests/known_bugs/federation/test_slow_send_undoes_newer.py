@@ -1,5 +1,6 @@
-"""A decline is held on its way to the room's server, while its client hangs up and accepts the
-invite. It then lands, and puts her out there alone. In the control the hold is at `make_leave`.
+"""A decline is held on its way to the room's server, and its client hangs up. Another member joins,
+so the invite is then accepted with no handshake. The decline lands, and puts her out there.
+In the control the hold is at `make_leave`.
 """
 
 import threading
@@ -13,8 +14,9 @@ from tests.known_bugs.rigs.members import Member
 def test_slow_decline_undoes_a_later_join(world):
     home, far = world.cairn(), world.gated(world.cairn())
     world.start()
-    ada, fay = Member(home, "ada"), Member(far, "fay")
+    ada, zoe, fay = Member(home, "ada"), Member(home, "zoe"), Member(far, "fay")
     fay.do(room := fay.room("private_chat"), "invite", ada.id)
+    fay.do(room, "invite", zoe.id)
     need(until(lambda: room in ada.invites()), "the invite")
     held, released = [], threading.Event()
     world.cleanups.callback(released.set)
@@ -27,6 +29,7 @@ def test_slow_decline_undoes_a_later_join(world):
     far.gate.rule = hold
     need(ada.once("POST", f"/rooms/{q(room)}/leave", {}, timeout=3)[0] == 0, "the hang-up")
     need(until(lambda: held), "the held decline")
+    zoe.join(room, far)
     ada.ok("POST", f"/rooms/{q(room)}/join", {})
     said = ada.say(room)
     need(until(lambda: fay.sees(room, said)), "her message")

@@ -30,7 +30,9 @@ def join_status(shard: Shard, room_id: str, user_id: str) -> tuple[bool, bool, b
 
 
 @operation
-def begin_join(shard: Shard, room_id: str, join_id: str, version: str, made_ms: int = 0) -> bool:
+def begin_join(
+    shard: Shard, room_id: str, join_id: str, version: str, made_ms: int = 0, joiner: str = ""
+) -> bool:
     """Take the room's join lock. False if another join holds it, or this one must be made anew."""
     if could_lose_to_leave(shard, room_id, made_ms):
         return False
@@ -39,7 +41,7 @@ def begin_join(shard: Shard, room_id: str, join_id: str, version: str, made_ms: 
     else:
         # This drops what came for a join that failed, read in the version that its server named.
         sort_trays(shard, room_id)
-    return intend_join(shard, room_id, join_id, version)
+    return intend_join(shard, room_id, join_id, version, joiner)
 
 
 @operation

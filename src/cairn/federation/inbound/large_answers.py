@@ -31,6 +31,8 @@ from cairn.protocol.versions import RoomVersion
 MAX_ANSWER_BYTES = 2 << 30
 IN_MEMORY_BYTES = 8 << 20
 SILENCE_S = 300.0
+WHOLE_ANSWER_S = 3600.0
+"""Or a server that trickles would hold the room's join lock for good, and so bar a decline."""
 PAGE_EVENTS, PAGE_BYTES = 500, 256 << 10
 """The disk budget sees a page only once it is stored, so it must be small beside any budget."""
 MAX_SIGNERS = 20_000
@@ -69,8 +71,12 @@ _decode_rule = msgspec.json.Decoder(_Rule).decode
 
 
 async def fetch_state(front: Front, server: str, method: str, uri: str, body: Body) -> StateAnswer:
-    async with remote(front).stream(server, method, uri, body, silence_s=SILENCE_S) as response:
-        contents = await _contents(front, server, response.content.iter_any())
+    request = remote(front).stream(server, method, uri, body, silence_s=SILENCE_S)
+    try:
+        async with asyncio.timeout(WHOLE_ANSWER_S), request as response:
+            contents = await _contents(front, server, response.content.iter_any())
+    except TimeoutError:
+        raise Unreachable(server, "Its answer took too long") from None
     try:
         return msgspec.json.decode(contents, type=StateAnswer)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

@@ -26,7 +26,7 @@ from cairn.rooms.remote import outsiders
 from cairn.rooms.remote.expected_invites import expect, is_judged
 from cairn.rooms.remote.intents import intend
 from cairn.rooms.remote.publishing import publish
-from cairn.rooms.remote.sent_invites import SENT, FailedInvite, note_sent, withdraw
+from cairn.rooms.remote.sent_invites import SENT, FailedInvite, begin_request, end_request
 from cairn.rooms.remote.servers import check_acl
 from cairn.rooms.room import Room
 
@@ -36,6 +36,7 @@ MAX_ALLOWED_ROOMS = 100
 HEROES = 5
 REPEAT_MS = 60_000
 """The same invite within this time is a retry. A later one goes out, as the first may be lost."""
+MAX_CHANGES_MEANWHILE = 100
 _STILL_ANSWERED = {"join": ("join",), "knock": ("knock", "invite", "join")}
 """The memberships during which a handshake may be repeated."""
 _NAME_KEYS = (("m.room.name", ""), ("m.room.canonical_alias", ""))
@@ -139,19 +140,17 @@ def prepare_invite(
     if last and _repeats(event, last):
         return Invitation(room.version.identifier, last, [], is_done=True)
     preview = _preview(room, [(names.MEMBER, sender)])
-    note_sent(shard, event)
-    return Invitation(room.version.identifier, event, preview)
+    return Invitation(room.version.identifier, begin_request(room, event), preview)
 
 
 @operation
 def complete_invite(shard: Shard, room_id: str, invite: Event) -> None:
     room = _resident_room(shard, room_id, None)
     with room.writing():
-        if not is_judged(room, invite):
-            if SENT.get(shard, room_id, invite.event_id) is None:
-                raise retry_later("The invite took too long, and has been withdrawn", 1000)
-            if _would_undo_kick(room, invite):
-                raise forbidden("The user was removed while the invite was under way")
+        if not is_judged(room, invite) and SENT.get(shard, room_id, invite.event_id) is None:
+            raise retry_later("The invite took too long, and has been withdrawn", 1000)
+        if _would_undo_kick(room, invite):
+            raise forbidden("The user was removed while the invite was under way")
         outcome = room.receive(invite)
     if isinstance(outcome, Missing) or outcome.verdict is not Verdict.ACCEPTED:
         raise forbidden("The room changed, and no longer allows the invite")
@@ -162,10 +161,8 @@ def complete_invite(shard: Shard, room_id: str, invite: Event) -> None:
 
 @operation
 def end_failed_invite(shard: Shard, room_id: str, invite_id: str, may_be_taken: bool) -> None:
-    if may_be_taken:
-        withdraw(shard, room_id, invite_id)
-    else:
-        SENT.delete(shard, room_id, invite_id)
+    if room := open_room(shard, room_id):
+        end_request(room, invite_id, may_be_taken)
 
 
 @operation
@@ -222,11 +219,23 @@ def _repeats(invite: Event, last: Event) -> bool:
 
 
 def _would_undo_kick(room: Room, invite: Event) -> bool:
-    """The invite goes on a fork from before its handshake, and resolution applies a kick first."""
-    last = room.state_event(invite.key)
-    if last is None or last.event_id in invite.auth_events:
-        return False
-    return last.membership == "leave" and last.sender != invite.key[1]
+    """The invite goes on a fork from before its handshake, and resolution applies a kick first.
+
+    So a kick counts even if a knock or another member event has followed it.
+    """
+    event = room.state_event(invite.key)
+    for _ in range(MAX_CHANGES_MEANWHILE):
+        if event is None or event.event_id in invite.auth_events:
+            return False
+        if event.membership in ("leave", "ban") and event.sender != invite.key[1]:
+            return True
+        cited = (
+            each.entry.event
+            for each in map(room.lookup, event.auth_events)
+            if isinstance(each, Found)
+        )
+        event = next((each for each in cited if each.key == invite.key), None)
+    return True
 
 
 def _resident_room(shard: Shard, room_id: str, origin: str | None) -> Room:

@@ -25,6 +25,7 @@ class Intent(msgspec.Struct, array_like=True, gc=False):
     expires_ms: int
     knocker: tuple[str, str] | None = None
     """Of a knock: the user, and their member event before it."""
+    joiner: str = ""
 
 
 _BRIEF = Retention(
@@ -52,12 +53,12 @@ def version_of_knock(shard: Shard, room_id: str, user_id: str) -> str | None:
 
 
 @operation
-def intend_join(shard: Shard, room_id: str, event_id: str, version: str) -> bool:
+def intend_join(shard: Shard, room_id: str, event_id: str, version: str, joiner: str = "") -> bool:
     """Take or renew the room's join lock. False if another join holds it."""
     holder = join_under_way(shard, room_id)
     if holder and holder.event_id != event_id:
         return False
-    JOINS.put(shard, room_id, value=Intent(event_id, version, now_ms() + LIFE_MS))
+    JOINS.put(shard, room_id, value=Intent(event_id, version, now_ms() + LIFE_MS, joiner=joiner))
     return True
 
 

@@ -1,6 +1,10 @@
 """Invites of ours that another server may have taken, until their room has them too.
 
 The row is committed before the invite is signed, so one whose front has died is withdrawn as well.
+
+Synapse holds the invite that it signed last to be its user's membership, and cannot join them if
+the room prefers another. So a retry sends the same event, whichever request arrives first, and a
+different invite of that user waits.
 """
 
 import msgspec
@@ -10,11 +14,21 @@ from cairn.cluster.budget.classes import WORKING
 from cairn.cluster.shard.operations import job
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
+from cairn.protocol.canonical import is_same_json
+from cairn.protocol.errors import retry_later
 from cairn.protocol.events import Event
+from cairn.protocol.identifiers import server_of
+from cairn.rooms.remote.expected_invites import is_judged
+from cairn.rooms.room import Room
 from cairn.runtime.clock import now_ms
 
 HANDSHAKE_MS = 120_000
 """A handshake that takes longer is given up, and can no longer be completed."""
+REQUEST_MS = 35_000
+"""By then a request has timed out, or its front has died."""
+RESEND_MS = 300_000
+"""An older event is not sent again, as it forks the room further and further back."""
+MAX_KEPT_BYTES = 4096
 
 
 class FailedInvite(msgspec.Struct, array_like=True):
@@ -25,32 +39,72 @@ class FailedInvite(msgspec.Struct, array_like=True):
     sent_ms: int
     sender: str = ""
     """If empty, it is the errand's user."""
+    event: Event | None = None
+    """For a retry, unless it is large."""
+    open_requests: int = 0
+    is_resent: bool = False
 
 
 SENT = Records(
     242,
     "invites that await a signature",
     FailedInvite,
-    Retention(Keep.EXPIRES, "Until the handshake ends, for about two minutes.", (WORKING,)),
+    Retention(Keep.EXPIRES, "For about two minutes after its last request.", (WORKING,)),
 )
 """By room and event ID."""
 
 
-def note_sent(shard: Shard, invite: Event) -> None:
-    room_id, event_id = invite.room_id, invite.event_id
-    row = FailedInvite(room_id, event_id, invite.key[1], invite.depth, now_ms(), invite.sender)
-    SENT.put(shard, room_id, event_id, value=row)
+def begin_request(room: Room, invite: Event) -> Event:
+    """Gives the event to send: this one, or the earlier one that it repeats."""
+    shard, room_id, invitee = room.shard, room.room_id, invite.key[1]
+    rows = [row for _, row in SENT.under(shard, room_id) if row.invitee == invitee]
+    for row in rows:
+        if row.event and _stands_for(row.event, invite) and not is_judged(room, row.event):
+            row.sent_ms, row.open_requests, row.is_resent = now_ms(), row.open_requests + 1, True
+            SENT.put(shard, room_id, row.event_id, value=row)
+            return row.event
+    if any(row.open_requests and abs(now_ms() - row.sent_ms) < REQUEST_MS for row in rows):
+        raise retry_later("Another invite of that user is under way", 1000)
+    row = FailedInvite(room_id, invite.event_id, invitee, invite.depth, now_ms(), invite.sender)
+    row.event, row.open_requests = invite if len(invite.json) <= MAX_KEPT_BYTES else None, 1
+    SENT.put(shard, room_id, invite.event_id, value=row)
+    return invite
+
+
+def _stands_for(earlier: Event, invite: Event) -> bool:
+    return (
+        earlier.sender == invite.sender
+        and is_same_json(earlier.content, invite.content)
+        and set(earlier.auth_events) == set(invite.auth_events)
+        and abs(invite.origin_server_ts - earlier.origin_server_ts) < RESEND_MS
+    )
+
+
+def end_request(room: Room, event_id: str, may_be_taken: bool) -> None:
+    """For one that failed. A server in the room gets no withdrawal, so its row awaits a retry."""
+    shard, room_id = room.shard, room.room_id
+    if (row := SENT.get(shard, room_id, event_id)) is None:
+        return
+    row.open_requests = max(0, row.open_requests - 1)
+    if not (may_be_taken or row.is_resent):
+        SENT.delete(shard, room_id, event_id)
+    elif row.open_requests or server_of(row.invitee) in room.joined_servers:
+        SENT.put(shard, room_id, event_id, value=row)
+    else:
+        withdraw(shard, room_id, event_id)
 
 
 def withdraw(shard: Shard, room_id: str, event_id: str) -> None:
     if failed := SENT.get(shard, room_id, event_id):
         SENT.delete(shard, room_id, event_id)
-        offer_errand(shard, room_id, WITHDRAW_INVITE, msgspec.msgpack.encode(failed))
+        details = msgspec.msgpack.encode(msgspec.structs.replace(failed, event=None))
+        offer_errand(shard, room_id, WITHDRAW_INVITE, details)
 
 
 @job(15.0)
 def withdraw_abandoned_invites(shard: Shard) -> None:
-    for _, sent in SENT.under(shard):
-        if abs(now_ms() - sent.sent_ms) > HANDSHAKE_MS:
+    for _, listed in SENT.under(shard):
+        sent = SENT.get(shard, listed.room_id, listed.event_id)  # A retry may have renewed it.
+        if sent and abs(now_ms() - sent.sent_ms) > HANDSHAKE_MS:
             withdraw(shard, sent.room_id, sent.event_id)
         shard.pause()

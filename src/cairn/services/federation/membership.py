@@ -44,7 +44,8 @@ from cairn.protocol.names import JOIN_AUTHORISER, MEMBER
 from cairn.protocol.signing import signatures_by
 from cairn.protocol.versions import ROOM_VERSIONS, Resolution, RoomVersion, room_version
 from cairn.rooms.remote.admission import complete_invite, end_failed_invite, prepare_invite
-from cairn.rooms.remote.intents import LIFE_MS, end_join, intend, intend_join, intend_knock
+from cairn.rooms.remote.intents import LIFE_MS, end_join, intend_join, intend_knock
+from cairn.rooms.remote.sent_declines import intend_decline, is_joining, unconfirmed_decline
 from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.shared_work import SharedWork
@@ -66,6 +67,7 @@ DELIVERY_PATIENCE_S = 10.0
 GAP_PATIENCE_S = 30.0
 _TRY_ANOTHER = ("M_UNABLE_TO_AUTHORISE_JOIN", "M_UNABLE_TO_GRANT_JOIN", "M_UNRECOGNIZED")
 _GRAPH_FIELDS = ("auth_events", "prev_events", "depth")
+_JOINING = "The user is joining that room"
 
 
 class _Unverifiable(RemoteError):
@@ -102,6 +104,8 @@ async def leave_remote(
     try:
         await handshake.try_each(via, handshake.knock_or_leave)
     except MatrixError as error:
+        if await front.cluster.call(is_joining, room_id, user_id):
+            raise Unavailable(_JOINING) from None
         logger.info("No server took the leave of %s from %s: %s", user_id, room_id, error.message)
         await front.cluster.call(reject_remote, user_id, room_id, handshake.began_from, now_ms())
 
@@ -183,6 +187,8 @@ class _Handshake:
         self._kind: str = content["membership"]
         self._candidates_found: list[str] = []
         self._delivered_by_s = 0.0
+        self._resent_id = ""
+        """The earlier decline that this join has sent again."""
         self.began_from = ""
         """The user's member event before the handshake."""
 
@@ -228,12 +234,11 @@ class _Handshake:
         event, version = await self._make(server)
         if await self._is_done_meanwhile():
             return
+        intent = self._room_id, event, version.identifier, self.began_from
         if self._kind == "knock":
-            await self._call(
-                intend_knock, self._room_id, event, version.identifier, self.began_from
-            )
-        else:
-            await self._call(intend, self._room_id, event.event_id, version.identifier)
+            await self._call(intend_knock, *intent)
+        elif not await self._call(intend_decline, *intent):
+            raise Unavailable(_JOINING)
         answer = await self._send(server, event, version)
         preview = stripped_state(answer.get("knock_room_state"))
         await self._call(
@@ -265,16 +270,16 @@ class _Handshake:
         while True:
             is_member, _, is_busy = await self._status()
             if is_member:
-                return None
+                return
             if not is_busy:
                 event, version = await self._make(server)
                 if await self._waits_for_delivery(server, event):
                     continue
-                if await self._is_done_meanwhile():
-                    return None
-                is_early = await self._overtakes_leave(event)
-                if not is_early and await self._begin(server, event, version):
-                    return await self._join_in_turn(server, event, version)
+                has_turn = not await self._overtakes_leave(event) and await self._begin(
+                    server, event, version
+                )
+                if has_turn and await self._join_in_turn(server, event, version):
+                    return
             await asyncio.sleep(TURN_POLL_S)
 
     async def _begin(self, server: str, join: Event, version: RoomVersion) -> bool:
@@ -285,6 +290,7 @@ class _Handshake:
                 join.event_id,
                 version.identifier,
                 join.origin_server_ts,
+                self._user_id,
             )
         except MatrixError as error:
             if error.errcode != "M_INCOMPATIBLE_ROOM_VERSION":
@@ -317,14 +323,39 @@ class _Handshake:
             and now_ms() < known.recorded_ms + LEAVE_PATIENCE_MS
         )
 
-    async def _join_in_turn(self, server: str, event: Event, version: RoomVersion) -> None:
+    async def _resends_decline(self, server: str) -> bool:
+        """If so the template is out of date. A refusal of the leave lets the join go on."""
+        sent = await self._call(unconfirmed_decline, self._room_id, self._user_id, self.began_from)
+        if sent is None or sent.leave.event_id == self._resent_id:
+            return False
+        try:
+            await self._send(server, sent.leave, ROOM_VERSIONS[sent.version])
+        except Refused as refusal:
+            if refusal.is_passing:
+                raise
+        else:
+            await self._call(
+                record_remote, self._user_id, sent.leave, sent.version, [], sent.pending_id
+            )
+        self._resent_id = sent.leave.event_id
+        return True
+
+    async def _join_in_turn(self, server: str, event: Event, version: RoomVersion) -> bool:
+        """False if it must be made anew. The lock keeps a decline from beginning meanwhile."""
+
         async def renew() -> None:
             await asyncio.sleep(LIFE_MS / 4000)
-            await self._call(intend_join, self._room_id, event.event_id, version.identifier)
+            await self._call(
+                intend_join, self._room_id, event.event_id, version.identifier, self._user_id
+            )
 
         renewal = Tasks()
         renewal.repeat(renew, 0)
         try:
+            if await self._is_done_meanwhile():
+                return True
+            if await self._resends_decline(server):
+                return False
             _, is_resident, _ = await self._status()
             query = {"omit_members": "true" if is_resident else "false"}
             uri = endpoint("v2/send_join/{}/{}", self._room_id, event.event_id, query=query)
@@ -336,6 +367,7 @@ class _Handshake:
                 await self._add_join(server, join, version)
             else:
                 await self._import(server, join, answer, version)
+            return True
         finally:
             renewal.cancel()
             await self._call(end_join, self._room_id, event.event_id)
@@ -446,7 +478,7 @@ class _Handshake:
         Its client may have given up long ago. One that still waits asks again.
         """
         known = await self._call(membership_in, self._user_id, self._room_id)
-        if known is None or known.event_id == self.began_from:
+        if known is None or known.event_id in (self.began_from, self._resent_id):
             return False
         if known.membership != self._kind:
             raise Unavailable("The membership changed during its handshake")

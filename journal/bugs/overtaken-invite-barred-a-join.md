@@ -1,0 +1,17 @@
+# An invite that its retry overtook barred the join
+
+**Found by** an independent tester of fixes, a model: `overtaken_invite_bars_join`.
+
+**How it showed.** An invite hung at the proxy of a Synapse that was in the room. Its retry succeeded, and then so did it. The invitee's join and decline got a 403 for duplicate auth events.
+
+**Cause.** Each request had its own event. Synapse holds the one that it signed last to be the user's membership, while resolution prefers the later date, and its join cites both.
+
+**Fix.** The invite's row keeps its event, and a retry with the same sender, content and auth events sends that again (`rooms/remote/sent_invites.py`). If the invitee's server is in the room, the row outlives a failure by two minutes. Any other invite of that user gets a 429 while a request is open. An invite is withdrawn only when its last request has failed.
+
+**Cost.** Up to 4 KiB a row. A retried invite can be dated five minutes back. After a front's death, a different invite waits 35 s.
+
+**Option that lost.** A 429 for the retry too. It misses a first request that arrives after its timeout, which showed the same 403 on Synapse.
+
+**Test.** `tests/federation/test_overtaken_handshakes.py`, seen to fail without the fix.
+
+**Still open**, as `late-invites`: a request that has timed out can arrive after a different invite (`tests/known_bugs/federation/test_late_invite_bars_a_join.py`). No wait would be long enough to rule that out. A server outside the room is sent a withdrawal at once, so there a retry is a new event, and the late one shows as an invite again. That bars no join.
