@@ -120,10 +120,13 @@ def first_needs(missing: Missing) -> list[str]:
 
 
 def judge(room: Room, waiter: Waiter, states: States) -> list[Waiter]:
-    """Give a waiter its verdict, or note what it still lacks. Gives those that this makes ready."""
+    """Give a waiter its verdict, or note what it still lacks. Gives those that this makes ready.
+
+    `states` need not have our join's parent, whose state is known, and so is never fetched.
+    """
     inbox = room.shard.local(Inbox)
     if (copy := copy_of(room, waiter)) is not None:
-        outcome = verdict_on(room, *copy, states)
+        outcome = verdict_on(room, *copy, {**arrival_in(room).parent_states, **states})
         if isinstance(outcome, Missing):
             if waiter.copies:
                 inbox.backlogs[room.room_id].note(waiter, first_needs(outcome), copy[0])
@@ -205,10 +208,10 @@ def _release_all(shard: Shard, room_id: str, ready: deque[Waiter]) -> None:
 
 def _take_turn(room: Room, ready: deque[Waiter], waited_s: float = 0.0) -> None:
     """A waiter stays in `ready` until it is judged, so a fault loses none."""
-    started, states, call = clock.monotonic_s(), arrival_in(room).parent_states, room.shard.call
+    started, call = clock.monotonic_s(), room.shard.call
     while ready and room.is_settled:
         if clock.monotonic_s() - started > max(TURN_S, 0.0 if call.is_background else waited_s):
             return
         room.shard.pause()
-        ready.extend(judge(room, ready[0], states))
+        ready.extend(judge(room, ready[0], {}))
         ready.popleft()
