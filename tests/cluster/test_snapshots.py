@@ -8,6 +8,8 @@ import pytest
 
 from cairn.cluster.commit import archiver, snapshots
 from cairn.cluster.commit.replica import Replica
+from cairn.runtime.errors import Unavailable
+from cairn.services.budget.repacking import has_new_snapshot, repack_shard
 from cairn.storage.engines import open_engine
 from cairn.storage.engines.rocksdb import RocksFiles
 from tests.cluster import ledger
@@ -104,3 +106,50 @@ async def test_files_that_are_old_or_gone_or_changing_do_no_harm(scene, trouble)
     await scene.archiver._snapshot(RocksFiles(str(link)), least + (trouble == "old"))
     assert scene.archiver.manifest.snapshot_sequence >= least + (trouble == "old")
     assert await scene.restores_exactly()
+
+
+def delete_notes(shard):
+    for number in range(4000):
+        shard.store.set(ledger.NOTES.table.prefix + b"%d" % number, None)
+    shard.wants_snapshot = True
+
+
+async def test_a_wanted_snapshot_lacks_rows_whose_deletion_was_not_yet_committed(scene):
+    await scene.write()
+    shard, tick = scene.holding.shard, asyncio.Future()
+    host_wants_commit, shard.host.wants_commit = shard.host.wants_commit, lambda _: None
+
+    def work():
+        delete_notes(shard)
+        tick.set_result(asyncio.ensure_future(scene.archiver._snapshot_if_due()))
+
+    deleting = shard.run(work)
+    await asyncio.wait([snapshot := await tick], timeout=0.5)  # Long enough to take a wrong one.
+    shard.host.wants_commit = host_wants_commit
+    host_wants_commit(shard)
+    await asyncio.gather(deleting, snapshot)
+    assert scene.archiver.manifest.snapshot_sequence == scene.holding.sequence
+    assert scene.archiver.manifest.snapshot_bytes < 2000
+
+
+async def test_a_wanted_snapshot_that_fails_is_taken_again(scene, monkeypatch):
+    async def fail(*_):
+        assert not has_new_snapshot(scene.holding.shard, 0, -1)
+        raise Unavailable("The vault is away")
+
+    await scene.write()
+    await scene.archiver._snapshot()
+    await scene.local.on_shard(0, delete_notes)
+    with monkeypatch.context() as patch, pytest.raises(Unavailable):
+        patch.setattr(scene.archiver, "_put", fail)
+        await scene.archiver._snapshot_if_due()
+    await scene.archiver._snapshot_if_due()
+    assert scene.archiver.manifest.snapshot_bytes < 2000
+
+
+async def test_a_repacking_asks_a_new_owner_again(scene):
+    await scene.write()
+    after = await scene.local.on_shard(0, lambda shard: repack_shard(shard, 0))
+    scene.holding.shard.wants_snapshot = False  # As on a new owner.
+    assert not await scene.local.on_shard(0, lambda shard: has_new_snapshot(shard, 0, after))
+    assert scene.holding.shard.wants_snapshot

@@ -54,6 +54,8 @@ class Archived:
 
     def __init__(self, shard: Shard) -> None:
         self.manifest = Manifest()
+        self.is_shrinking = False
+        """A snapshot that the shard wanted is being taken."""
 
 
 class Archiver:
@@ -144,9 +146,22 @@ class Archiver:
             async with scratch_space(self._shard, most + self._holding.logged_bytes) as has_room:
                 if has_room:
                     if self._shard.wants_snapshot:
-                        self._shard.wants_snapshot, files = False, None
-                    await self._snapshot(files, least_sequence)
+                        await self._snapshot_as_wanted()
+                    else:
+                        await self._snapshot(files, least_sequence)
                     await self._delete_condemned()
+
+    async def _snapshot_as_wanted(self) -> None:
+        shard, archived = self._shard, self._shard.local(Archived)
+        shard.wants_snapshot, archived.is_shrinking = False, True
+        try:
+            await shard.run(lambda: None)  # The deletions that asked for it must have landed.
+            await self._snapshot()
+        except Exception:
+            shard.wants_snapshot = True
+            raise
+        finally:
+            archived.is_shrinking = False
 
     def _watch_files(self) -> tuple[int, Callable[[], Files | None]] | None:
         """None if the snapshot is small, or cannot wait."""

@@ -24,7 +24,13 @@ def repack_shard(shard: Shard, index: int) -> int:
 
 @operation
 def has_new_snapshot(shard: Shard, index: int, after: int) -> bool:
-    return shard.local(Archived).manifest.snapshot_sequence > after and not shard.wants_snapshot
+    archived = shard.local(Archived)
+    if shard.wants_snapshot or archived.is_shrinking:
+        return False
+    if archived.manifest.snapshot_sequence > after:
+        return True
+    repack_shard(shard, index)  # The wish went with an earlier owner.
+    return False
 
 
 async def repack(cluster: Cluster, patience_s: float) -> None:
