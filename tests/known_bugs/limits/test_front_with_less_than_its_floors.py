@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from cairn.runtime.memory import MIB
 from tests.known_bugs.rigs.basics import q
-from tests.known_bugs.rigs.marks import CONTROL, known_bug, verdict
+from tests.known_bugs.rigs.marks import CONTROL, bug_if, known_bug, verdict
 from tests.known_bugs.rigs.members import Member
 
 
@@ -25,10 +25,12 @@ def test_front_with_less_than_its_floors(world):
     request = f"GET /_matrix/client/v3/rooms/{q(room)}/messages?dir=b&limit=100 HTTP/1.1\r\n"
     request += f"Host: here\r\nAuthorization: Bearer {ada.token}\r\n\r\n"
     for _ in range(30):
+        if not front.is_running():
+            break
         with suppress(ConnectionError):
             link = world.cleanups.enter_context(socket.create_connection(home.address, 60))
             link.sendall(request.encode())
-            link.recv(12)
+            bug_if(link.recv(12) == b"HTTP/1.1 500")  # A failed allocation that was survived.
     ada.say(room, "still here")
     fronts = [each.pid for each in home.workers("front_worker")]
     verdict([front.pid], fronts, fronts == [front.pid])
