@@ -10,7 +10,7 @@
 
 They are also kept for 30 days, as a waiting join is, where it was a week.
 
-Past that overdraft the transaction gets a 429, so a share that is only full for a moment loses nothing (`federation/inbound/receipt_refusals.py`).
+Past that overdraft the transaction gets a 429, so a share that is only full for a moment loses nothing (`federation/inbound/brief_refusals.py`).
 That lasts a minute, and a shard does it to a server at most once an hour. On a real server with a budget of 200 MB, the 19th transaction of 100 such receipts was refused for 60 s, and a message in another transaction passed meanwhile.
 
 **Cost.** A real server sends one transaction at a time, so all that it sends waits for that minute, and for its own back-off.

@@ -15,6 +15,8 @@ from sim.remote import hosting
 from sim.remote.room import Room
 from sim.scenarios.notices import Notary
 from sim.target import Target
+from sim.wire.client import Response
+from tests.client.readers import timeline as timeline_of
 from tests.federation.scenes import COMPACTED, Scene, bodies, text
 from tests.rigs.waiting import eventually
 
@@ -58,7 +60,7 @@ async def expired_story(cairn, peers, new_user):
     await eventually(has_expired, 60)
     await alice.sync(0, EVERYTHING)
     return SimpleNamespace(
-        alice=alice, room=room, link=link, old=old, late=late, status_of=status_of
+        alice=alice, room=room, host=host, link=link, old=old, late=late, status_of=status_of
     )
 
 
@@ -132,17 +134,38 @@ async def test_a_member_can_redact_their_own_expired_message(cairn, peers, new_u
     await asyncio.to_thread(cairn.run, "verify", "--room", room_id)
 
 
-async def test_so_can_a_remote_member(cairn, peers, new_user):
-    story = await expired_story(cairn, peers, new_user)
+async def plain_members_redaction(story):
+    """Of his own expired message. It is not sent."""
     alice, room, signer = story.alice, story.room, story.link.signer
     bob = story.old[0].pdu["sender"]
     levels = {"users": {alice.user_id: 100, bob: 0}}
     await story.link.send([room.add(signer, bob, "m.room.power_levels", levels, "")])
     await alice.sync(0, EVERYTHING)
-    redaction = room.add(signer, bob, "m.room.redaction", {"redacts": story.old[0].id})
+    return room.add(signer, bob, "m.room.redaction", {"redacts": story.old[0].id})
+
+
+async def test_so_can_a_remote_member(cairn, peers, new_user):
+    story = await expired_story(cairn, peers, new_user)
+    redaction = await plain_members_redaction(story)
     assert await story.link.send([redaction]) == {}
-    timeline = (await alice.sync(0, EVERYTHING))["rooms"]["join"][room.id]["timeline"]
+    timeline = (await story.alice.sync(0, EVERYTHING))["rooms"]["join"][story.room.id]["timeline"]
     assert [event["event_id"] for event in timeline["events"]] == [redaction.id]
+
+
+async def test_also_if_their_server_fails_to_give_it_at_first(cairn, peers, new_user):
+    story = await expired_story(cairn, peers, new_user)
+    redaction, listener = await plain_members_redaction(story), peers._listeners[story.host.name]
+    usual, refusals = listener.handler, []
+
+    async def fail_until_refused(request):
+        is_failing = "/v1/event/" in request.path and not refusals
+        return Response(503, b"{}") if is_failing else await usual(request)
+
+    listener.handler, story.link.on_retry = fail_until_refused, lambda *_: refusals.append(True)
+    assert await story.link.send([redaction]) == {}
+    assert [
+        e["event_id"] for e in timeline_of(await story.alice.sync(0, EVERYTHING), story.room.id)
+    ] == [redaction.id]
 
 
 async def test_its_ancestors_are_not_shown_again(cairn, peers, new_user):

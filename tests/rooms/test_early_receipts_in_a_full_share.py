@@ -4,7 +4,7 @@ import pytest
 
 from cairn.cluster.budget.classes import INBOX
 from cairn.cluster.budget.reservations import charge, make_room, most_for_one, release
-from cairn.federation.inbound import receipt_refusals
+from cairn.federation.inbound import brief_refusals
 from cairn.federation.inbound.receiving import receive_events
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.client import early_receipts
@@ -78,7 +78,7 @@ def test_one_with_no_space_is_refused_and_kept_once_there_is_some(on_shard):  # 
 
 def test_its_server_is_refused_for_a_minute_in_an_hour(on_shard, monkeypatch):  # noqa: F811
     def status_at(room, now_s):
-        monkeypatch.setattr(receipt_refusals, "clock", SimpleNamespace(monotonic_s=lambda: now_s))
+        monkeypatch.setattr(brief_refusals, "clock", SimpleNamespace(monotonic_s=lambda: now_s))
         return status_of_receipt(room)
 
     def check(shard):

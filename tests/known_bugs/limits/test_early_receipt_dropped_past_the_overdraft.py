@@ -4,7 +4,7 @@ overdrawn for longer than it is refused. In the control there is space again by 
 
 from cairn.cluster.budget.classes import INBOX
 from cairn.cluster.budget.reservations import held, release
-from cairn.federation.inbound import receipt_refusals
+from cairn.federation.inbound import brief_refusals
 from cairn.rooms.client import early_receipts
 from tests.known_bugs.rigs.basics import need
 from tests.known_bugs.rigs.marks import CONTROL, bug_unless, known_bug
@@ -17,7 +17,7 @@ async def test_early_receipt_dropped_past_the_overdraft(tmp_path, monkeypatch):
     def kept(shard):
         room = overdrawn_room(shard)
         need(status_of_receipt(room) == 429, "a refusal")
-        monkeypatch.setattr(receipt_refusals, "PATIENCE_S", 0)
+        monkeypatch.setattr(brief_refusals, "PATIENCE_S", 0)
         release(shard, INBOX, "b.test", held(shard, INBOX, "b.test") if CONTROL else 0)
         need(status_of_receipt(room) == 200, "the transaction's success")
         return early_receipts.take(shard, room.room_id, EARLY.user_id)

@@ -13,6 +13,7 @@ from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.errors import RemoteError
+from cairn.federation.inbound.brief_refusals import BriefRefusals
 from cairn.federation.inbound.gaps import Survey, survey_of
 from cairn.federation.inbound.source import Source
 from cairn.protocol.events import Event, redact_event
@@ -23,24 +24,33 @@ from cairn.rooms.registry import open_room, require_room
 logger = logging.getLogger(__name__)
 
 PATIENCE_S = 5.0
+UNANSWERED = "The sending server gave no answer about a message that its member redacts"
 
 
-async def recover_targets(front: Front, events: Sequence[Event]) -> None:
-    """Call this before the events are judged: a device never returns to a withheld redaction."""
+async def recover_targets(front: Front, events: Sequence[Event], origin: str = "") -> None:
+    """Call this before the events are judged: a device never returns to a withheld redaction.
+
+    `origin` is a server that has sent them, and would do so again after a 429. It gets one if it
+    gives no answer about its own member's message.
+    """
 
     async def recover(redaction: Event, target_id: str) -> None:
-        room_id, sender = redaction.room_id, redaction.sender
-        if survey := await front.cluster.call(plan_sender_search, room_id, sender, target_id):
-            copy = None
-            with suppress(TimeoutError):
-                async with asyncio.timeout(PATIENCE_S):
-                    for server in dict.fromkeys([server_of(sender), *survey.sources]):
-                        if copy := await copy_from(
-                            Source(front, server, room_id, survey), target_id
-                        ):
+        room_id, sender, call = redaction.room_id, redaction.sender, front.cluster.call
+        if (survey := await call(plan_sender_search, room_id, sender, target_id)) is None:
+            return
+        copy, own, answered = None, server_of(sender), set()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(PATIENCE_S):
+                for server in dict.fromkeys([own, *survey.sources]):
+                    with suppress(RemoteError):
+                        found = await Source(front, server, room_id, survey).events([target_id])
+                        answered.add(server)
+                        if copy := next(iter(found), None):
                             break
-            if copy and server_of(copy.sender) == server_of(sender):
-                await front.cluster.call(note_sender, room_id, copy)
+        if copy and server_of(copy.sender) == own:
+            await call(note_sender, room_id, copy)
+        elif not copy and own == origin and own not in answered:
+            await call(wait_for_origin, room_id, origin)
 
     if redactions := [(event, event.redacts) for event in events if event.redacts]:
         given = {event.event_id for event in events}
@@ -67,7 +77,14 @@ def plan_sender_search(shard: Shard, room_id: str, user_id: str, event_id: str) 
 
 
 @operation
+def wait_for_origin(shard: Shard, room_id: str, origin: str) -> None:
+    shard.local(BriefRefusals).refuse(origin, UNANSWERED)
+    logger.info("A redaction in %s may be withheld, as %s does not answer", room_id, origin)
+
+
+@operation
 def note_sender(shard: Shard, room_id: str, event: Event) -> None:
+    shard.local(BriefRefusals).forget(server_of(event.sender), UNANSWERED)
     room = require_room(shard, room_id)
     with room.writing():
         author = room.state_number((MEMBER, event.sender))

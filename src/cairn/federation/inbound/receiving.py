@@ -1,14 +1,15 @@
 """Taking the events of a transaction: each gets its verdict, or a place in the inbox."""
 
+import logging
 from collections import deque
 from contextlib import nullcontext
 from itertools import islice
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.federation.inbound.brief_refusals import BriefRefusals
 from cairn.federation.inbound.edu_barriers import SET_ASIDE, Escort, Escorted, size_of
 from cairn.federation.inbound.inbox import Inbox
-from cairn.federation.inbound.receipt_refusals import take_receipts
 from cairn.federation.inbound.releasing import (
     absent_parents,
     first_needs,
@@ -21,7 +22,7 @@ from cairn.federation.inbound.withdrawals import pass_on_withdrawal
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.events import Event
 from cairn.protocol.names import SERVER_ACL
-from cairn.rooms.client.receipts import ByRoom
+from cairn.rooms.client.receipts import ByRoom, receive_receipts
 from cairn.rooms.model import Missing
 from cairn.rooms.registry import open_room
 from cairn.rooms.remote.intents import join_under_way
@@ -30,6 +31,9 @@ from cairn.rooms.room import Room
 from cairn.rooms.write import blank_copies, expired
 from cairn.runtime import clock
 
+logger = logging.getLogger(__name__)
+
+NO_SPACE_FOR_RECEIPTS = "Too many of this server's receipts await their readers' joins"
 NOT_IN_ROOM = "This server is not in the room"
 SHUT_OUT = "The room's server ACL shuts this server out"
 LONGEST_TURN_S = 0.025
@@ -61,8 +65,15 @@ def receive_events(
     """
     errors = _receive_all(shard, origin, events, is_acknowledged=False, assumed=assumed)
     if receipts:
-        take_receipts(shard, origin, receipts)
+        _take_receipts(shard, origin, receipts)
     return errors
+
+
+def _take_receipts(shard: Shard, origin: str, receipts: ByRoom) -> None:
+    """Those that fit are saved even if it refuses. Pauses."""
+    if not receive_receipts(shard, receipts):
+        shard.local(BriefRefusals).refuse(origin, NO_SPACE_FOR_RECEIPTS)
+        logger.info("Receipts from %s are dropped, as they have no space to await a join", origin)
 
 
 def _receive_all(
@@ -123,7 +134,7 @@ def set_aside(
         return False
     if receipts:
         shard.pause()
-        take_receipts(shard, escort.origin, receipts)
+        _take_receipts(shard, escort.origin, receipts)
     return True
 
 
