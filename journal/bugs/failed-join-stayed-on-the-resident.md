@@ -13,6 +13,6 @@ Version 1 resolves by depth and a hash, and there a delayed leave undid the late
 **Cost.** A table, and a row and an errand for each first join. Other members see a join and a leave for each failed try, and a retry can wait 5 s.
 
 **What stays**, as `half-joined`. A join by invitation is not taken back: a leave would use up the invite, so a passing fault would shut the member out until someone invites them again. They still see the invite, and accepting or declining it settles both sides.
-Nor is a join whose answer never came, or was too large for the budget to read, since only the answer says whether the member could come back. The expected failures are `test_failed_join_by_invitation_stays.py` and `test_join_with_too_large_an_answer_stays.py` in `tests/known_bugs/federation`.
+Nor is a join whose answer never came, or was too large for the budget to read, since only the answer says whether the member could come back. The expected failures are `test_failed_join_by_invitation_stays.py`, `test_failed_join_in_version_1_stays.py`, `test_join_whose_answer_is_lost_stays.py` and `test_join_with_too_large_an_answer_stays.py` in `tests/known_bugs/federation`.
 
 **Test.** `tests/federation/test_unfinished_joins.py`. A missing key and a full budget show the fix, and the others guard its limits.

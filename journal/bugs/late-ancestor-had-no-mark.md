@@ -11,5 +11,6 @@ Known bug K22, shown by an independent tester of the known bugs, a model. **Mark
 **An option that lost.** A `limited` timeline makes stock clients drop what they show, and paging back then gives them the same order.
 
 **Cost.** One more read for each such event. Late forks are marked too. So can be an event in its right place just after the gap, as an independent tester of fixes, a model, saw: the mark goes by date and depth, not by descent.
+Clearing it needs proof that the event descends from the event after every open gap, which is a walk through the graph in each sync. `tests/known_bugs/rooms/test_event_in_its_place_is_marked_late.py` shows it.
 
 **Test.** `tests/client/test_late_marks.py`, which fails without the change.

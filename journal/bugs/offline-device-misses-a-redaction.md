@@ -15,5 +15,7 @@ if the target had come by then (`rooms/client/missed_redactions.py`). A member w
 
 **What stays open**, as `horizon-redactions`. Keeping the IDs for ever is unbounded. A page that reaches the cut has no stand-ins, since its token does not say what the device holds.
 So a device that left the redaction in a `limited` sync's gap, and pages back only after a cut, keeps the text.
+A room that returns to a sliding window is sent whole, with no position to start from, so it gets no stand-ins. That would need a stored position for each room that has left each window.
 
 **Tests.** `tests/client/test_missed_redactions.py`, which fails without the fix, and `tests/known_bugs/rooms/test_offline_device_misses_compacted_redaction.py` for the horizon.
+The other open cases are in `tests/known_bugs/` too, under `horizon-redactions`.
