@@ -6,11 +6,11 @@
 
 **Cause.** The command left `pairing.secret` and did not say so. The test for life took any failed check of a certificate for another program's.
 
-**Fix.** The command refuses a standby, which has nothing of its own and can be created again. Where a server has moved in, it says to delete the file once the old cluster is shut down, which closes the port.
+**Fix.** The command refuses a standby, which has nothing of its own and can be created again. The other clusters of a move were [fixed later](a-leaked-pairing-secret-opened-a-tunnel.md).
 A certificate that names this cluster's authority, but has another key's signature, is a sign of life. `cairn status` looks for one at each node that does not answer, which takes up to a second, and gives that cause.
 
 **An option that lost.** Renewing the secret of an unpaired standby. Only the log, which is stopped, knows that it is unpaired, and after pairing that secret locks the signing key.
 
-**Cost.** A standby must be created again. While an old cluster forwards, the leaked secret can send requests as it does.
+**Cost.** A standby must be created again.
 
 **Test.** `tests/operations/test_replacing_secrets.py`, seen to fail without the fix.

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.certificates import replacement_mark
 from cairn.cluster.deployment.profiles import node_profile
 from cairn.cluster.deployment.reports import ask_every_node
 from cairn.cluster.ownership import directory
@@ -86,8 +87,10 @@ class Operator:
                 "The new cluster is not running, cannot be reached, runs another release, or has "
                 f"another pairing secret ({error})."
             ) from error
-        row = (pairing.INVITATION_KEY, directory.encode(invitation))
-        await self._request(lambda now: cutover.start(now, invitation.cluster_id), [row])
+        rows = [(pairing.INVITATION_KEY, directory.encode(invitation))]
+        if mark := replacement_mark(self._access.home):
+            rows.append((pairing.MARK_KEY, mark))
+        await self._request(lambda now: cutover.start(now, invitation.cluster_id), rows)
 
     async def abort(self) -> None:
         await self._request(cutover.abort)

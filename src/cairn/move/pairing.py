@@ -14,6 +14,7 @@ from cairn.cluster.deployment.allowances import (
     MIN_EMBEDDED_BUDGET_BYTES,
     MIN_ETCD_NODE_BUDGET_BYTES,
 )
+from cairn.cluster.deployment.certificates import replacement_mark
 from cairn.cluster.deployment.home import Charter, Home, SetupError
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.directory import Tenure
@@ -27,6 +28,8 @@ FORMAT_VERSION = 1
 DEPARTURE_PORT, ARRIVAL_PORT = 5, 6
 """Offsets from a node's internal port."""
 INVITATION_KEY, TERMS_KEY = b"v/invitation", b"v/terms"
+MARK_KEY = b"v/mark"
+"""The old cluster's `replacement_mark` when the invitation was stored."""
 COMPARES_KEY = b"v/compares"
 """Present if the release that was paired never signs with a key that it finds in its directory."""
 EPOCHS_PER_CLUSTER = 10**9
@@ -118,6 +121,11 @@ async def stored_invitation(log: Log) -> Invitation:
     if not (value := await read_key(log, INVITATION_KEY)):
         raise Unavailable("No move has begun")
     return directory.decode(value, type=Invitation)
+
+
+async def is_invitation_void(access: Access) -> bool:
+    """Whether the secrets were replaced since. Whoever had the old ones could read it."""
+    return (await read_key(access.log, MARK_KEY) or b"") != replacement_mark(access.home)
 
 
 async def stored_terms(log: Log) -> Terms | None:

@@ -7,14 +7,15 @@ import logging
 from collections.abc import Callable
 
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.certificates import replacement_mark
 from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import ROTATIONS_KEY
-from cairn.move import custody, pairing, source, space, target, tunnel
+from cairn.move import custody, cutover, pairing, source, space, target, tunnel
 from cairn.move.channel import Gateway, Peer
 from cairn.move.cutover import Arrival, Departure, Handover, Phase
 from cairn.move.driver import Driver
 from cairn.move.pairing import ARRIVAL_PORT, DEPARTURE_PORT, Farewell, Invitation
-from cairn.move.state import HURRIED_POLL_S, Watch
+from cairn.move.state import HURRIED_POLL_S, Watch, carry_out
 from cairn.move.taking_up_keys import date_restored_key, retire_stray_keys
 from cairn.move.waking import wake_peers
 from cairn.net.rpc.peers import remote
@@ -64,7 +65,7 @@ class Usher:
         home = self._access.home
         if home.farewell_file.exists():
             self._retire(pairing.read_farewell(home.farewell_file))
-        elif home.pairing_file.exists():
+        elif home.pairing_file.exists() and not replacement_mark(home):
             gateway = Gateway()
             gateway.provide(self._target, *target.OFFERED)
             gateway.provide(self.arrivals, *tunnel.OFFERED)
@@ -145,6 +146,7 @@ class Usher:
         """The gateway is open only to the last move's secret, and gives data only while it lasts.
 
         After an abort it still takes requests, as DNS may lead to the standby for days.
+        Replacing this cluster's secrets ends both, and the move.
         """
         heir, former_heir = departure.target if departure else "", ""
         if departure and departure.phase is Phase.ABORTED:
@@ -157,7 +159,11 @@ class Usher:
             if self.peer and self._heir:
                 self.peer.close()
         self._heir, self._former_heir, self._gateway = "", "", None
-        if former_heir:
+        if departure and await pairing.is_invitation_void(self._access):
+            for swap in cutover.abort(departure):
+                if await carry_out(self._access.log, swap):
+                    logger.warning("The move is aborted, as the secrets have been replaced.")
+        elif former_heir:
             invitation = await pairing.stored_invitation(self._access.log)
             gateway = Gateway()
             gateway.provide(self.departures, *tunnel.OFFERED)

@@ -46,7 +46,7 @@ def found(home: Home, founding: Founding, settings: dict[str, Any]) -> Charter:
     charter = _charter(home, founding)
     home.path.mkdir(mode=0o700, parents=True, exist_ok=True)
     home.secrets.mkdir(mode=0o700, exist_ok=True)
-    create_access_secrets(home, charter.cluster_id)
+    create_access_secrets(home, charter.cluster_id, is_first=True)
     if founding.is_standby:
         write_whole(home.pairing_file, f"{secrets.token_hex(32)}\n".encode())
     elif not home.key_file.exists():
@@ -61,9 +61,9 @@ def found(home: Home, founding: Founding, settings: dict[str, Any]) -> Charter:
     return charter
 
 
-def create_access_secrets(home: Home, cluster_id: str) -> None:
-    """All that lets a machine in. Nothing that is stored depends on them."""
-    create_authority(home, cluster_id)
+def create_access_secrets(home: Home, cluster_id: str, *, is_first: bool = False) -> None:
+    """All that lets a machine in. Later ones also void the pairing secrets of earlier moves."""
+    create_authority(home, cluster_id, is_first=is_first)
     write_whole(home.admin_secret_file, f"{secrets.token_urlsafe(32)}\n".encode())
 
 

@@ -51,8 +51,8 @@ def replace_secrets(directory: Path) -> None:
     click.echo("Then take a signing key that the old secrets cannot get: cairn key rotate")
     if (pairing_file := Home.around(directory).pairing_file).exists():
         click.echo(
-            f"{pairing_file.name} is unchanged, and opens the port that the old cluster forwards "
-            "to. Once that cluster is shut down, delete it on every machine, and restart the nodes."
+            f"{pairing_file.name} is unchanged, but opens no port from now on. "
+            "A cluster that the server moved from can no longer forward requests here."
         )
 
 

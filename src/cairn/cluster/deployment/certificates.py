@@ -21,6 +21,8 @@ MEMBER_NAME = "member.cairn.invalid"
 """A name in every member's certificate."""
 
 _AUTHORITY_FILE = "authority.pem"
+_REPLACES = b"This authority replaces an earlier one.\n"
+"""A first line of that file, so that no machine can have the one without the other."""
 _FIRST_DAY, _LAST_DAY = datetime(2000, 1, 1, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)
 _PEM = serialization.Encoding.PEM
 
@@ -45,12 +47,21 @@ class Credentials:
         return context
 
 
-def create_authority(home: Home, cluster_id: str) -> None:
+def create_authority(home: Home, cluster_id: str, *, is_first: bool = True) -> None:
     key = ec.generate_private_key(ec.SECP256R1())
     name = _authority_name(cluster_id)
     builder = _builder(name, name, key).add_extension(x509.BasicConstraints(True, 0), critical=True)
     certificate = builder.sign(key, hashes.SHA256()).public_bytes(_PEM)
-    write_whole(home.secrets / _AUTHORITY_FILE, certificate + _key_bytes(key))
+    heading = b"" if is_first else _REPLACES
+    write_whole(home.secrets / _AUTHORITY_FILE, heading + certificate + _key_bytes(key))
+
+
+def replacement_mark(home: Home) -> bytes:
+    """Empty until the cluster's secrets are replaced, and then different after each time."""
+    pem = (home.secrets / _AUTHORITY_FILE).read_bytes()
+    if _REPLACES.strip() not in pem:
+        return b""
+    return x509.load_pem_x509_certificate(pem).fingerprint(hashes.SHA256())
 
 
 def check_authority(home: Home, cluster_id: str) -> None:
