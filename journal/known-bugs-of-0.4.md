@@ -40,7 +40,7 @@ A test in `tests/known_bugs/` is an expected failure, and has its line in the RE
 | K33 | Overload lingers | Not reproduced | Three nodes at 7.5 times what they got through: all delivered, and limits held again; [overload-did-not-linger](bugs/overload-did-not-linger.md) |
 | K34 | A node was killed under abuse | Not reproduced | One three-node `sim scenario abuse`: no node lost, peak 1,046 of 1,500 MB |
 | K35 | One stuck share blocks a server | A stuck room: fixed. To-device: open | `tests/federation/test_stranded_messages.py`; `tests/known_bugs/known/test_k35_full_to_device_share_blocks_server.py` |
-| K36 | A slow move | Open, but now named | `tests/known_bugs/move/test_starved_copy_never_catches_up.py` |
+| K36 | A slow move | [Narrowed](bugs/a-starved-copy-never-catches-up.md) to a copy that is slower than the writes | `tests/known_bugs/move/test_starved_copy_never_catches_up.py` |
 | K37 | A dead machine at a start | Open | `tests/known_bugs/storage/test_dead_machine_keeps_the_cluster_down.py` |
 | K38 | One event closes a shard | Fixed | `tests/rooms/test_room_half_done_writes.py` |
 | K39 | A first sync of 10,000 rooms | Fixed: each retry goes on from the last | `tests/client/test_slow_syncs_go_on.py` |

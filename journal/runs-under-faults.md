@@ -16,6 +16,12 @@ An independent checker, a model, ran these on one shared machine of 32 cores. Th
 
 Of the four faults that were added for the worst bugs of 0.4.0, three fail at 1d82e6c. `write-across-cuts` does not.
 
+### Seed 301 at bc45314: failed
+
+`local --everyday 50 --seed 301 --hosts` (`partition-leader`, `move+pause-leader`, `corrupt-engine`) had two clusters of five nodes on four cores. `cairn move start` had not ended after 300 s, so nothing was judged.
+A developer, a model, repeated it twice, with the same wait: [the copy kept pace, but never came within 3 s](bugs/a-starved-copy-never-catches-up.md). With that fixed, the same command passed on four cores, in one run.
+The checker now keeps what such a command printed.
+
 ## The final check of 0.4.0
 
 No run was repeated, and no check was changed after one of these failed.

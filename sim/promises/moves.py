@@ -1,5 +1,6 @@
 """A move, with a fault during its copy and again during its cutover."""
 
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -54,11 +55,20 @@ def _under_fire(old: Cairn, side: Rig, fault: Fault, *command: str) -> None:
     with ThreadPoolExecutor() as threads:
         harming = threads.submit(harm)
         time.sleep(max(0.0, -head_start))
-        result = old.run(*command, check=False)
+        result = _run(old, *command)
         harming.result()
     for _ in range(_ATTEMPTS):
         if result.returncode == 0:
             return
         time.sleep(3)
-        result = old.run(*command, check=False)
+        result = _run(old, *command)
     raise LaunchError(f"cairn {' '.join(command)} keeps failing: {result.stdout}{result.stderr}")
+
+
+def _run(old: Cairn, *command: str) -> subprocess.CompletedProcess[str]:
+    """A command that does not end has been saying what it waits for."""
+    try:
+        return old.run(*command, check=False)
+    except subprocess.TimeoutExpired as error:
+        said = (error.stderr or b"").decode(errors="replace")
+        raise LaunchError(f"cairn {' '.join(command)} did not end:\n{said}") from error

@@ -7,7 +7,7 @@ end, with their calls relayed under the same IDs, so that each command still hap
 import asyncio
 import contextlib
 import math
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextvars import ContextVar
 
 from msgspec import Raw
@@ -31,6 +31,8 @@ from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 
 RETRY_S = 0.1
+HELD_RETRY_S = 1.0
+"""Writes are held when CPU is short, and there may be thousands."""
 SIGNING_GRACE_S = 10.0
 """After a handover. A write that needs the key later is asked again of the new cluster."""
 MAX_FORWARDED_BYTES = 16 << 20
@@ -80,7 +82,14 @@ class _Forwarded(Request):
 
 
 class Gate:
-    def __init__(self, front: Front, router: Router, usher: Usher) -> None:
+    def __init__(
+        self,
+        front: Front,
+        router: Router,
+        usher: Usher,
+        holds_writes: Callable[[], bool] = lambda: False,
+    ) -> None:
+        self._holds_writes = holds_writes
         self._front = front
         self._router = router
         self._usher = usher
@@ -95,12 +104,12 @@ class Gate:
 
     async def answer(self, request: Request) -> Answer:
         usher = self._usher
-        if usher.stage is Stage.SERVING and (answer := await self._serve(request)):
+        if self._may_serve(request) and (answer := await self._serve(request)):
             return answer
         if request.path == HEALTH:
             return await dispatch(self._router, request)
         while monotonic_s() < request.deadline_s and not is_abandoned():
-            if usher.stage is Stage.SERVING:
+            if self._may_serve(request):
                 answer = await self._serve(request)
             elif usher.stage in (Stage.STANDING_BY, Stage.RETIRED):
                 answer = await self._forward(request)
@@ -108,8 +117,12 @@ class Gate:
                 answer = None
             if answer:
                 return answer
-            await usher.changed(RETRY_S)
+            await usher.changed(HELD_RETRY_S if self._holds_writes() else RETRY_S)
         return _come_back()
+
+    def _may_serve(self, request: Request) -> bool:
+        is_held = self._holds_writes() and request.method not in _READS
+        return self._usher.stage is Stage.SERVING and not is_held
 
     async def _serve(self, request: Request) -> Answer | None:
         """None if the server moved meanwhile, and the request should follow it."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import TypeVar
@@ -35,7 +36,13 @@ PATIENCE_S = 30.0
 """How long a command waits for a cluster that does not answer."""
 PAIRING_PATIENCE_S = 5.0
 ERASURE_PATIENCE_S = 15.0
+TRAILING_PATIENCE_S = 30.0
+"""How long a copy that is within reach is given to catch up by itself."""
 SLOW_ADVICE = "If new writes outrun it, it never ends: free CPU in both clusters, check the link"
+HOLD_ADVICE = (
+    f"A cutover would hold writes until it has caught up, for up to {cutover.READYING_PATIENCE_S:g}"
+    " s. To avoid that, free CPU in both clusters, check the link, or raise --rate"
+)
 
 
 class Status(msgspec.Struct, frozen=True):
@@ -48,6 +55,8 @@ class Status(msgspec.Struct, frozen=True):
     verified_shards: int = 0
     shards: int = 0
     is_caught_up: bool = False
+    is_within_reach: bool = False
+    """It is verified, and near enough for a cutover to close the gap by holding writes."""
     is_active: bool = False
     """The new cluster is serving."""
     pause_s: float | None = None
@@ -122,13 +131,21 @@ class Operator:
             await asyncio.sleep(POLL_S / 5)
 
     async def watch(self) -> AsyncIterator[Status]:
-        """Statuses until the copy has caught up."""
+        """Statuses until the copy has caught up, or is seen to trail at a distance that it keeps.
+
+        Where CPU is short, one look at the old cluster can take longer than a copy may lag.
+        """
+        enough_at = math.inf
         while True:
             if (departure := await self._departure()) is None or departure.phase is Phase.ABORTED:
                 raise Refused("No move is under way. Begin one with: cairn move start --to NEW")
             yield (status := await self.status())
             if status.is_caught_up or status.phase == Phase.HANDED_OVER.value:
                 return
+            if status.is_within_reach:
+                if clock.monotonic_s() > enough_at:
+                    return
+                enough_at = min(enough_at, clock.monotonic_s() + TRAILING_PATIENCE_S)
             if shortage := [each for each in status.problems if each.endswith(space.ADVICE)]:
                 raise Refused(shortage[0])
             await asyncio.sleep(POLL_S)
@@ -318,13 +335,14 @@ def _status(
         seconds_left = 0.0
     elif progress.bytes_per_s:
         seconds_left = round((total - progress.held_bytes) / progress.bytes_per_s, 1)
+    is_verified = progress.verified_shards == shards
+    is_within_reach = is_verified and progress.is_within_reach() and not progress.obstacle
     if progress.obstacle and not progress.is_caught_up:
         problems.append(f"The copy is waiting: {progress.obstacle}.")
     elif progress.lag_s is not None and progress.lag_s >= target.CLOSE_S:
         seconds_left = None  # It depends on new writes, and not on the bytes that are left.
-        problems.append(
-            f"The copy is {progress.lag_s:.0f} s behind. {SLOW_ADVICE}, or raise --rate."
-        )
+        advice = HOLD_ADVICE if is_within_reach else f"{SLOW_ADVICE}, or raise --rate"
+        problems.append(f"The copy is {progress.lag_s:.0f} s behind. {advice}.")
     elif progress.is_crawling:
         problems.append(f"The copy runs at under a tenth of its rate. {SLOW_ADVICE}.")
     if progress.mismatches:
@@ -339,6 +357,7 @@ def _status(
         verified_shards=progress.verified_shards,
         shards=shards,
         is_caught_up=progress.is_caught_up,
+        is_within_reach=is_within_reach or progress.is_caught_up,
         is_active=progress.is_active,
         pause_s=round(departure.sealed_s, 3) or None,
         problems=problems,

@@ -47,6 +47,10 @@ class CopyProgress(msgspec.Struct, frozen=True):
     is_crawling: bool = False
     """Some shard has never caught up, and its worker copies far below its rate."""
 
+    def is_within_reach(self) -> bool:
+        """Whether it would catch up before a cutover gives up, if the old cluster held writes."""
+        return self.lag_s is not None and self.lag_s < cutover.READYING_PATIENCE_S
+
 
 class Target:
     def __init__(self, access: Access) -> None:

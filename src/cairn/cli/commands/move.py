@@ -78,7 +78,7 @@ def invite(file: Path, directory: Path) -> None:
 @options.directory_option
 @options.json_option
 def start(to: Path, rate: int, directory: Path, as_json: bool) -> None:
-    """Copy everything to a standby cluster. Returns when the copy has caught up."""
+    """Copy everything to a standby cluster. Returns when the copy is ready for a cutover."""
     invitation = pairing.read_invitation(to)
 
     async def work(operator: Operator) -> Status:
