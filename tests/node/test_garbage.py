@@ -32,3 +32,20 @@ async def test_a_cycle_that_was_set_aside_is_freed_when_memory_or_time_runs_out(
         collecting.cancel()
         gc.unfreeze()
     assert turns == pytest.approx(200 if spare_blocks else garbage.WEIGH_EVERY, abs=2)
+
+
+async def test_so_is_one_that_holds_a_large_buffer(monkeypatch):
+    monkeypatch.setattr(garbage, "INTERVAL_S", 0)
+    watched = weakref.ref(knot := Knot())
+    collecting = asyncio.create_task(garbage.collect_garbage(garbage.SPARE_BLOCKS << 10))
+    try:
+        for _ in range(5):
+            await asyncio.sleep(0)
+        knot.buffer = bytes(1 << 30)  # Never touched, so it takes no memory.
+        del knot
+        for _ in range(2 * garbage.WEIGH_EVERY):
+            await asyncio.sleep(0)
+        assert watched() is None
+    finally:
+        collecting.cancel()
+        gc.unfreeze()

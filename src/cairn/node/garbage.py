@@ -5,6 +5,7 @@ so the young generation grows unnoticed to their whole size, and is then walked 
 """
 
 import asyncio
+import ctypes
 import gc
 import sys
 from itertools import count
@@ -14,6 +15,25 @@ FULL_EVERY = 9000
 SAMPLE_EVERY, FEW_OBJECTS = 10, 50
 WEIGH_EVERY, SPARE_BLOCKS = 50, 8_000_000
 """More than full caches take, as a full collection stops a worker for half a second."""
+SPARE_BYTES = 256 << 20
+"""A few cycles can hold large buffers, as an error does with the request that it refused."""
+
+
+class _HeapInfo(ctypes.Structure):
+    _fields_ = (("counts", ctypes.c_size_t * 10),)
+
+
+_MAPPED, _IN_USE = 4, 7
+_libc = ctypes.CDLL(None)
+
+
+def allocated_bytes() -> int:
+    """By `malloc`, or 0 before glibc 2.33. Unlike the resident size, it falls with each free."""
+    if (mallinfo2 := getattr(_libc, "mallinfo2", None)) is None:
+        return 0
+    mallinfo2.restype = _HeapInfo
+    counts = mallinfo2().counts
+    return int(counts[_MAPPED] + counts[_IN_USE])
 
 
 async def collect_garbage(spare_blocks: int = SPARE_BLOCKS) -> None:
@@ -21,14 +41,17 @@ async def collect_garbage(spare_blocks: int = SPARE_BLOCKS) -> None:
     of its time. So new objects are set aside unseen, for as long as samples find few cycles among
     them. What that misses is collected when memory has doubled, or else every half hour.
     """
-    found, most_blocks = 0, spare_blocks
+    found, most_blocks, most_bytes = 0, spare_blocks, allocated_bytes() + SPARE_BYTES
     for turn in count(1):
         await asyncio.sleep(INTERVAL_S)
-        is_heavy = turn % WEIGH_EVERY == 0 and sys.getallocatedblocks() > most_blocks
+        is_heavy = turn % WEIGH_EVERY == 0 and (
+            sys.getallocatedblocks() > most_blocks or allocated_bytes() > most_bytes
+        )
         if is_heavy or turn % FULL_EVERY == 0:
             gc.unfreeze()
             gc.collect()
             most_blocks = max(2 * sys.getallocatedblocks(), spare_blocks)
+            most_bytes = max(2 * allocated_bytes(), SPARE_BYTES)
         elif found > FEW_OBJECTS or turn % SAMPLE_EVERY == 0:
             found = gc.collect(1)
         gc.freeze()

@@ -91,13 +91,12 @@ def see_through() -> None:
 
 
 async def await_reply(reply: asyncio.Future[T], withdraw: Callable[[], None]) -> T:
-    if (guard := _guard.get()) is None:
-        return await reply
-    guard.calls[reply] = withdraw
+    calls = guard.calls if (guard := _guard.get()) else {}
+    calls[reply] = withdraw
     try:
         return await reply
     finally:
-        del guard.calls[reply]
+        del calls[reply], reply  # Its error refers to this frame, and cycles are collected late.
 
 
 def unguarded() -> Context:

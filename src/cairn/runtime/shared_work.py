@@ -22,7 +22,10 @@ class SharedWork(Generic[T]):
         if task is None:
             task = self._running[key] = asyncio.create_task(work(), context=unguarded())
             task.add_done_callback(lambda done: self._finish(key, done))
-        return await asyncio.shield(task)
+        try:
+            return await asyncio.shield(task)
+        finally:
+            del task  # Its error refers to this frame, and cycles are collected late.
 
     def close(self, key: Hashable) -> None:
         """Let nobody else join the work under way. Only that work's own call counts."""

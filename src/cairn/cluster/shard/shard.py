@@ -448,6 +448,7 @@ class Shard:
             self._in_flight[-1].replies.append((call, value, error))
         else:
             self._reply(call, value, error)
+        del error  # It refers to this frame, and would keep the call's arguments in a cycle.
 
     def _reply(self, call: Call, value: object, error: BaseException | None) -> None:
         while call.cleanups:

@@ -111,7 +111,10 @@ class Connection(asyncio.Protocol):
         """A call that is withdrawn if this request is abandoned. Its handler must heed that."""
         kind = _WITHDRAWN_CALL if is_abandoned() else _CALL
         number, reply = self._call(kind, name, body, False, patience_s)
-        return await await_reply(reply, partial(self._withdraw, number))
+        try:
+            return await await_reply(reply, partial(self._withdraw, number))
+        finally:
+            del reply  # Its error refers to this frame, and would keep the body in a cycle.
 
     def is_awaited(self, number: int) -> bool:
         """Whether the far end still wants a call of its own to be run."""
