@@ -6,7 +6,7 @@
 
 **Cause.** The room for history was what the shares leave, whatever the classes really held. So the line at which sends stop came before the one at which history is cut.
 
-**Fix.** The room is what is left by the shares or by the classes' holdings, whichever is more. The media cache does not count, as it gives way. Unused shares absorb an overdraft first.
+**Fix.** The room is what is left by the shares or by the classes' holdings, whichever is more. The media cache does not count, as it gives way. [The other shares stay set aside](queues-cost-history.md).
 
 **Cost.** Such a server keeps less history until its uploads are deleted. `cairn restore` still names a budget without allowing for that.
 

@@ -106,3 +106,12 @@ def test_sends_go_on_though_the_classes_hold_more_than_their_shares():
             left = lasting - divide(gauge(lasting, reserved)).excess()
             assert divide(gauge(left, reserved)).pace(COSTS, False)[1] > 0
     assert gauge(0, reserved=500_000, cached=200_000).room() == gauge(0).room()
+
+
+def test_queues_cost_no_history_while_uploads_are_over_their_share():
+    uploads, overdraft, queues = 500_000, 300_000, SHARES - 200_000
+    room = gauge(0, uploads, overdraft=overdraft).room()
+    full = gauge(room, uploads + queues, overdraft=overdraft)
+    assert full.excess() == 0
+    assert full.pace(COSTS, False)[1] > 0
+    assert full.undivided().room() == gauge(room, uploads + queues).undivided().room()

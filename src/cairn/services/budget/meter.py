@@ -13,7 +13,14 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from cairn.accounts.media.files import MEDIA_CACHE
-from cairn.cluster.budget.classes import CLASSES, ROW_COST, SCRATCH, shared_classes
+from cairn.cluster.budget.classes import (
+    CLASSES,
+    ROW_COST,
+    SCRATCH,
+    UPLOADS,
+    ShareSettings,
+    shared_classes,
+)
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, log_reserve
@@ -155,6 +162,7 @@ class Meter:
         lost, (least, engines) = spares(nodes) / nodes, self._engine_sizes()
         narrowing = self._narrow_cost() - parity * (1 - lost)
         outage = engines * lost + archived * narrowing + bool(lost) * OUTAGE_WRITES * space
+        for_uploads = int(self._settings.of(ShareSettings).uploads * space)
         return Gauge(
             space=space,
             data=self.data() + swelling,
@@ -163,6 +171,7 @@ class Meter:
             unproven=engines - least + burst,
             cached=reserved[MEDIA_CACHE.name],
             shares=self._shares(space),
+            overdraft=max(0, reserved[UPLOADS.name] - for_uploads),
             # A standby has no surveys, and its copy simply waits if an outage fills its disks.
             outage=int(outage) if self.surveys else 0,
             stranded=int(reserved[MEDIA_CACHE.name] * lost),

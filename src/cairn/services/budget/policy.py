@@ -51,6 +51,8 @@ class Gauge:
     """The part of `reserved` that can be fetched or made again."""
     shares: int = 0
     """Set aside for classes, used or not."""
+    overdraft: int = 0
+    """What uploads hold beyond their share, as after a change of budget. It does not pass."""
     outage: int = 0
     """What losing the largest minority would add."""
     stranded: int = 0
@@ -64,8 +66,8 @@ class Gauge:
         return max(0, self.normal - self.reserved - self.unproven)
 
     def room(self) -> int:
-        """For lasting data. After a change of budget, the classes can exceed their shares."""
-        classes = max(self.shares, self.reserved - self.cached)
+        """For lasting data. Uploads get no other class's share, or its use would cause a cut."""
+        classes = max(self.shares + self.overdraft, self.reserved - self.cached)
         taken = classes + self.outage + self._snapshot_overhang()
         return max(0, int(ALL_FULL * self.space) - taken)
 
@@ -73,7 +75,9 @@ class Gauge:
         """With nothing set aside: the classes count for what they hold."""
         shares = self.reserved - self.cached + int((ALL_FULL - UNDIVIDED_FULL) * self.space)
         shares, is_borrowing = min(shares, self.shares + self.outage), self.lasting() > self.room()
-        return replace(self, shares=shares, outage=0, stranded=0, is_borrowing=is_borrowing)
+        return replace(
+            self, shares=shares, overdraft=0, outage=0, stranded=0, is_borrowing=is_borrowing
+        )
 
     def excess(self) -> int:
         """How much history to cut now."""
