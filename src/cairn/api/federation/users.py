@@ -9,6 +9,7 @@ from cairn.protocol.identifiers import is_user_id
 from cairn.services.accounts import openid
 from cairn.services.accounts.profiles import profile_of
 from cairn.services.keys.claims import Claims, claim_local
+from cairn.services.keys.empty_lists import follow_up_empty_list
 from cairn.services.keys.queries import Wanted, device_list, local_keys
 
 
@@ -29,8 +30,11 @@ async def get_profile(request: Request) -> Reply:
 
 @route("GET", "/_matrix/federation/v1/user/devices/{user_id}")
 async def get_devices(request: Request, user_id: str) -> Reply:
-    await authenticate(request)
-    return await device_list(request.front, _ours(request, user_id))
+    origin = (await authenticate(request)).origin
+    found = await device_list(request.front, _ours(request, user_id))
+    if not found["devices"]:
+        await follow_up_empty_list(request.front, user_id, origin)
+    return found
 
 
 @route("POST", "/_matrix/federation/v1/user/keys/query")

@@ -54,10 +54,14 @@ LISTENERS.append(_leave_errand)
 @errand(ANNOUNCE_KEYS)
 async def announce_keys(front: Front, pending: Errand) -> None:
     """Each server hears once, however many rooms it shares with the user."""
-    rooms = await front.cluster.call(rooms_of, pending.user_id)
-    servers = set[str]().union(*await scatter(front, servers_in, rooms)) - {front.server_name}
-    if servers:
+    if servers := await servers_with(front, pending.user_id):
         await front.cluster.call(queue_update, pending.user_id, sorted(servers), pending)
+
+
+async def servers_with(front: Front, user_id: str) -> set[str]:
+    """The other servers in a local user's rooms."""
+    rooms = await front.cluster.call(rooms_of, user_id)
+    return set[str]().union(*await scatter(front, servers_in, rooms)) - {front.server_name}
 
 
 @operation
