@@ -17,5 +17,9 @@ Updates that an earlier release queued are sent as before.
 
 **Test.** `tests/federation/test_late_copies_of_key_updates.py`, seen to fail without the fix. `tests/federation/test_late_update_on_synapse.py` is the case that showed it.
 
-**Still open**, as `late-identity-update`. An update of cross-signing keys has no `prev_id`. If a newer one replaces it while its server is written off, the held copy is the only one, and is believed.
+**Cross-signing keys.** Their update has no `prev_id`. If a newer one replaced it while its server was written off, the held copy was the only one, and was believed.
+So a member's oldest eight now stay parked beside the newest, unless `shares.outbound` is crowded. They are the ones that a sender has tried, and the receiver then knows the copy for a repeat. That costs up to eight more round trips for each such member.
+`test_a_server_that_was_away_gets_the_identities_that_may_land_late` was seen to fail without it, and the first case now passes on Synapse.
+
+**Still open**, as `late-identity-update`: a late copy of one that was not kept. Keeping all would let one member fill the outbound share. `tests/known_bugs/federation/test_late_update_restores_identity.py` shows it.
 Keeping every such update for an absent server would close that, but would let one member fill the outbound share. `tests/known_bugs/federation/test_late_update_restores_identity.py` shows it.

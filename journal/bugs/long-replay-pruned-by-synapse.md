@@ -19,7 +19,7 @@
 
 **Cost.** A few requests for each page, and a catch-up goes at the speed at which the server stores. Copies of compacted events are not bound by the ten minutes, so new events can wait longer behind them. A room with one page asks nothing.
 
-**What stays open** (`cut-before-delivery`). A Synapse that is stuck, or whose `/event` we cannot reach, can still prune messages. The list of redactions to repeat is in memory, so it is lost if that catch-up also fails. Waiting without a bound would keep every room's new events from a server that dropped one event.
+**What stays open** (`cut-before-delivery`). A Synapse that is stuck, or whose `/event` we cannot reach, can still prune messages. Waiting without a bound would keep every room's new events from a server that dropped one event.
 
 **Not a bug.** Neither the replay nor live sending checks the server ACL. The specification's "Server behaviour" for ACLs says that events should still go to a denied server that is in the room.
 

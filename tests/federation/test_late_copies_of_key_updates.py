@@ -7,7 +7,7 @@ import pytest
 
 from cairn.accounts.device_lists import DEVICE_UPDATE, SIGNING_UPDATE
 from cairn.accounts.errands import Errand
-from cairn.federation.outbound.absences import write_off
+from cairn.federation.outbound.absences import MOST_SUPERSEDED, PARKED_SUBJECTS, write_off
 from cairn.federation.outbound.destination import Destination, Parcel
 from cairn.federation.outbound.transmitter import Transmitter
 from cairn.federation.transactions import TransactionMaker
@@ -16,6 +16,7 @@ from cairn.rooms.remote.outbound_rows import DurableEdu, Pdu
 from cairn.runtime.clock import monotonic_s
 from cairn.services.keys import device_lists
 from tests.federation.test_own_outages import rig  # noqa: F401
+from tests.federation.test_undelivered import is_caught_up
 from tests.rigs.waiting import eventually
 from tests.rooms.room_rig import ADA
 
@@ -55,8 +56,24 @@ async def test_any_sender_makes_the_same_transaction_of_it(rig, monkeypatch, kin
     assert len({each.uri for each in sent}) == len(sent)
 
 
+@pytest.mark.parametrize(
+    ("kind", "kept"), [(DEVICE_UPDATE, []), (SIGNING_UPDATE, [*range(MOST_SUPERSEDED)])]
+)
+async def test_a_server_that_was_away_gets_the_identities_that_may_land_late(rig, kind, kept):  # noqa: F811
+    for _ in range(2):
+        for number in range(20):
+            edu = DurableEdu(["b.test"], b"%d" % number, f"{kind} {ADA}", ADA)
+            await rig.local.call(write_off, "b.test", {}, [edu])
+        front = rig.start()
+        await eventually(lambda: is_caught_up(rig.local))
+        front.stop()
+        assert list(map(int, rig.taken.pop("b.test"))) == [*kept, 19]
+        assert await rig.local.on_shard(0, lambda shard: list(PARKED_SUBJECTS.under(shard))) == []
+
+
 async def sent_from(*queued, waited_s=0):
-    """Each is a message, or an update that is named after its user and says if it signs out."""
+    """Each is named after its user. Bytes are messages, and end in their room. Others are updates,
+    unless they are room keys."""
 
     async def deliver(edus, pdus, patience_s):
         sent.append([orjson.loads(edu)["content"]["name"] for edu in edus] + list(pdus))
@@ -67,11 +84,14 @@ async def sent_from(*queued, waited_s=0):
     queue = Destination(SimpleNamespace(patience_s=0), sending)
     for arrival, name in enumerate(queued):
         if isinstance(name, bytes):
-            queue.pdus.append(Parcel(0, 1, arrival, since, Pdu(None, "12"), name))
+            event = SimpleNamespace(sender=name.decode()[0], room_id=name.decode()[-1])
+            queue.pdus.append(Parcel(0, 1, arrival, since, Pdu(event, "12"), name))
             continue
         content = ({"deleted": True} if "out" in name else {}) | {"name": name}
-        json = orjson.dumps({"content": content, DATE_FIELD: 1, "edu_type": DEVICE_UPDATE})
-        queue._edus.append(Parcel(0, 1, arrival, since, DurableEdu([], json, name[0]), json))
+        date = {} if "key" in name else {DATE_FIELD: 1}
+        json = orjson.dumps({"content": content, **date, "edu_type": DEVICE_UPDATE})
+        edu = DurableEdu([], json, name[0], name[0])
+        queue._edus.append(Parcel(0, 1, arrival, since, edu, json))
     while next(queue.parcels(), None):
         await queue._send_queued()
     return sent
@@ -86,3 +106,25 @@ async def test_a_server_that_lags_gets_every_update():
     """After a gap Synapse fetches the list, which hides a last sign-out that is made meanwhile."""
     names = "a1", "b1", "a2", "b out", "a3"
     assert await sent_from(*names, waited_s=3600) == [[name] for name in names]
+
+
+async def test_others_pass_late_updates_but_not_their_own_or_their_rooms_events():
+    queued = "a1", "a2", "a key", b"a in 1", "b key", b"b in 1", b"b in 2", "b1", b"b2 in 2"
+    assert await sent_from(*queued, waited_s=3600) == [
+        ["b key", b"b in 2"],
+        ["a1"],
+        ["a2"],
+        [
+            "a key",
+            b"a in 1",
+            b"b in 1",
+        ],
+        ["b1"],
+        [b"b2 in 2"],
+    ]
+
+
+async def test_a_message_that_passes_them_does_not_pass_its_room_key():
+    keys = [f"b key {number}" for number in range(150)]
+    sent = await sent_from("a1", "a2", *keys, b"b in 1", waited_s=3600)
+    assert sent == [keys[:100], ["a1"], [*keys[100:], b"b in 1"], ["a2"]]

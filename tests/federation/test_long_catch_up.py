@@ -1,5 +1,6 @@
 """A long catch-up reaches a server that answers first, and prunes its queue as Synapse does."""
 
+import asyncio
 from types import SimpleNamespace
 from urllib.parse import unquote
 
@@ -27,6 +28,7 @@ def peer(monkeypatch):
 
     async def attempt(self, transaction):
         peer.transmitter = self
+        await peer.when_sent(transaction)
         for pdu in orjson.loads(transaction.body)["pdus"]:
             if pdu["content"] not in peer.queue + peer.stored:
                 peer.queue.append(pdu["content"])
@@ -42,7 +44,11 @@ def peer(monkeypatch):
             raise Refused(server, 404, {})
         return b"{}"
 
+    async def go_on(transaction):
+        pass
+
     peer = SimpleNamespace(queue=[], stored=[], contents={}, speed=20, when_asked=lambda: None)
+    peer.when_sent = go_on
     monkeypatch.setattr(Transmitter, "_attempt", attempt)
     monkeypatch.setattr(FederationClient, "call_raw", event)
     monkeypatch.setattr(absences, "FIRST_REST_MS", 1)
@@ -79,7 +85,30 @@ async def test_a_wait_that_is_abandoned_pays_for_nothing(rig, peer):  # noqa: F8
     assert [content["body"] for content in peer.stored] == BODIES
 
 
-async def test_a_server_that_is_stuck_gets_the_redactions_again(rig, peer, monkeypatch):  # noqa: F811
+async def test_waits_that_are_always_abandoned_come_to_an_end(rig, peer):  # noqa: F811
+    def fill_the_queue():
+        peer.transmitter.abandon()
+
+    await miss(rig.local, peer)
+    peer.speed, peer.when_asked = 0, fill_the_queue
+    rig.start()
+    await eventually(lambda: is_caught_up(rig.local))
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+@pytest.mark.parametrize("sender_dies", [False, True])
+async def test_a_server_that_is_stuck_gets_the_redactions_again(
+    rig,  # noqa: F811
+    peer,
+    monkeypatch,
+    sender_dies,
+    is_cut,
+):
+    async def die_at_the_last_page(transaction):
+        if b"later 119" in transaction.body and not has_died.is_set():
+            has_died.set()
+            await asyncio.Future()
+
     def talk(shard):
         with (room := require_room(shard, room_id)).writing():
             room.send(ADA, "m.room.redaction", {"redacts": "$secret"})
@@ -90,6 +119,14 @@ async def test_a_server_that_is_stuck_gets_the_redactions_again(rig, peer, monke
     monkeypatch.setattr(OutboundLog, "add_pdu", lambda *_: True)
     room_id, peer.speed = await miss(rig.local, peer), 0
     await rig.local.on_shard(0, talk)
+    if is_cut:
+        await rig.local.call(compact_room, room_id)
+    if sender_dies:
+        has_died, peer.when_sent = asyncio.Event(), die_at_the_last_page
+        first = rig.start()
+        await eventually(has_died.is_set)
+        first.stop()
+        await rig.local.reopen(0)
     rig.start()
     await eventually(lambda: is_caught_up(rig.local))
     assert {"redacts": "$secret"} in peer.queue

@@ -49,6 +49,7 @@ async def rig(tmp_path, monkeypatch, request):
         front = Front("f0", local.server_name, key, local.settings, local.cluster)
         front.service(sender.Sender)
         fronts.append(front)
+        return front
 
     monkeypatch.setattr(Transmitter, "_attempt", attempt)
     monkeypatch.setattr(transmitter, "RETRY", Backoff(0.01, 0.01))

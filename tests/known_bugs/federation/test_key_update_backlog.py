@@ -1,5 +1,6 @@
-"""A member renames a device faster than a healthy server takes transactions. Another member's
-message waits for every one of those updates. In the control she sends to-device messages instead.
+"""A member renames a device faster than a healthy server takes transactions. Her next message
+waits for every one of those updates, and holds up another member's in that room. In the control she
+says nothing there.
 """
 
 import time
@@ -17,15 +18,14 @@ def test_message_waits_for_every_earlier_update(world):
     world.start()
     ada, busy, fay = Member(home, "ada"), Member(home, "busy").upload_keys(), Member(far, "fay")
     fay.join(room := ada.room(), home)
-    fay.join(busy.room(), home)
+    busy.join(room)
     first = ada.say(room)
     need(until(lambda: fay.sees(room, first)), "the first message")
     far.gate.rule = lambda request: time.sleep(TRIP_S) if request.is_send else None
     for number in range(UPDATES):
-        if CONTROL:
-            busy.to_device(fay.id, {})
-        else:
-            busy.ok("PUT", f"/devices/{q(busy.device)}", {"display_name": str(number)})
+        busy.ok("PUT", f"/devices/{q(busy.device)}", {"display_name": str(number)})
+    if not CONTROL:
+        busy.say(room)
     said = ada.say(room)
     has_arrived = bool(until(lambda: fay.sees(room, said), PATIENCE_S))
     verdict("the message", "it" if has_arrived else "nothing", has_arrived)

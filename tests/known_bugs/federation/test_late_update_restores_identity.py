@@ -1,5 +1,5 @@
 """An update of cross-signing keys lands after a newer one, which had replaced it while Synapse was
-written off. Synapse goes back to the old master key.
+written off. It is the ninth in that absence, so it is not kept. Synapse goes back to its key.
 
 No signal can be aimed between a sender's check and its write. So Synapse's proxy holds the
 transaction, as a pause there would, while the sender is replaced. In the control it then drops it.
@@ -45,15 +45,18 @@ def test_late_update_restores_identity(world):
         return reply.get("master_keys", {}).get(alice.id, {}).get("keys")
 
     def hold(request):
-        if request.is_send and b"master_key" in request.body and not held:
+        if request.is_send and min(ninth.values()).encode() in request.body and not held:
             held.append(request)
             released.wait()
             return 503 if CONTROL else None
         return 503 if request.is_send and held else None
 
+    away.gate.rule = lambda request: 503 if request.is_send else None
+    ninth = [reset_identity() for _ in range(9)][-1]
+    time.sleep(10)  # Until they are written off.
     away.gate.rule = hold
-    reset_identity()
-    need(until(lambda: held), "the held update")
+    bob.say(room)
+    need(until(lambda: held, 120), "the held update")
     home.power_off()
     home.start()
     new = reset_identity()

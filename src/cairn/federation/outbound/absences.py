@@ -8,6 +8,7 @@ from itertools import islice
 
 import msgspec
 
+from cairn.accounts.device_lists import SIGNING_UPDATE
 from cairn.cluster.budget.classes import EVERYONE, OUTBOUND, WORKING
 from cairn.cluster.budget.reservations import (
     charge,
@@ -31,6 +32,8 @@ ROW_BYTES = 200
 """About what an absence takes, or a parked EDU and its index beside its JSON."""
 SHARE_FOR_ONE_PAIR, FULL_PAIRS_FOR_ONE_SENDER = 1 / 16, 4
 """Of the class, for what one member has waiting for one server."""
+MOST_SUPERSEDED = 8
+"""Of one member's updates of cross-signing keys, for one server."""
 ROOMS_PER_STEP, EDUS_PER_STEP = 20, 100
 
 
@@ -61,6 +64,7 @@ OWED_ROOMS = Records(145, "owed rooms", list[Pdu], _OWED)
 _PARKED = Retention(Keep.EXPIRES, "For 30 days' absence, if space is short.", (OUTBOUND,))
 PARKED_EDUS = Records(146, "parked EDUs", DurableEdu, _PARKED)
 PARKED_SUBJECTS = Records(147, "parked EDU subjects", int, _PARKED)
+"""By server and subject: the newest one's number. Superseded ones that stay have a slot each."""
 PARKED_BY_SENDER = Records(132, "parked EDUs by sender", int, _PARKED)
 """By sender, server and number: the bytes that were charged."""
 PARKED_BYTES = Records(133, "parked bytes", int, _PARKED)
@@ -201,10 +205,25 @@ def _park(shard: Shard, server: str, absence: Absence, edu: DurableEdu) -> None:
     count(shard, edu.sender, server, size_of(edu))
     PARKED_BY_SENDER.put(shard, edu.sender, server, absence.last_parked, value=size_of(edu))
     if edu.subject:
-        if (superseded := PARKED_SUBJECTS.get(shard, server, edu.subject)) is not None:
-            _unpark(shard, server, absence, superseded)
+        if (older := PARKED_SUBJECTS.get(shard, server, edu.subject)) is not None:
+            _supersede(shard, server, absence, edu.subject, older)
         PARKED_SUBJECTS.put(shard, server, edu.subject, value=absence.last_parked)
     PARKED_EDUS.put(shard, server, absence.last_parked, value=edu)
+
+
+def _supersede(shard: Shard, server: str, absence: Absence, subject: str, number: int) -> None:
+    """Nothing dates an update of cross-signing keys, so a late copy is believed unless the server
+    has had that very transaction. The oldest are kept, as it is they that have been tried."""
+    for slot in _slots(subject):
+        if PARKED_SUBJECTS.get(shard, server, slot) is None and not is_crowded(shard, OUTBOUND):
+            PARKED_SUBJECTS.put(shard, server, slot, value=number)
+            return
+    _unpark(shard, server, absence, number)
+
+
+def _slots(subject: str) -> list[str]:
+    count = MOST_SUPERSEDED if subject.startswith(SIGNING_UPDATE) else 0
+    return [f"{index} {subject}" for index in range(count)]
 
 
 def _unpark(shard: Shard, server: str, absence: Absence, number: int) -> None:
@@ -215,8 +234,9 @@ def _unpark(shard: Shard, server: str, absence: Absence, number: int) -> None:
         if size := PARKED_BY_SENDER.get(shard, edu.sender, server, number):
             PARKED_BY_SENDER.delete(shard, edu.sender, server, number)
             count(shard, edu.sender, server, -size)
-        if edu.subject:
-            PARKED_SUBJECTS.delete(shard, server, edu.subject)
+        for name in (edu.subject, *_slots(edu.subject)) if edu.subject else ():
+            if PARKED_SUBJECTS.get(shard, server, name) == number:
+                PARKED_SUBJECTS.delete(shard, server, name)
 
 
 def _drop(shard: Shard, server: str, numbers: list[int]) -> None:

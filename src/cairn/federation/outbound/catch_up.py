@@ -2,10 +2,11 @@
 
 import asyncio
 import logging
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 from itertools import chain, islice, takewhile
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
@@ -52,6 +53,9 @@ class ReplayTime(Struct):
     """What is left of it in this absence. Only what the server takes is counted."""
 
     left_s: float
+    stalls: Counter[str] = field(default_factory=Counter)
+    """By room, the pages in a row that it did not show. If each catch-up counted afresh, one that
+    new events keep cutting short would never get past them."""
 
 
 @operation
@@ -149,7 +153,7 @@ async def catch_up(
     edus = [edu for _, edu in owed.edus]
     pdus = [removal for removal in owed.rooms.values() if removal]
     unread, unsettled = dict.fromkeys(owed.rooms, 0), set[str]()
-    paid, read_back = set(owed.rooms), ReadBack(front, transmitter)
+    paid, read_back = set(owed.rooms), ReadBack(front, transmitter, replay.stalls)
     while unread or edus:
         began_s = monotonic_s()
         if replay.left_s <= 0:
@@ -167,7 +171,8 @@ async def catch_up(
                 replay.left_s -= monotonic_s() - began_s
                 return False
         unread = {room_id: page.more_after for room_id, page in pages.items() if page.more_after}
-        paid &= {room_id for room_id, page in pages.items() if page.is_whole} - unsettled
+        paid &= {room_id for room_id, page in pages.items() if page.is_whole}
+        paid -= unsettled | read_back.unconfirmed
         await asyncio.gather(
             *[cluster.call(pay, room, server, unread[room], room in paid) for room in unread]
         )

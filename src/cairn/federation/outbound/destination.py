@@ -41,6 +41,8 @@ MAX_QUEUED = 10_000
 MAX_SIGNALS = 2000
 """Past this, more typing and presence are dropped. Receipts are not."""
 WRITE_OFF_INTERVAL_S = 1.0
+LONGEST_LAG_S = 2.0
+"""Once an update of keys has waited so long, what others have sent takes every other turn."""
 
 
 class Parcel(Struct, gc=False):
@@ -90,7 +92,7 @@ class Destination:
         self._owed_rooms: set[str] = set()
         self._replay = ReplayTime(LONGEST_REPLAY_S)
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
-        self._has_begun = self._is_stopped = False
+        self._has_begun = self._is_stopped = self._have_others_passed = False
         self._task: asyncio.Task[None] | None = None
         self._alarm: asyncio.Future[None] | None = None
 
@@ -211,10 +213,14 @@ class Destination:
         self._retry_at = await sightings.retry_time(self.server, has_changed=self._has_begun)
         if self._retry_at is None:
             self._owed_rooms.clear()  # Another sender has caught the server up.
-            self._replay.left_s = LONGEST_REPLAY_S
+            self._replay = ReplayTime(LONGEST_REPLAY_S)
         self._is_checked = self._has_begun = True
 
     async def _send_queued(self) -> None:
+        if not self._have_others_passed and (others := self._passing_late_updates()):
+            await self._send_out_of_turn(*others)
+            return
+        self._have_others_passed = False
         edus = [parcel.json for parcel in self._edus[:MAX_EDUS]]
         durable_count, most_pdus, is_alone = how_many_edus_fit(edus), MAX_PDUS, starts_alone(edus)
         if is_alone and self._has_older_than(self._edus[0]):
@@ -230,14 +236,41 @@ class Destination:
         if not (edus or pdus):
             return
         if await self._sending(self._transmitter.deliver(edus, pdus, self._context.patience_s)):
-            if refused := self._transmitter.refused:
-                sent = *self.pdus[: len(pdus)], *self._edus[:durable_count]
-                rows = [parcel.row for parcel in sent if parcel.json in refused]
-                await set_aside_rows(self._context.front, self.server, rows)
+            if self._transmitter.refused:
+                await self._set_refused_aside(self.pdus[: len(pdus)] + self._edus[:durable_count])
             del self.pdus[: len(pdus)], self._edus[:durable_count]
             if not is_alone:
                 self._signals_sent = []
-        elif not self._must_write_off:
+        else:
+            await self._note_failure()
+
+    def _passing_late_updates(self) -> tuple[list[Parcel], list[Parcel]] | None:
+        """Events and EDUs that need not wait for the updates of keys that have piled up."""
+        if not self._edus or self._edus[0].arrived_at > monotonic_s() - LONGEST_LAG_S:
+            return None
+        if not starts_alone([self._edus[0].json]):
+            return None
+        pdus, edus = passing(self.pdus, self._edus)
+        return (pdus, edus) if pdus or edus else None
+
+    async def _send_out_of_turn(self, pdus: list[Parcel], edus: list[Parcel]) -> None:
+        texts = [each.json for each in edus], [each.json for each in pdus]
+        if await self._sending(self._transmitter.deliver(*texts, self._context.patience_s)):
+            if self._transmitter.refused:
+                await self._set_refused_aside(pdus + edus)
+            sent = set(map(id, pdus + edus))
+            self.pdus = [parcel for parcel in self.pdus if id(parcel) not in sent]
+            self._edus = [parcel for parcel in self._edus if id(parcel) not in sent]
+            self._have_others_passed = True
+        else:
+            await self._note_failure()
+
+    async def _set_refused_aside(self, sent: list[Parcel]) -> None:
+        rows = [parcel.row for parcel in sent if parcel.json in self._transmitter.refused]
+        await set_aside_rows(self._context.front, self.server, rows)
+
+    async def _note_failure(self) -> None:
+        if not self._must_write_off:
             logger.info("%s is written off: it does not answer", self.server)
             await self._write_off()
             await self._postpone()
@@ -314,6 +347,31 @@ class Destination:
             del self._edus[: len(rows)]
 
         return rows, forget
+
+
+def passing(pdus: list[Parcel], edus: list[Parcel]) -> tuple[list[Parcel], list[Parcel]]:
+    """One transaction without updates of keys, which keeps each room's and each member's order."""
+    waits_from: dict[str, int] = {}
+    free_edus: list[Parcel] = []
+    for parcel in edus:
+        if not (sender := parcel.row.sender if isinstance(parcel.row, DurableEdu) else ""):
+            return [], []  # From before format 4, and so perhaps anyone's room key.
+        if sender not in waits_from:
+            if len(free_edus) == MAX_EDUS or starts_alone([parcel.json]):
+                waits_from[sender] = parcel.arrival
+            else:
+                free_edus.append(parcel)
+    if (count := len(_fitting(free_edus, MAX_EDUS))) < len(free_edus):
+        return [], free_edus[:count]
+    waiting_rooms: set[str] = set()
+    free_pdus: list[Parcel] = []
+    for parcel in pdus:
+        if isinstance(row := parcel.row, Pdu) and row.event.room_id not in waiting_rooms:
+            if waits_from.get(row.event.sender, parcel.arrival) < parcel.arrival:
+                waiting_rooms.add(row.event.room_id)
+            else:
+                free_pdus.append(parcel)
+    return free_pdus[: len(_fitting(free_pdus, MAX_PDUS))], free_edus
 
 
 def _fitting(queue: list[Parcel], most: int) -> list[bytes]:

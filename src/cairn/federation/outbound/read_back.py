@@ -33,11 +33,12 @@ POLL = Backoff(0.1, 1.0)
 class ReadBack:
     """For one catch-up of one server."""
 
-    def __init__(self, front: Front, transmitter: Transmitter) -> None:
+    def __init__(self, front: Front, transmitter: Transmitter, stalls: Counter[str]) -> None:
         self._front = front
         self._transmitter = transmitter
-        self._stalls = Counter[str]()
-        """Has every room that has ever stalled, with how often in a row."""
+        self._stalls = stalls
+        self.unconfirmed: set[str] = set()
+        """Rooms with a page that the server did not show. Their debts must stay until the end."""
         self.to_repeat = deque[Pdu](maxlen=MAX_REPEATED)
         """Redactions and removals that may have been dropped among the messages."""
 
@@ -45,11 +46,13 @@ class ReadBack:
         """Ends early if the delivery is abandoned."""
         ours = [pdu for pdu in page if server_of(pdu.event.sender) == self._front.server_name]
         if ours and self._stalls[room_id] < MAX_STALLS:
-            if not await self._is_stored([pdu.event.event_id for pdu in ours[::-STRIDE]]):
+            if await self._is_stored([pdu.event.event_id for pdu in ours[::-STRIDE]]):
+                del self._stalls[room_id]
+            else:
                 self._stalls[room_id] += 1
-            elif room_id in self._stalls:
-                self._stalls[room_id] = 0
-        if room_id in self._stalls:
+        if self._stalls[room_id]:
+            self.unconfirmed.add(room_id)
+        if room_id in self.unconfirmed:
             self.to_repeat.extend(filter(self._is_essential, ours))
 
     def _is_essential(self, pdu: Pdu) -> bool:
