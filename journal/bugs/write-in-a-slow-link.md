@@ -21,4 +21,4 @@ Messages are no commands, and pay nothing. A worker keeps up to 8 MiB of recent 
 
 **Test.** In `tests/cluster/test_hung_up_clients.py`, the cases of a call lost on the wire, a slow link and a slow link between clusters, each seen to fail without its fix. On three nodes the cut then undid none of five writes, and congestion none of three. The case with the relay passes too.
 
-**Beyond this fix.** A write that got no answer may still apply if its sender writes nothing newer on that shard. The roll call covers neither typing nor receipts, and goes back over one forwarding only.
+**Beyond this fix.** A write that got no answer may still apply if its sender writes nothing newer on that shard. The roll call also [covers typing and receipts](typing-in-a-slow-link.md), and goes back over one forwarding only.

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from cairn.api import first_writes  # noqa: F401
 from cairn.api.gate import Gate
 from cairn.api.router import Router
 from cairn.api.serving import http_server
@@ -18,6 +19,8 @@ from cairn.move import tunnel
 from cairn.move.usher import Stage
 from cairn.net.http.forwarding import Forwarder
 from cairn.net.rpc.peers import Dialer, Server, for_client, remote
+from cairn.rooms.client.receipts import add_receipt, own_receipts
+from cairn.rooms.client.typists import Typists, set_typing
 from cairn.runtime.abandonment import abandoned_if
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.shared_work import SharedWork
@@ -26,6 +29,7 @@ from tests.cluster.held_up import GATES, CutLink, put_note_after_a_read
 from tests.rigs.http import bare_front
 from tests.rigs.local import LocalCluster
 from tests.rigs.waiting import eventually
+from tests.rooms.room_rig import ADA, new_room
 
 
 @command
@@ -162,6 +166,36 @@ async def test_nor_one_that_a_slow_link_delivers_long_before_its_withdrawal(loca
         connection._transport = link._real
         link._real.write(b"".join(link.held[ahead:]))
     assert await other.call(ledger.balance, "a") == 1
+
+
+@pytest.mark.parametrize(
+    ("write", "old", "new"),
+    [
+        (set_typing, [30_000], [0]),
+        (add_receipt, ["m.read", "$old", ""], ["m.read", "$new", ""]),
+    ],
+)
+async def test_nor_a_typing_notice_or_a_receipt(local, write, old, new):
+    def shown(shard):
+        typists = shard.local(Typists).latest(room.room_id).user_ids
+        return typists + [receipt.event_id for receipt in own_receipts(room, ADA)]
+
+    room = await local.on_shard(0, new_room)
+    connection, other = link_of(local), local.add_front()[0]
+    await other.call(ledger.balance, "a")
+    link = CutLink(connection)
+    async with serving(lambda: local.call(write, room.room_id, ADA, *old)) as hang_up:
+        await eventually(lambda: any(write.name.encode() in data for data in link.held))
+        ahead = len(link.held)
+        await hang_up()
+        async with serving(lambda: other.call(write, room.room_id, ADA, *new)):
+            pass
+        link._real.write(b"".join(link.held[:ahead]))
+        for _ in range(2):  # By the second answer, the worker has read that call.
+            await other.call(ledger.balance, "a")
+        connection._transport = link._real
+        link._real.write(b"".join(link.held[ahead:]))
+    assert await local.on_shard(0, shown) == new[1:2]
 
 
 async def test_a_member_who_writes_through_two_fronts_at_once_is_served_by_both(local):

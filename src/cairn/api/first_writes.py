@@ -9,6 +9,7 @@ from cairn.accounts.cross_signing import sign_own_key, sign_user
 from cairn.accounts.media.cache import evict_media
 from cairn.federation.inbound.receiving import hold_unverified, receive_events, set_aside
 from cairn.rooms.client.receipts import add_receipt
+from cairn.rooms.client.typists import set_typing
 from cairn.services.accounts.to_device import deliver_each, queue_messages
 from cairn.services.keys.device_lists import note_remote_change
 
@@ -26,3 +27,6 @@ for _write in (
     sign_user,
 ):
     _write.binds_request = True
+
+# These replace a value as a command does, but are too frequent to store a reply for each.
+add_receipt.is_ordered = set_typing.is_ordered = True

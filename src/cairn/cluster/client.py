@@ -126,7 +126,7 @@ class Cluster:
     async def call(self, operation: Operation[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
         """Run an operation, waiting out any failover. The result is committed and up to date."""
         index = shard_of(args[0], self.shard_count)  # type: ignore[arg-type]
-        call_id = _new_call_id() if operation.is_once else b""
+        call_id = _new_call_id() if operation.is_ordered else b""
         body = pack((index, call_id, operation.encode_arguments(args, kwargs)))
         reply = await self.send(index, operation.name, body)
         if operation.binds_request:

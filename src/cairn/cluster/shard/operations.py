@@ -33,6 +33,8 @@ class Operation(Signature[R], Generic[P, R]):
         self.is_once = is_once
         self.binds_request = is_once
         """Once it has run, a request is seen through though its client hangs up."""
+        self.is_ordered = is_once
+        """A slow link cannot make it land after its sender's newer ones. See `late_calls`."""
         self.stored_name: str | None = None
         OPERATIONS[self.name] = self
 

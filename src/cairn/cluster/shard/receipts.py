@@ -33,8 +33,7 @@ def run_once(
 ) -> Raw:
     call_id, origin = call_id[:RANDOM_ID_BYTES], call_id[RANDOM_ID_BYTES:]
     with shard.lock(call_id):
-        stored = REPLIES.get(shard, b"\0" + call_id) or REPLIES.get(shard, b"\1" + call_id)
-        if stored is not None:
+        if operation.is_once and (stored := _stored_reply(shard, call_id)) is not None:
             shard.await_effects()
             return Raw(stored)
         if origin:
@@ -42,9 +41,13 @@ def run_once(
         shard.call.check_caller()
         writes_before = shard.store.write_count
         reply = pack(operation.function(shard, *args))
-        if shard.store.write_count != writes_before:
+        if operation.is_once and shard.store.write_count != writes_before:
             REPLIES.put(shard, shard.local(_Generations).current + call_id, bytes(reply))
         return reply
+
+
+def _stored_reply(shard: Shard, call_id: bytes) -> bytes | None:
+    return REPLIES.get(shard, b"\0" + call_id) or REPLIES.get(shard, b"\1" + call_id)
 
 
 @job(GENERATION_S / 8)
