@@ -9,7 +9,8 @@ import pytest
 
 from cairn.federation.client import FederationClient
 from cairn.federation.errors import Refused
-from cairn.federation.outbound import absences
+from cairn.federation.outbound import absences, read_back
+from cairn.federation.outbound.destination import Destination
 from cairn.federation.outbound.transmitter import Transmitter
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.registry import require_room
@@ -17,7 +18,7 @@ from cairn.rooms.remote.outbound_log import OutboundLog
 from tests.federation.test_own_outages import rig  # noqa: F401
 from tests.federation.test_undelivered import is_caught_up, uncut, write_off
 from tests.rigs.waiting import eventually
-from tests.rooms.room_rig import ADA, say
+from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 
 BODIES = [str(number) for number in range(120)]
 
@@ -28,7 +29,8 @@ def peer(monkeypatch):
 
     async def attempt(self, transaction):
         peer.transmitter = self
-        await peer.when_sent(transaction)
+        if await peer.when_sent(transaction):
+            return 503
         for pdu in orjson.loads(transaction.body)["pdus"]:
             if pdu["content"] not in peer.queue + peer.stored:
                 peer.queue.append(pdu["content"])
@@ -130,3 +132,50 @@ async def test_a_server_that_is_stuck_gets_the_redactions_again(
     rig.start()
     await eventually(lambda: is_caught_up(rig.local))
     assert {"redacts": "$secret"} in peer.queue
+
+
+async def say_live(local, peer, bodies):
+    def talk(shard):
+        room = new_room(shard, name="live")
+        receive(room, Branch(room).member("@bob:b.test"))
+        return [say(room, body).event for body in bodies]
+
+    peer.contents |= {event.event_id: event.content for event in await local.on_shard(0, talk)}
+
+
+@pytest.mark.parametrize("shows", [True, False])
+@pytest.mark.parametrize("is_written_off", [False, True])
+async def test_nor_does_the_queue_behind_an_outage_or_a_catch_up(
+    rig,  # noqa: F811
+    peer,
+    monkeypatch,
+    is_written_off,
+    shows,
+):
+    """A server that shows nothing of it is waited for once."""
+
+    async def hold_until_all_is_queued(transaction):
+        peer.when_sent = go_on
+        await eventually(lambda: len(queued) >= len(live))
+        return not is_written_off
+
+    def add_pdu(self, parcel, room_id, real=Destination.add_pdu):
+        real(self, parcel, room_id)
+        queued.extend([parcel] if b"live" in parcel.json and b"body" in parcel.json else [])
+
+    live, queued = [f"live {number}" for number in range(300)], []
+    go_on, peer.when_sent = peer.when_sent, hold_until_all_is_queued
+    monkeypatch.setattr(Destination, "add_pdu", add_pdu)
+    monkeypatch.setattr(read_back, "BACKLOG_PATIENCE_S", 60 if shows else 0.01, raising=False)
+    if is_written_off:
+        await miss(rig.local, peer)
+    rig.start()
+    if is_written_off:
+        await eventually(lambda: peer.when_sent is go_on)
+    await say_live(rig.local, peer, live)
+    if not shows:
+        peer.contents = {key: each for key, each in peer.contents.items() if each["body"] in BODIES}
+    await eventually(lambda: live[-1] in [each.get("body") for each in peer.stored + peer.queue])
+    if shows:
+        bodies = [each.get("body") for each in peer.stored + peer.queue]
+        assert [body for body in bodies if body in live] == live

@@ -19,6 +19,7 @@ from cairn.federation.outbound.catch_up import (
     write_off_rows,
 )
 from cairn.federation.outbound.pacing import Pacer
+from cairn.federation.outbound.read_back import PacedBacklog
 from cairn.federation.outbound.sightings import Sightings
 from cairn.federation.outbound.transmitter import Transmitter, rest_after
 from cairn.federation.settings import FederationSettings
@@ -91,6 +92,7 @@ class Destination:
         """Set while the server is written off."""
         self._owed_rooms: set[str] = set()
         self._replay = ReplayTime(LONGEST_REPLAY_S)
+        self._backlog: PacedBacklog | None = None
         self._is_running = self._is_sending = self._is_checked = self._must_write_off = False
         self._has_begun = self._is_stopped = self._have_others_passed = False
         self._task: asyncio.Task[None] | None = None
@@ -238,11 +240,26 @@ class Destination:
         if await self._sending(self._transmitter.deliver(edus, pdus, self._context.patience_s)):
             if self._transmitter.refused:
                 await self._set_refused_aside(self.pdus[: len(pdus)] + self._edus[:durable_count])
+            sent = self.pdus[: len(pdus)]
             del self.pdus[: len(pdus)], self._edus[:durable_count]
             if not is_alone:
                 self._signals_sent = []
+            if self._backlog or self._transmitter.has_retried:
+                await self._pace(sent)
         else:
             await self._note_failure()
+
+    async def _pace(self, sent: list[Parcel]) -> None:
+        if self._transmitter.has_retried:
+            self._begin_pacing()
+        if self._backlog and not self._must_write_off:
+            rows = [parcel.row for parcel in sent if isinstance(parcel.row, Pdu)]
+            if not await self._sending(self._backlog.wait_for(rows, len(self.pdus))):
+                self._backlog = None
+
+    def _begin_pacing(self) -> None:
+        if self._backlog is None and len(self.pdus) > MAX_PDUS:
+            self._backlog = PacedBacklog(self._context.front, self._transmitter, len(self.pdus))
 
     def _passing_late_updates(self) -> tuple[list[Parcel], list[Parcel]] | None:
         """Events and EDUs that need not wait for the updates of keys that have piled up."""
@@ -334,7 +351,8 @@ class Destination:
         has_answered = await self._sending(
             catch_up(front, self._transmitter, self._queued_edus, replay)
         )
-        self._is_checked = False
+        self._is_checked, self._backlog = False, None
+        self._begin_pacing()
         # New events can fill the queue behind a replay that is going well.
         if not (has_answered or (self._must_write_off and replay.left_s < left_s)):
             await self._postpone()

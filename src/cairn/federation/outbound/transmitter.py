@@ -63,6 +63,8 @@ class Transmitter:
         self.conduct = Conduct(server, equipment.faults)
         self.refused: set[bytes] = set()
         """The parts of the last delivery that the server will not take. The caller keeps them."""
+        self.has_retried = False
+        """The last delivery did not succeed at once."""
         self._equipment = equipment
         self._make = equipment.transactions.make
         self._connection: Connection | None = None
@@ -81,7 +83,7 @@ class Transmitter:
         self, edus: Sequence[bytes], pdus: Sequence[bytes], patience_s: float
     ) -> bool:
         """Send what fits in one transaction. False if the server fails for longer than that."""
-        self._is_abandoned, self.refused = False, set()
+        self._is_abandoned, self.has_retried, self.refused = False, False, set()
         self.conduct.begin(is_present=patience_s > 0)
         try:
             return await self._deliver(edus, pdus, patience_s)
@@ -107,6 +109,7 @@ class Transmitter:
                 self.conduct.note_unreached()
             if status == 200:
                 return True
+            self.has_retried = True
             is_suspect = status in MALFORMED or not (patience_s or status in PASSING)
             if is_suspect and await self._attempt(self._make((), (), PROBE_BYTES)) == 200:
                 if (refusals := refusals + 1) >= REFUSALS_TO_BLAME:
