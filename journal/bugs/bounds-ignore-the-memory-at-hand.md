@@ -20,6 +20,7 @@ So their limit no longer falls. Other classes can still be left at their floors 
 **What remains.** The floors add up to more than a very small machine has. Caches that are sized when they are made, the engines, and what lies outside the classes do not follow. Version 1 of control groups is not read.
 A front with 16 MiB to spare under `RLIMIT_DATA` is still ended by unread replies, and restarted: `tests/known_bugs/limits/test_front_with_less_than_its_floors.py`.
 
-**K34 did not recur.** That was a node killed in a three-node `abuse` run. One more run of `python -m sim scenario abuse` lost no node and gave no wrong answer. The highest node took 1,046 MB of its 1,500.
+**K34 recurred once.** That was a node killed in a three-node `abuse` run. In one more run of `python -m sim scenario abuse`, the highest node took 1,046 MB of its 1,500. In another, on four cores of a busy machine, the rig killed a node after the move's copy:
+its processes' peaks added up to 1,507 MB, of which the front had 652 and the shard worker 510. The rig limits each process to the whole cap and adds up peaks that need not coincide, so no process saw a shortage. Under a control group they would have. That was not run.
 
 **Test.** `tests/node/test_a_front_with_little_memory.py`, which was seen to fail without the fix, and `tests/runtime/test_spare_memory.py`.

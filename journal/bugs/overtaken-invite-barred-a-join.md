@@ -14,4 +14,4 @@
 
 **Test.** `tests/federation/test_overtaken_handshakes.py`, seen to fail without the fix.
 
-**Still open**, as `late-invites`: a request that has timed out can arrive after a different invite (`tests/known_bugs/federation/test_late_invite_bars_a_join.py`). No wait would be long enough to rule that out. A server outside the room is sent a withdrawal at once, so there a retry is a new event, and the late one shows as an invite again. That bars no join.
+**Still open**, as `late-invites`: a request that has timed out can arrive after a different invite (`tests/known_bugs/federation/test_late_invite_bars_a_join.py`). No wait would be long enough to rule that out. A server outside the room is sent a withdrawal at once, so there a retry is a new event, and the late one shows as an invite again (`test_late_invite_shows_again.py` beside that test). That bars no join.

@@ -4,6 +4,8 @@ lands. She is joined here and not there. In the control she tries to join at onc
 
 import time
 
+import pytest
+
 from tests.known_bugs.rigs.basics import need, q, until
 from tests.known_bugs.rigs.marks import CONTROL, known_bug, verdict
 from tests.known_bugs.rigs.members import Member
@@ -34,6 +36,7 @@ def memberships_after_a_late_decline(world, meanwhile, version=None):
 
 
 @known_bug("crossed-handshakes", slow=True)
+@pytest.mark.timeout(900)
 def test_decline_lands_after_ten_minutes(world):
     here, there = memberships_after_a_late_decline(
         world, lambda *_: time.sleep(0 if CONTROL else 680)

@@ -1,5 +1,6 @@
 """Three nodes on four cores take every known abuse, lose one node and move. Other members' replies
-miss their limit of 250 ms. The control looks at the same run's trial with none of that.
+miss their limit of 250 ms, and some runs also miss those for history and memory. The control looks
+at the same run's trial with none of that.
 """
 
 import json
@@ -17,5 +18,6 @@ def test_abuse_slows_other_members():
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:4]))
     command = ["taskset", "-c", cores, sys.executable, "-m", "sim", "scenario", "abuse"]
     outcome = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
-    need(all(KILLED in each for each in outcome["wrong"]), f"right answers: {outcome['wrong']}")
-    bug_if([each for each in outcome["missed"] if each.startswith("calm") == CONTROL])
+    wrong, missed = outcome["wrong"], outcome["missed"]
+    need(all(KILLED in each or "messages kept" in each for each in wrong), f"the rest: {wrong}")
+    bug_if([each for each in missed if each.startswith("calm")] if CONTROL else missed + wrong)
