@@ -5,14 +5,22 @@ import json
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
-from cairn.accounts.errands import pending_errands
+from cairn.accounts.errands import WITHDRAW_INVITE, pending_errands
 from cairn.federation.errors import Unreachable
 from cairn.federation.inbound import large_answers
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.remote import sent_invites
-from cairn.rooms.remote.admission import admit, complete_invite, end_failed_invite, prepare_invite
+from cairn.rooms.remote.admission import (
+    admit,
+    complete_invite,
+    end_failed_invite,
+    prepare_invite,
+    prepare_withdrawal,
+)
+from cairn.runtime.clock import now_ms
 from sim.matrix.events import Event
 from sim.remote import hosting
 from tests.federation.test_invites_that_go_stale import alice, host, reply, script, shown_as
@@ -29,6 +37,15 @@ MEMBER, DAN = "m.room.member", "@dan:far.test"
 async def local(tmp_path):
     async with LocalCluster(tmp_path, shards=1) as cluster:
         yield cluster
+
+
+def room_shared_with_dans_server(shard):
+    room = new_room(shard)
+    with room.writing():
+        room.send(ADA, "m.room.join_rules", {"join_rule": "public"}, "")
+        room.receive(Branch(room).member("@fay:far.test", "join"))
+    assert "far.test" in room.joined_servers
+    return room
 
 
 def invite_dan(room, **content):
@@ -113,7 +130,7 @@ async def test_a_retried_invite_is_the_same_event(peers, alice, script, first):
 
 async def test_a_different_invite_waits_but_not_for_good(local, monkeypatch):
     def check(shard):
-        room = new_room(shard)
+        room = room_shared_with_dans_server(shard)
         first = invite_dan(room)
         assert refusal(invite_dan, room, reason="Second") == 429
         end_failed_invite(shard, room.room_id, first.event_id, True)
@@ -124,15 +141,21 @@ async def test_a_different_invite_waits_but_not_for_good(local, monkeypatch):
     await local.on_shard(0, check)
 
 
-async def test_an_invite_is_withdrawn_only_once_its_retry_has_failed_too(local):
+async def test_a_server_outside_the_room_is_sent_a_new_event_each_time(local):
+    """Its user may have declined the first, whose repeat it would then not show."""
+    room = await local.on_shard(0, new_room)
+    first = await local.on_shard(0, lambda _: invite_dan(room))
+    await eventually(lambda: now_ms() > first.origin_server_ts)
+
     def check(shard):
-        room = new_room(shard)
-        invite_id = invite_dan(room).event_id
-        invite_dan(room)
-        end_failed_invite(shard, room.room_id, invite_id, True)
-        assert not pending_errands(shard, 0, 0)
-        end_failed_invite(shard, room.room_id, invite_id, False)
-        assert len(pending_errands(shard, 0, 0)) == 1
+        second = invite_dan(room)
+        assert second.event_id != first.event_id
+        end_failed_invite(shard, room.room_id, first.event_id, True)
+        complete_invite(shard, room.room_id, second)
+        assert room.membership(DAN) == "invite"
+        (errand,) = [each for each in pending_errands(shard, 0, 0) if each.kind == WITHDRAW_INVITE]
+        failed = msgspec.msgpack.decode(errand.details, type=sent_invites.FailedInvite)
+        assert prepare_withdrawal(shard, room.room_id, ADA, failed) is None
 
     await local.on_shard(0, check)
 
@@ -183,7 +206,7 @@ async def test_a_join_does_not_overtake_a_decline(alice, host, resident, decline
         resident.released.set()
         await slow
     assert (await post(alice, host.room.id, "join")).status == 403
-    assert [leave.id for leave in resident.leaves] == [resident.leaves[0].id] * 2
+    assert len(resident.leaves) > 1 and len({leave.id for leave in resident.leaves}) == 1
     assert (resident.membership, await shown_as(alice, host.room.id)) == ("leave", None)
     resident.released.set()
     (await slow).ok()
@@ -192,8 +215,8 @@ async def test_a_join_does_not_overtake_a_decline(alice, host, resident, decline
 @pytest.mark.parametrize("then", ["a new invite comes", "it is refused"])
 async def test_a_lost_decline_does_not_bar_a_join_for_good(alice, host, resident, then):
     resident.released.set()
-    (await post(alice, host.room.id, "leave")).ok()
     resident.takes_leaves = 503
+    (await post(alice, host.room.id, "leave")).ok()
     assert (await post(alice, host.room.id, "join")).status == 502
     if then == "it is refused":
         resident.takes_leaves = 403
@@ -201,6 +224,36 @@ async def test_a_lost_decline_does_not_bar_a_join_for_good(alice, host, resident
         await host.offer(host.member(alice, "invite"))
     (await post(alice, host.room.id, "join")).ok()
     assert resident.membership == "join"
+
+
+@pytest.mark.parametrize("step", ["make_leave", "send_leave"])
+async def test_a_decline_in_an_outage_arrives_after_it(alice, host, resident, script, step):
+    async def fail(_):
+        return reply(503, {})
+
+    resident.released.set()
+    script({step: fail})
+    (await post(alice, host.room.id, "leave")).ok()
+    assert (resident.membership, await shown_as(alice, host.room.id)) == ("invite", None)
+    script(make_leave=resident._make, send_leave=resident._take_leave)
+    await eventually(lambda: resident.membership == "leave")
+
+
+async def test_a_late_decline_leaves_a_newer_invite_alone(alice, host, resident, script):
+    asked = []
+
+    async def make_once_invited_again(request):
+        asked.append(request)
+        if len(asked) == 1:
+            return reply(503, {})
+        host.member(alice, "invite", reason="One that is still on its way to us")
+        return await resident._make(request)
+
+    script(make_leave=make_once_invited_again)
+    (await post(alice, host.room.id, "leave")).ok()
+    await eventually(lambda: len(asked) > 1)
+    (await post(alice, host.room.id, "join")).ok()
+    assert (resident.membership, resident.leaves) == ("join", [])
 
 
 @pytest.mark.parametrize("leaves", ["are taken", "fail"])

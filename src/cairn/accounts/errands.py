@@ -17,6 +17,7 @@ from cairn.cluster.subscriptions.topics import Topic, key_on_shard
 PAGE = 256
 LEAVE_ROOMS, SPREAD_PROFILE, FOLLOW_JOIN = "leave rooms", "spread profile", "follow join"
 CHECK_INVITE, WITHDRAW_INVITE = "check an invite", "withdraw an invite"
+DELIVER_DECLINE = "deliver a decline"
 MAX_OPTIONAL = 64
 
 

@@ -10,7 +10,14 @@ from functools import partial
 
 import msgspec
 
-from cairn.accounts.errands import CHECK_INVITE, LEAVE_ROOMS, Errand, add_errand, offer_errand
+from cairn.accounts.errands import (
+    CHECK_INVITE,
+    DELIVER_DECLINE,
+    LEAVE_ROOMS,
+    Errand,
+    add_errand,
+    offer_errand,
+)
 from cairn.accounts.joins import follow_join
 from cairn.accounts.previews import bare_preview, preview_of
 from cairn.accounts.users import is_deactivated
@@ -268,11 +275,18 @@ def record_invite(shard: Shard, user_id: str, room_id: str, invite: Membership) 
 
 
 @operation
-def reject_remote(shard: Shard, user_id: str, room_id: str, pending_id: str, ts: int) -> None:
-    """End an invite or knock for the user alone, when no server in the room would take a leave."""
+def reject_remote(
+    shard: Shard, user_id: str, room_id: str, pending_id: str, ts: int, owed: bytes = b""
+) -> None:
+    """End an invite or knock for the user alone, when no server in the room would take a leave.
+
+    `owed` is the details of an errand to try again.
+    """
     known = MEMBERSHIPS.get(shard, user_id, room_id)
     if known is not None and known.membership in PENDING and known.event_id == pending_id:
         record(shard, user_id, room_id, _declined(user_id, known, ts))
+        if owed:
+            offer_errand(shard, user_id, DELIVER_DECLINE, owed)
 
 
 def as_shown(user_id: str, held: Membership, ignored: frozenset[str]) -> Membership:

@@ -4,7 +4,8 @@ The row is committed before the invite is signed, so one whose front has died is
 
 Synapse holds the invite that it signed last to be its user's membership, and cannot join them if
 the room prefers another. So a retry sends the same event, whichever request arrives first, and a
-different invite of that user waits.
+different invite of that user waits. But a server outside the room gets a new event each time, as
+its user may have declined the first without the room's knowing.
 """
 
 import msgspec
@@ -57,7 +58,8 @@ SENT = Records(
 def begin_request(room: Room, invite: Event) -> Event:
     """Gives the event to send: this one, or the earlier one that it repeats."""
     shard, room_id, invitee = room.shard, room.room_id, invite.key[1]
-    rows = [row for _, row in SENT.under(shard, room_id) if row.invitee == invitee]
+    earlier = SENT.under(shard, room_id) if server_of(invitee) in room.joined_servers else ()
+    rows = [row for _, row in earlier if row.invitee == invitee]
     for row in rows:
         if row.event and _stands_for(row.event, invite) and not is_judged(room, row.event):
             row.sent_ms, row.open_requests, row.is_resent = now_ms(), row.open_requests + 1, True

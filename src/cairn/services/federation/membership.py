@@ -4,15 +4,13 @@ Each event is committed as an intent before it is signed. Each call records the 
 """
 
 import asyncio
-import logging
 from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from http import HTTPStatus
 from typing import Any
 
 import msgspec
 
-from cairn.accounts.errands import Errand
-from cairn.accounts.memberships import membership_in, record_remote, reject_remote
+from cairn.accounts.memberships import declined_id, membership_in, record_remote
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import NotConnected, Refused, RemoteError, Unreachable
@@ -27,6 +25,7 @@ from cairn.federation.inbound.large_answers import (
     store_state,
 )
 from cairn.federation.inbound.left_out import keep_unstored, keyless_beneath
+from cairn.federation.inbound.releasing import is_passing
 from cairn.federation.inbound.reserving import NoSpace
 from cairn.federation.inbound.unverified_report import note_refused_join
 from cairn.federation.inbound.verifier import Verifier
@@ -45,21 +44,17 @@ from cairn.protocol.signing import signatures_by
 from cairn.protocol.versions import ROOM_VERSIONS, Resolution, RoomVersion, room_version
 from cairn.rooms.remote.admission import complete_invite, end_failed_invite, prepare_invite
 from cairn.rooms.remote.intents import LIFE_MS, end_join, intend_join, intend_knock
-from cairn.rooms.remote.sent_declines import intend_decline, is_joining, unconfirmed_decline
+from cairn.rooms.remote.sent_declines import intend_decline, unconfirmed_decline
 from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.shared_work import SharedWork
 from cairn.runtime.tasks import Tasks
-from cairn.services.accounts.errands import errand
 from cairn.services.federation.lost_invitees import note_lost_invitees
 from cairn.services.federation.previews import stripped_state
-
-logger = logging.getLogger(__name__)
 
 MAX_SERVERS_TRIED = 10
 MAX_HANDSHAKE_BYTES = 1 << 20
 TURN_POLL_S = 0.1
-UNFINISHED_POLL_S = 0.5
 LEAVE_PATIENCE_MS = 5000
 FRESH_INVITE_MS, FRESH_INVITE_POLL_S = 10_000, 0.5
 """We show an invite once we have signed it, which is before its sender has stored it."""
@@ -67,7 +62,7 @@ DELIVERY_PATIENCE_S = 10.0
 GAP_PATIENCE_S = 30.0
 _TRY_ANOTHER = ("M_UNABLE_TO_AUTHORISE_JOIN", "M_UNABLE_TO_GRANT_JOIN", "M_UNRECOGNIZED")
 _GRAPH_FIELDS = ("auth_events", "prev_events", "depth")
-_JOINING = "The user is joining that room"
+JOINING = "The user is joining that room"
 
 
 class _Unverifiable(RemoteError):
@@ -83,7 +78,7 @@ async def join_remote(
     front: Front, user_id: str, room_id: str, via: Sequence[str], content: JsonObject
 ) -> None:
     """It goes on if the client leaves, and a client that asks again waits for the same join."""
-    handshake = _Handshake(front, user_id, room_id, {**content, "membership": "join"})
+    handshake = Handshake(front, user_id, room_id, {**content, "membership": "join"})
     await front.service(_joins).run(
         (user_id, room_id), lambda: handshake.try_each(via, handshake.join)
     )
@@ -92,22 +87,8 @@ async def join_remote(
 async def knock_remote(
     front: Front, user_id: str, room_id: str, via: Sequence[str], content: JsonObject
 ) -> None:
-    handshake = _Handshake(front, user_id, room_id, {**content, "membership": "knock"})
+    handshake = Handshake(front, user_id, room_id, {**content, "membership": "knock"})
     await handshake.try_each(via, handshake.knock_or_leave)
-
-
-async def leave_remote(
-    front: Front, user_id: str, room_id: str, content: JsonObject, via: Sequence[str] = ()
-) -> None:
-    """Decline an invite or withdraw a knock. If no server takes it, it ends for the user alone."""
-    handshake = _Handshake(front, user_id, room_id, {**content, "membership": "leave"})
-    try:
-        await handshake.try_each(via, handshake.knock_or_leave)
-    except MatrixError as error:
-        if await front.cluster.call(is_joining, room_id, user_id):
-            raise Unavailable(_JOINING) from None
-        logger.info("No server took the leave of %s from %s: %s", user_id, room_id, error.message)
-        await front.cluster.call(reject_remote, user_id, room_id, handshake.began_from, now_ms())
 
 
 async def invite_remote(
@@ -140,23 +121,6 @@ async def invite_remote(
     return event.event_id
 
 
-@errand(unfinished_joins.TAKE_BACK_JOIN, in_order=False, is_slow=True)
-async def take_back_join(front: Front, pending: Errand) -> None:
-    """Leave, if a join that the room's server has taken comes to nothing here."""
-    room_id, user_id = pending.user_id, pending.details.decode()
-    handshake = _Handshake(front, user_id, room_id, {"membership": "leave"})
-    while True:
-        owed, is_busy = await front.cluster.call(unfinished_joins.unfinished_join, room_id, user_id)
-        if owed is None:
-            return
-        if not is_busy and await handshake.take_back(owed.server, owed.join_id):
-            await asyncio.sleep(unfinished_joins.MARGIN_MS / 1000)
-            await front.cluster.call(
-                unfinished_joins.forget_unfinished, room_id, user_id, owed.join_id
-            )
-        await asyncio.sleep(UNFINISHED_POLL_S)
-
-
 async def _can_be_taken_back(join: Event, answer: StateAnswer, version: RoomVersion) -> bool:
     """Only if the member can then join again.
 
@@ -169,15 +133,14 @@ async def _can_be_taken_back(join: Event, answer: StateAnswer, version: RoomVers
 
 def _weight(failure: MatrixError) -> tuple[bool, bool]:
     """One server's 404 must not hide that another may take the request later."""
-    is_passing = failure.status >= 500 or failure.status == HTTPStatus.TOO_MANY_REQUESTS
-    return isinstance(failure, _Unverifiable), is_passing
+    return isinstance(failure, _Unverifiable), is_passing(failure)
 
 
 def _joins(front: Front) -> SharedWork[None]:
     return SharedWork()
 
 
-class _Handshake:
+class Handshake:
     def __init__(self, front: Front, user_id: str, room_id: str, content: JsonObject) -> None:
         self._front = front
         self._call = front.cluster.call
@@ -185,7 +148,7 @@ class _Handshake:
         self._room_id = room_id
         self._content = {key: value for key, value in content.items() if key != JOIN_AUTHORISER}
         self._kind: str = content["membership"]
-        self._candidates_found: list[str] = []
+        self.servers: list[str] = []
         self._delivered_by_s = 0.0
         self._resent_id = ""
         """The earlier decline that this join has sent again."""
@@ -195,8 +158,8 @@ class _Handshake:
     async def try_each(self, via: Iterable[str], attempt: Callable[[str], Awaitable[None]]) -> None:
         """A resident's clear refusal is final. Anything else is a reason to try the next."""
         failure = not_found("No server is known that could be asked about that room")
-        self._candidates_found = await self._candidates(via)
-        for server in self._candidates_found:
+        self.servers = await self._candidates(via)
+        for server in self.servers:
             try:
                 return await self._once_invited(server, attempt)
             except NoSpace:
@@ -238,12 +201,25 @@ class _Handshake:
         if self._kind == "knock":
             await self._call(intend_knock, *intent)
         elif not await self._call(intend_decline, *intent):
-            raise Unavailable(_JOINING)
+            raise Unavailable(JOINING)
         answer = await self._send(server, event, version)
         preview = stripped_state(answer.get("knock_room_state"))
         await self._call(
             record_remote, self._user_id, event, version.identifier, preview, self.began_from
         )
+
+    async def decline_late(self, pending_id: str, server: str) -> None:
+        """Tell the room of a decline that ended that invite or knock here, if both still stand."""
+        if self.began_from != declined_id(pending_id):
+            return
+        if await self._resends_decline(server):
+            return
+        leave, version = await self._make(server)
+        if pending_id in leave.auth_events and not await self._is_done_meanwhile():
+            intent = self._room_id, leave, version.identifier, pending_id
+            if not await self._call(intend_decline, *intent):
+                raise Unavailable(JOINING)
+            await self._send(server, leave, version)
 
     async def take_back(self, server: str, join_id: str) -> bool:
         """Leave, unless the membership has changed since that join. False if it must wait."""
@@ -400,7 +376,7 @@ class _Handshake:
 
         if answer.members_omitted:
             raise Unreachable(server, "It left the members out, though all were asked for")
-        others = [*self._candidates_found[:2], *commonest_signers(answer)]
+        others = [*self.servers[:2], *commonest_signers(answer)]
         verifier = Verifier(self._front, Provenance(server, join=join, others=others))
         # A room's version is fixed by its first import, so a wrong one would bar every later join.
         if not await proves_version(answer, room_id, version, verifier):

@@ -16,6 +16,7 @@ from cairn.rooms.actions.members import Elsewhere, NeedsRooms
 from cairn.services.accounts.allowance import Allowances
 from cairn.services.accounts.profiles import member_profile
 from cairn.services.federation import membership as handshakes
+from cairn.services.federation.leaving import leave_remote
 
 
 async def change_membership(
@@ -96,7 +97,7 @@ async def _by_handshake(
     candidates = dict.fromkeys(via)
     servers = [server for server in candidates if server and server != front.server_name]
     if membership == "leave" and is_pending:
-        await handshakes.leave_remote(front, user_id, room_id, content, servers)
+        await leave_remote(front, user_id, room_id, content, servers)
     elif membership == "leave" and before is not None and before.membership == "leave":
         return before.event_id
     elif membership not in ("join", "knock"):
