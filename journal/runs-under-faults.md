@@ -14,7 +14,7 @@ An independent checker, a model, ran these on one shared machine of 32 cores. Th
 | Seed 213: twelve nodes for ten minutes, `everyday` at 50/s, five lost, and a move | Passed |
 | Its own load and checker, seed 215 | **Failed.** A starting node ran a write whose client had hung up |
 
-Of the four faults that were added for the worst bugs of 0.4.0, three fail at 1d82e6c. `write-across-cuts` does not.
+Of the four faults that were added for the worst bugs of 0.4.0, three fail at 1d82e6c. `write-across-cuts` did not, until it was [sharpened](aimed-faults.md).
 
 ### Seed 301 at bc45314: failed
 

@@ -4,9 +4,9 @@ Each runs beside the usual load, and notes what it expected and what came.
 """
 
 import asyncio
-import itertools
 import signal
 from collections.abc import Callable, Coroutine
+from functools import partial
 from typing import Any
 
 from sim.matrix.events import MEMBER, POWER_LEVELS, Event
@@ -14,7 +14,7 @@ from sim.matrix.signing import Json
 from sim.promises.doors import path_of
 from sim.promises.faults import FAULTS
 from sim.promises.holes import ForgetfulRoom
-from sim.promises.host_faults import cut_one_link
+from sim.promises.host_faults import Cut, cut_one_link
 from sim.promises.rig import Rig
 from sim.promises.world import Member, World, until
 from sim.remote import hosting
@@ -27,40 +27,56 @@ Aimed = Callable[[Rig, World, RemoteServer], Coroutine[Any, Any, None]]
 _WRITERS, _CUTS = 24, 4
 _DEVICES, _KEYS = 100, 100
 _TOPIC = "m.room.topic"
+_SETTLING_SECONDS = 3.0
 _RESENDING_SECONDS = 30.0
 """A kernel sends again at doubling intervals, so this long after a cut of 10 s it has done so."""
 
 
 async def write_across_cuts(rig: Rig, world: World, server: RemoteServer) -> None:
     """A call that changed nothing may wait in a cut link, while its successor goes round."""
-    writers = [await world.register() for _ in range(_WRITERS)]
-    cutting = asyncio.ensure_future(asyncio.to_thread(_cut_often, rig))
+    backup = {"algorithm": "m.megolm_backup.v1.curve25519-aes-sha2", "auth_data": {}}
+    key = {"first_message_index": 0, "forwarded_count": 0, "is_verified": True, "session_data": {}}
+    written: dict[Member, set[str]] = {}
+    while len(written) < _WRITERS:
+        who = await world.register()
+        if not (await world.ask(who, "POST", "/room_keys/version", backup)).lost_attempts:
+            written[who] = set()
+    versions = {
+        who: (await world.ask(who, "GET", "/room_keys/version")).json["version"] for who in written
+    }
 
-    async def keep_writing(who: Member, url: str) -> None:
-        backup = {"algorithm": "m.megolm_backup.v1.curve25519-aes-sha2", "auth_data": {}}
-        made = await world.ask(who, "POST", "/room_keys/version", backup)
-        version, written = made.json["version"], set()
-        key = {"first_message_index": 0, "forwarded_count": 0, "is_verified": True}
-        while not (cutting.done() or made.lost_attempts):
-            name = world.fresh_name()
-            path = path_of("room_keys", "keys", world.places[0].id, name, version=version)
-            # One with a lost attempt may rightly land at any time.
-            if not (await world.ask(who, "DELETE", path, url=url)).lost_attempts:
-                await world.ask(who, "PUT", path, key | {"session_data": {}}, url=url)
-                written.add(name)
-            await asyncio.sleep(0.5)
-        await asyncio.sleep(_RESENDING_SECONDS)
-        path = path_of("room_keys", "keys", world.places[0].id, version=version)
-        kept = (await world.ask(who, "GET", path)).json["sessions"]
-        _note(world, "saved", "keys deleted by older requests", [], sorted(written - kept.keys()))
+    def path(who: Member, *name: str) -> str:
+        return path_of("room_keys", "keys", world.places[0].id, *name, version=versions[who])
 
-    await asyncio.gather(cutting, *map(keep_writing, writers, itertools.cycle(world.doors.urls)))
+    async def write(who: Member, url: str) -> None:
+        name, ask = world.fresh_name(), partial(world.ask, who, url=url, exempt=True)
+        # One with a lost attempt may rightly land at any time.
+        if not (await ask("DELETE", path(who, name))).lost_attempts:
+            await ask("PUT", path(who, name), key)
+            written[who].add(name)
 
+    async def write_across(url: str, cut: Cut) -> None:
+        # A worker with news for a front soon closes its own end, and so drops the late call.
+        with world.doors.hushed():
+            await asyncio.sleep(_SETTLING_SECONDS)
+            # First on a whole link, so that the front has its connections and knows the writers.
+            await asyncio.gather(*(write(who, url) for who in written))
+            with cut:
+                await asyncio.gather(*(write(who, url) for who in written))
+            await asyncio.sleep(_SETTLING_SECONDS)
 
-def _cut_often(rig: Rig) -> None:
+    loop = asyncio.get_running_loop()
+
+    def use(url: str, cut: Cut) -> None:
+        asyncio.run_coroutine_threadsafe(write_across(url, cut), loop).result()
+
     for _ in range(_CUTS):
-        cut_one_link(rig)
-        rig.linger()  # Calls go round for a while after a cut has ended.
+        await asyncio.to_thread(cut_one_link, rig, use)
+        await asyncio.to_thread(rig.linger)  # Calls go round for a while after a cut has ended.
+    await asyncio.sleep(_RESENDING_SECONDS)
+    for who, names in written.items():
+        kept = (await world.ask(who, "GET", path(who))).json["sessions"]
+        _note(world, "saved", "keys deleted by older requests", [], sorted(names - kept.keys()))
 
 
 async def kill_in_a_sign_out(rig: Rig, world: World, server: RemoteServer) -> None:

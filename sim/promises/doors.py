@@ -1,6 +1,7 @@
 """Requests to any node of a cluster, repeated until one of them gives a definite answer."""
 
 import asyncio
+import contextlib
 import random
 import ssl
 from collections import Counter
@@ -62,6 +63,8 @@ class Doors:
         self.lead_to_two_clusters = False
         self.patience_seconds = PATIENCE_SECONDS
         self.retries: Counter[str] = Counter()
+        self._is_open = asyncio.Event()
+        self._is_open.set()
         self._tls = tls
         self._recorder = recorder
         self._pools: dict[tuple[str, int], HttpClient] = {}
@@ -89,6 +92,15 @@ class Doors:
         async with asyncio.timeout(_LATER_WAIT_SECONDS):
             return (await pool.request(method, *request, _LATER_WAIT_SECONDS + 1)).status
 
+    @contextlib.contextmanager
+    def hushed(self) -> Iterator[None]:
+        """New requests wait, and their time does not run, unless they are `exempt`."""
+        self._is_open.clear()
+        try:
+            yield
+        finally:
+            self._is_open.set()
+
     def close(self) -> None:
         for pool in self._pools.values():
             pool.close()
@@ -109,12 +121,15 @@ class Doors:
         *,
         allowed: Collection[int] = (200,),
         hasty: bool = False,
+        exempt: bool = False,
         url: str | None = None,
         is_refusal_final: Callable[[], Awaitable[bool]] | None = None,
     ) -> Answer:
         """A `hasty` caller soon gives up on a silent node. Others wait, and so hear what a paused
         node says when it wakes. `url` takes the first attempt. A 429 is an answer only if
         `is_refusal_final` says so."""
+        if not exempt:
+            await self._is_open.wait()
         began, attempts, status, body = now(), 0, 0, b""
         wait = _HASTY_SECONDS if hasty else _LONGEST_WAIT_SECONDS
         urls = self._in_turn(url)

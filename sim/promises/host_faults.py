@@ -1,11 +1,11 @@
 """Faults of networks, disks and clocks, for a cluster whose nodes have their own."""
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from sim.promises.faults import Fault
 from sim.promises.hosts import Host, HostedCairn
-from sim.promises.rig import Rig
+from sim.promises.rig import Rig, node_urls
 from sim.servers.cairn import Node
 
 _SLOW_LINK = "tbf rate 1mbit burst 16kb latency 300ms"
@@ -41,11 +41,21 @@ def _cut_links(rig: Rig) -> None:
         rig.linger(10, 20)
 
 
-def cut_one_link(rig: Rig) -> None:
-    """Both ways, so that neither end is told that the other has given up."""
-    one, other = _hosts(rig, pair := rig.pick(2))
-    with rig.fault("cut one link", pair), one.unheard_by([other]), other.unheard_by([one]):
-        rig.linger(7, 10)
+Cut = contextlib.AbstractContextManager[None]
+
+
+def cut_one_link(rig: Rig, use: Callable[[str, Cut], None]) -> None:
+    """`use` is given the URL of one end, and makes the cut, of both ways, when it is ready."""
+    near, far = _hosts(rig, pair := rig.pick(2))
+
+    @contextlib.contextmanager
+    def cut() -> Iterator[None]:
+        with far.unheard_by([near]), near.unheard_by([far]):
+            yield
+
+    url = next(url for url in node_urls(rig.cluster) if f"//{near.address}:" in url)
+    with rig.fault("cut one link", pair):
+        use(url, cut())
 
 
 def _slow_links(rig: Rig) -> None:
