@@ -34,10 +34,10 @@ def require_present(shard: Shard, room_id: str, asker: str) -> None:
 def states_at_cut(shard: Shard, room_id: str, server: str) -> list[StateBefore] | None:
     """What a peer's `/state_ids` should give at the last cut, and at the present extremities.
 
-    None if the peer is not in the room.
+    None unless both the peer and this server are in the room.
     """
     room = require_room(shard, room_id)
-    if server not in room.joined_servers:
+    if server not in room.joined_servers or shard.server_name not in room.joined_servers:
         return None
     states = []
     at_cut = room.checkpoint.extremities if room.checkpoint else []
