@@ -154,3 +154,27 @@ async def test_neither_removing_nor_replacing_it_erases_the_copy(start_cairn, tm
     (kept,) = away.directory.glob("set-aside/*")
     now = files_in(kept)
     assert [name for name, content in held.items() if now.get(name) != content] == []
+
+
+async def test_the_declaration_outlives_the_disks_of_those_that_heard_it(start_cairn):
+    server = start_cairn(nodes=5, shards=1)
+    *others, away = server.nodes()
+    server.kill(away, *others)
+    server.restart(*others)
+    await status_when(server, says(f"waiting for {away.name}"))
+    await to_thread(server.run, "node", "lost", away.name)
+
+    def is_whole(status):
+        return status["ready"] and sum(node["log"] == "voting" for node in status["nodes"]) == 4
+
+    for name in [node.name for node in others]:
+        (node,) = [each for each in server.nodes() if each.name == name]
+        await status_when(server, is_whole)
+        server.kill(node)
+        shutil.rmtree(node.directory)
+        server.restart(node)
+    await status_when(server, is_whole)
+    access = Access(Home(server.data))
+    await replace_node(access, away.name, None)
+    await access.close()
+    assert any(away.directory.glob("set-aside/*/log/etcd/member/wal/*.wal"))

@@ -5,7 +5,8 @@ acknowledged writes, and nothing tells that from writes that were never acknowle
 erases anything, it always puts its log, ledger and fragments where only the operator deletes them.
 
 The nodes that go on are a majority, and each stores the declaration first. So a node that has just
-heard from half of the nodes knows of any declaration about itself.
+heard from half of the nodes knows of any declaration about itself. It also stores those about
+others, so a node with a new disk has them again before it joins the log.
 
 One that was only cut off still runs its etcd, which asks nobody before it takes a database from the
 others' leader. So etcd's files are held open, as they were when the node last heard.
@@ -70,8 +71,8 @@ class Keeper:
         """Call before going on without these nodes."""
         self._learn({each for each in declarations if each.node != self._entry.name})
 
-    def about(self, node: str) -> list[Declaration]:
-        return [each for each in self._known if each.node == node]
+    def known(self) -> list[Declaration]:
+        return list(self._known)
 
     async def before_erasing(self) -> None:
         """Return once nothing here needs keeping, or raise `Unavailable`."""
@@ -103,9 +104,10 @@ class Keeper:
         return all(0 <= b - a < FRESH_S for a, b in zip(self._asked_at, _now(), strict=True))
 
     async def _settle(self) -> None:
-        began, own = _now(), self._entry.generation
+        began, name, own = _now(), self._entry.name, self._entry.generation
+        self.note(heard := await self._ask())
         # A successor may have been started on the disk of the node that it replaced.
-        if new := {each for each in await self._ask() if each.generation <= own} - self._known:
+        if new := {d for d in heard if d.node == name and d.generation <= own} - self._known:
             if self._had_ledger or self._directory.etcd.exists():
                 try:
                     kept = await asyncio.to_thread(_set_aside, self._directory, self._held)
@@ -119,7 +121,7 @@ class Keeper:
 
     async def _ask(self) -> list[Declaration]:
         async def ask(node: NodeEntry) -> list[Declaration]:
-            return await self._access.dialer.call(node.address(), declared_about, self._entry.name)
+            return await self._access.dialer.call(node.address(), known_declarations)
 
         nodes = self._access.charter.roster.storage()
         others = [node for node in nodes if node.name != self._entry.name]
@@ -150,8 +152,8 @@ class Keeper:
 
 
 @remote
-async def declared_about(keeper: Keeper, node: str) -> list[Declaration]:
-    return keeper.about(node)
+async def known_declarations(keeper: Keeper) -> list[Declaration]:
+    return keeper.known()
 
 
 def kept_copies(directory: NodeDirectory) -> list[str]:

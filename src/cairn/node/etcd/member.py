@@ -31,7 +31,7 @@ from cairn.node.etcd.recovery import Found, Plan, Reseed, Resume, Testimony, Wai
 from cairn.node.etcd.standing import Admission, Phase, Standing, ask_each
 from cairn.node.etcd.upkeep import purge_released_files, shrink_database
 from cairn.node.etcd.warden import Warden
-from cairn.node.set_aside import Declaration, Keeper, declared_about
+from cairn.node.set_aside import Declaration, Keeper, known_declarations
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
@@ -122,7 +122,7 @@ class Member:
         server.provide(self, calls.standing, calls.testimony, calls.endorse, calls.declare_lost)
         server.provide(self, calls.note_idle_seats)
         server.provide(self._warden, calls.admit, calls.promote)
-        server.provide(self._keeper, declared_about)
+        server.provide(self._keeper, known_declarations)
         serve_as_commit_proxy(server, self._access.log)
         crowded_bytes = min(allowances(self._access.charter).log // 4, MOST_LEDGER_BYTES)
         ledger = Ledger(self._directory.ledger, crowded_bytes)
