@@ -228,3 +228,34 @@ async def test_a_round_that_fails_still_waits_for_the_space_to_come_back(cluster
     with pytest.raises(RuntimeError):
         await governor_of(cluster, disk)._govern()
     assert settled.is_set()
+
+
+@pytest.mark.parametrize(
+    ("shares", "at_once", "when_calm"),
+    [
+        ({"uploads": 0.6}, (0.2, 0.02), (0.2, 0.02)),
+        ({"uploads": 0.201}, (0.2, 0.02), (0.201, 0.02)),
+        ({"uploads": 0.1, "to_device": 0.12}, (0.1, 0.12), (0.1, 0.12)),
+        ({"uploads": 0.1, "to_device": 0.5}, (0.1, 0.02), (0.1, 0.02)),
+    ],
+)
+async def test_a_raised_share_is_granted_only_where_it_costs_no_history(
+    cluster, shares, at_once, when_calm
+):
+    front, log = cluster.front, cluster.access.log
+
+    async def govern(disk):
+        await read(disk)
+        await governor_of(cluster, disk)._grant_shares()
+        granted = msgspec.msgpack.decode(log.rows[0][1])
+        front.cluster.view = msgspec.structs.replace(front.cluster.view, granted_shares=granted)
+        assert disk.gauge().excess() == 0
+        return granted["uploads"], granted["to-device"]
+
+    assert await govern(meter.Meter.of(front)) == (0.2, 0.02)
+    front.settings = Settings({"shares": shares})
+    disk = meter.Meter.of(front)
+    disk.distrust_sizes()
+    assert await govern(disk) == at_once
+    cluster.time.now_s += 3600
+    assert await govern(disk) == when_calm

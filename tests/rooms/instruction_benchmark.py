@@ -66,7 +66,7 @@ class Owner:
     server_name, shard_count, budget_bytes = "cairn.test", 1, 50 << 30
 
     def __init__(self, directory):
-        self.settings, self.vault = Settings({}), self
+        self.settings, self.vault, self.granted_shares = Settings({}), self, {}
         self.engine = open_engine("rocksdb", Path(directory), self.budget_bytes)
         self.shard = Shard(self, 0, 1, Overlay(self.engine, b"\0"))
         self.shard.local(OutboxSender).resume(self)

@@ -196,6 +196,10 @@ class Worker:
         return max(0, self.cluster.view.budget_bytes - self.identity.log_reserve_bytes)
 
     @property
+    def granted_shares(self) -> dict[str, float]:
+        return self.cluster.view.granted_shares
+
+    @property
     def storage_nodes(self) -> int:
         return max(1, len(self._ledger_addresses()))
 

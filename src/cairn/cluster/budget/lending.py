@@ -23,7 +23,8 @@ def capacity(host: Host, budget_class: BudgetClass) -> int:
     if not host.budget_bytes:  # a log in which no budget was ever set
         return UNLIMITED
     cost = host.vault.parity_cost() if budget_class.is_in_vault else ROW_COST
-    return int(budget_class.share(host.settings) * host.budget_bytes / cost)
+    share = min(budget_class.share(host.settings), host.granted_shares.get(budget_class.name, 1))
+    return int(share * host.budget_bytes / cost)
 
 
 def common_part(host: Host, budget_class: BudgetClass) -> int:

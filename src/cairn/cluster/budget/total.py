@@ -2,7 +2,7 @@
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
-from cairn.cluster.ownership.directory import BUDGET_KEY, DIVIDED_KEY
+from cairn.cluster.ownership.directory import BUDGET_KEY, DIVIDED_KEY, SHARES_KEY
 from cairn.storage.log import Change, read_key
 
 
@@ -12,10 +12,13 @@ async def present_budget(access: Access) -> int:
 
 async def set_budget(access: Access, budget_bytes: int, set_aside: bool = False) -> None:
     """A raise never costs history, so it leaves the governor to set the shares aside. So does the
-    same size, which may be a repeat of that raise, unless `set_aside`."""
+    same size, which may be a repeat of that raise, unless `set_aside`: then they are set aside as
+    the settings give them, whatever it costs."""
     check_budget(budget_bytes, len(access.charter.roster.storage()), access.charter.has_etcd)
     rows = [(BUDGET_KEY, b"%d" % budget_bytes)]
     present = await present_budget(access)
-    if budget_bytes < present or (set_aside and budget_bytes == present):
+    accepts_cut = set_aside and budget_bytes == present
+    if budget_bytes < present or accepts_cut:
         rows.append((DIVIDED_KEY, b"1"))
-    await access.log.commit([Change(put=rows)])
+    limits = [(SHARES_KEY, SHARES_KEY + b"\0")] if accepts_cut else []
+    await access.log.commit([Change(put=rows, delete=limits)])

@@ -23,6 +23,9 @@ PLAN_KEY = b"c/plan"
 BUDGET_KEY = b"c/budget"
 DIVIDED_KEY = b"c/divided"
 """Exists once shares of the budget are set aside. That waits if it would cut history."""
+SHARES_KEY = b"c/shares"
+"""The most that each class's share may be, whatever the settings say. The governor raises it when
+that cuts no history. Without it, the settings count as they are."""
 PACE_KEY = b"c/pace"
 ROTATIONS_KEY = b"c/rotations"
 """What makes each signing key after the first."""
@@ -165,6 +168,7 @@ class View(msgspec.Struct, frozen=True):
     """The bytes a second that the budget has room for, by `Lane`. None until it is measured."""
     rotations: bytes | None = None
     copying: bytes | None = None
+    granted_shares: dict[str, float] = {}
 
     @property
     def pressure(self) -> Pressure:
@@ -220,6 +224,7 @@ def parse_view(rows: list[Row]) -> View:
         pace=decode(values[PACE_KEY], type=tuple[int, ...]) if PACE_KEY in values else None,
         rotations=values.get(ROTATIONS_KEY),
         copying=values.get(COPYING_KEY),
+        granted_shares=decode(values.get(SHARES_KEY) or encode({}), type=dict[str, float]),
     )
 
 

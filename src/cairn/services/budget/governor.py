@@ -24,6 +24,8 @@ NOTICEABLE_SHARE = 0.005
 """Of the space. A smaller change on the disks is no reason to ask every shard what it holds."""
 SUSPECT_EXCESS = 0.1
 """Of the room. A server that has grown to its line seldom passes it by this much."""
+ROUNDING = 8
+"""Each share is rounded down to a byte."""
 LONGEST_REST = 20
 """Between surveys, in settling times."""
 
@@ -86,6 +88,7 @@ class Governor:
         gauge = await self._survey()
         if not self._front.cluster.view.is_divided:
             await self._divide_if_harmless()
+        await self._grant_shares()
         # Apart, as a trickle of remote media must not put off a cut, nor stand in for one.
         if gauge.cache_excess():
             await evict_cache(self._front, gauge.cache_excess())
@@ -110,11 +113,27 @@ class Governor:
         return True
 
     async def _divide_if_harmless(self) -> None:
-        """It is for good, so a reading that may be too low, as after a start, does not count."""
-        meter = self._meter
-        if self._front.cluster.view.is_settled() and meter.is_calm() and meter.has_room_to_divide():
+        if self._surely_has_room(self._meter):
             log = self._front.service(Site).access.log
             await log.commit([Change(put=[(directory.DIVIDED_KEY, b"1")])])
+
+    async def _grant_shares(self) -> None:
+        """A lowered share is recorded too, as history grows into what it leaves."""
+        granted, meter = self._front.cluster.view.granted_shares, self._meter
+        wanted = meter.with_shares(meter.configured_shares())
+        before = meter.with_shares(wanted.shares() | granted)
+        takes_nothing = wanted.divided_gauge().room() + ROUNDING >= before.divided_gauge().room()
+        shares = (wanted if takes_nothing or self._surely_has_room(wanted) else meter).shares()
+        if shares != granted:
+            key, old = directory.SHARES_KEY, directory.encode(granted) if granted else None
+            change = Change([(key, old)], [(key, directory.encode(shares))])
+            await self._front.service(Site).access.log.commit([change])
+
+    def _surely_has_room(self, meter: Meter) -> bool:
+        """What is set aside stays so, so a reading that may be too low, as after a start, does not
+        count."""
+        is_steady = self._front.cluster.view.is_settled() and meter.is_calm()
+        return is_steady and meter.has_room_to_divide()
 
     def _is_survey_due(self) -> bool:
         """Often while the disks change, and seldom at rest."""

@@ -13,14 +13,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from cairn.accounts.media.files import MEDIA_CACHE
-from cairn.cluster.budget.classes import (
-    CLASSES,
-    ROW_COST,
-    SCRATCH,
-    UPLOADS,
-    ShareSettings,
-    shared_classes,
-)
+from cairn.cluster.budget.classes import CLASSES, ROW_COST, SCRATCH, UPLOADS, shared_classes
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import allowances, log_reserve
@@ -91,6 +84,7 @@ class Meter:
         self._disturbed_at = -math.inf
         """When a node, or one of its workers, was last silent."""
         self._supposed: Charter | None = None
+        self._supposed_shares: dict[str, float] | None = None
 
     @classmethod
     def of(cls, front: Front) -> "Meter":
@@ -101,6 +95,28 @@ class Meter:
         other = copy.copy(self)
         other._supposed = charter
         return other
+
+    def with_shares(self, shares: dict[str, float]) -> "Meter":
+        """The last readings, as they would be with those shares in force."""
+        other = copy.copy(self)
+        other._supposed_shares = shares
+        return other
+
+    def configured_shares(self) -> dict[str, float]:
+        """By class. Scratch space is in the margin, and the cache gives way."""
+        return {
+            each.name: each.share(self._settings)
+            for each in shared_classes()
+            if each.share and each not in (SCRATCH, MEDIA_CACHE)
+        }
+
+    def shares(self) -> dict[str, float]:
+        """Those in force. A raise counts once the governor has granted it."""
+        granted = self._cluster.view.granted_shares
+        return self._supposed_shares or {
+            name: min(share, granted.get(name, 1))
+            for name, share in self.configured_shares().items()
+        }
 
     def charter(self) -> Charter:
         # The node's copy of the budget lags, and an old budget's overhead can dwarf a new one.
@@ -162,7 +178,7 @@ class Meter:
         lost, (least, engines) = spares(nodes) / nodes, self._engine_sizes()
         narrowing = self._narrow_cost() - parity * (1 - lost)
         outage = engines * lost + archived * narrowing + bool(lost) * OUTAGE_WRITES * space
-        for_uploads = int(self._settings.of(ShareSettings).uploads * space)
+        shares = {name: int(share * space) for name, share in self.shares().items()}
         return Gauge(
             space=space,
             data=self.data() + swelling,
@@ -170,8 +186,8 @@ class Meter:
             reserved=reserved.total(),
             unproven=engines - least + burst,
             cached=reserved[MEDIA_CACHE.name],
-            shares=self._shares(space),
-            overdraft=max(0, reserved[UPLOADS.name] - for_uploads),
+            shares=sum(shares.values()),
+            overdraft=max(0, reserved[UPLOADS.name] - shares[UPLOADS.name]),
             # A standby has no surveys, and its copy simply waits if an outage fills its disks.
             outage=int(outage) if self.surveys else 0,
             stranded=int(reserved[MEDIA_CACHE.name] * lost),
@@ -243,14 +259,6 @@ class Meter:
     def _log_sizes(self) -> list[int]:
         nodes = self._access.charter.roster.storage()
         return [self._disks.get(node.name, {}).get("log", 0) for node in nodes]
-
-    def _shares(self, space: int) -> int:
-        """Scratch space is in the margin, and the cache gives way."""
-        return sum(
-            int(each.share(self._settings) * space)
-            for each in shared_classes()
-            if each.share and each not in (SCRATCH, MEDIA_CACHE)
-        )
 
     def _listed(self) -> int:
         """A blob wastes about half a disk block on each node."""

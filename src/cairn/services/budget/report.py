@@ -2,8 +2,9 @@
 
 from humanfriendly import format_size
 from msgspec import Struct
+from msgspec.structs import replace
 
-from cairn.cluster.budget.classes import UPLOADS, ShareSettings
+from cairn.cluster.budget.classes import UPLOADS
 from cairn.cluster.front import Front
 from cairn.cluster.ownership.directory import Pressure
 from cairn.rooms.compaction.retention import RoomRule, list_rules
@@ -11,6 +12,7 @@ from cairn.rooms.compaction.surveying import newest_cut_ms
 from cairn.runtime.clock import now_ms
 from cairn.services.budget import forecast
 from cairn.services.budget.holdings import ClassReport, class_reports
+from cairn.services.budget.loss import least_budget
 from cairn.services.budget.meter import Meter, floor_of
 
 WARNING_DAYS = 90
@@ -55,7 +57,7 @@ async def budget_report(front: Front) -> BudgetReport:
     samples = await front.cluster.call(forecast.read_samples, forecast.HOME_SHARD)
     growth, upload_growth = map(forecast.growth_per_day, samples)
     left = gauge.room() + layers["logs"] - floor
-    uploads_left = int(front.settings.of(ShareSettings).uploads * gauge.space) - layers["uploads"]
+    uploads_left = int(meter.shares()[UPLOADS.name] * gauge.space) - layers["uploads"]
     rules = await front.cluster.call_all(list_rules)
     # An arrival that was stamped by a clock that ran ahead was surely before now.
     cut_ms = min(max(await front.cluster.call_all(newest_cut_ms)), now_ms())
@@ -87,11 +89,34 @@ async def budget_report(front: Front) -> BudgetReport:
             "Run cairn budget set with 1.5 times the budget, or accept the cut by giving it the "
             "same with --yes."
         )
+    report.warnings += _waiting_shares(meter)
     if left < 0:
         kept = format_size(floor)
         report.warnings.append(f"What must be kept, {kept}, leaves no room for messages.")
     report.warnings += _early_warnings(report, is_floor_full=left < 0)
     return report
+
+
+def _waiting_shares(meter: Meter) -> list[str]:
+    wanted = meter.with_shares(meter.configured_shares())
+    raised = [
+        f"shares.{name.replace('-', '_')} is still {share:g}"
+        for name, share in meter.shares().items()
+        if share < wanted.shares()[name]
+    ]
+    if not raised:
+        return []
+    waiting = f"A raised share is not in force yet: {', '.join(raised)}."
+    if wanted.has_room_to_divide():
+        return [f"{waiting} It will be, once every node has been up for a while."]
+
+    def is_enough(size: int) -> bool:
+        return wanted.supposing(replace(meter.charter(), budget_bytes=size)).has_room_to_divide()
+
+    return [
+        f"{waiting} It would cut history. Run cairn budget set with {least_budget(is_enough)}, "
+        "or accept the cut by giving it the present budget with --yes."
+    ]
 
 
 def _advice(silent_nodes: list[str]) -> str:
@@ -106,7 +131,7 @@ def _early_warnings(report: BudgetReport, is_floor_full: bool) -> list[str]:
     if not is_floor_full and (days := report.days_until_full) is not None and days < WARNING_DAYS:
         warnings.append(f"What must be kept will fill the budget in about {days} days.")
     uploads = report.classes[UPLOADS.name]
-    advice = "Raise shares.uploads, set media.max_age, or see cairn budget owners."
+    advice = "Raise the budget or shares.uploads, set media.max_age, or see cairn budget owners."
     if uploads.held_bytes > NEARLY_FULL * uploads.capacity_bytes:
         warnings.append(f"Uploads have nearly filled their share. {advice}")
     elif (days := report.days_until_uploads_full) is not None and days < WARNING_DAYS:

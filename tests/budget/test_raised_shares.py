@@ -1,0 +1,42 @@
+"""A share that is raised in the settings comes into force only if history has room, or on a yes."""
+
+from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.home import Home
+from cairn.cluster.ownership.directory import VIEW_SPAN
+from tests.budget.test_governor import MB, NO_MINIMUM, chatter, fetch, member_of, until
+from tests.budget.test_shares import SMALL
+from tests.rigs.waiting import eventually
+
+
+async def test_a_raised_share_cuts_history_only_when_the_operator_accepts(start_cairn):
+    settings = {**SMALL, **NO_MINIMUM, "shares.uploads": "0.01"}
+    server = start_cairn(budget="60MB", shards=2, settings=settings)
+    ada, (room,) = await member_of(server, 1)
+    (sent,) = await chatter(ada, [room], 20 * MB, size=40_000)
+    access = Access(Home(server.data))
+
+    async def has_governed():
+        return b"c/shares" in dict((await access.log.read([VIEW_SPAN]))[0])
+
+    await eventually(has_governed)
+    await access.close()
+    before = server.report("budget", "show")
+    server.stop()
+    server.settings["shares.uploads"] = "0.6"
+    server.start()
+
+    def report():
+        return server.report("budget", "show")
+
+    def capacity(report):
+        return report["classes"]["uploads"]["capacity_bytes"]
+
+    assert report()["room_bytes"] > 0.8 * before["room_bytes"]
+    assert capacity(report()) == capacity(before)
+    await until(lambda: "shares.uploads is still 0.01. It would cut" in str(report()["warnings"]))
+    assert (await fetch(ada, room, sent[0])).status == 200
+
+    server.run("budget", "set", "60MB", "--yes")
+    await until(lambda: report()["history_since_ms"] is not None)
+    assert capacity(report()) > 50 * capacity(before)
+    assert "raised share" not in str(report()["warnings"])
