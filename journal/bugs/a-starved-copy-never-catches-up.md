@@ -27,3 +27,6 @@ Seed 301 then passed, once. The copy took about 100 s, and writes stood still fo
 **Still open.** The standby with a fortieth of a core never finishes its first pass. The events that were once taken in 169 s late were not looked for.
 
 **Tests.** `tests/move/test_a_trailing_copy_is_cut_over.py`. Without the fix `start` did not return in 300 s, and without the hold the cutover gave up. `tests/known_bugs/move/test_starved_copy_never_catches_up.py` shows the rest.
+
+**The fault tests on four cores.** `tests/move/test_move_faults.py` passed two at a time, in up to 76 s each. Four at a time, which is 24 nodes, two failed and two were stopped after 210 s.
+The two old clusters of the failed tests never became ready, so no move had begun. In one, workers took over a minute to start and were then declared dead. No stall was seen, but none was ruled out. An earlier timeout there left no logs.
