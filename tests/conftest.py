@@ -1,3 +1,5 @@
+import gc
+
 import pytest
 
 import cairn.rooms.indexers  # noqa: F401
@@ -10,3 +12,16 @@ pytest_plugins = ["tests.known_bugs.rigs.marks", "tests.rigs.cairn", "tests.rigs
 def authority(tmp_path_factory):
     """The certificate authority that every server in the tests trusts."""
     return Authority(tmp_path_factory.mktemp("authority"))
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport():
+    """Early 3.11's `ast.parse` is not re-entrant. pytest calls it for each failure, expected or
+    not, and so does a collected future that logs its exception. That would abort the whole run."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        if was_enabled:
+            gc.enable()
