@@ -1,4 +1,4 @@
-"""A decline times out at a proxy. Over ten minutes later the member joins, and then the decline
+"""A decline keeps timing out at a proxy. Over ten minutes later the member joins, and the decline
 lands. She is joined here and not there. In the control she tries to join at once.
 """
 
@@ -20,7 +20,7 @@ def memberships_after_a_late_decline(world, meanwhile, version=None):
     need(until(lambda: room in ada.invites()), "the invite")
 
     def time_out(request):
-        if "/send_leave/" in request.path and not late:
+        if "/send_leave/" in request.path:
             late.append(request)
             return 504
         return None
@@ -28,7 +28,8 @@ def memberships_after_a_late_decline(world, meanwhile, version=None):
     far.gate.rule = time_out
     ada.do(room, "leave")
     meanwhile(ada, fay, room)
-    ada.answered("POST", f"/join/{q(room)}?via={far.server_name}", {})
+    ada.ask("POST", f"/join/{q(room)}?via={far.server_name}", {})
+    far.gate.open()
     far.gate.respond(late[0])
     time.sleep(3)
     here = room in ada.ok("GET", "/joined_rooms")["joined_rooms"]
