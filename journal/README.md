@@ -7,7 +7,7 @@ The figures are those of the time, and most were taken on a busy shared machine,
 an entry. The [manual](../README.md#manual) has the current ones, and [Architecture](../docs/developers/architecture.md)
 shows how the parts fit.
 
-[bugs/](bugs/) has one file for each bug that was fixed: who found it, how it showed, its cause, the fix, its cost and its test.
+[bugs/](bugs/) has one file for each bug that was looked into: who found it, how it showed, its cause, the fix or why it stays open, its cost and its test.
 A name such as `rooms/cycle_hides_timeline` is the one under which a tester reported it.
 
 ## The log and the cluster

@@ -12,7 +12,7 @@ transactions would cost a worker its lease. We found this by reading, not by see
 |---|---|
 | Refuse work past a short queue | Reasoned: a few seconds of errors make Synapse shun us for minutes |
 | One queue, first come first served | Reasoned: sealing gets one slice for each pass of the backlog, and so falls behind just when it is needed |
-| **4 ms a turn for the whole process. Within a shard, new operations and those under way get half each** | Built. `tests/cluster/test_pacer.py` counts the turns |
+| **4 ms a turn for the whole process. Within a shard, new operations and those under way get half each** | Built. `tests/cluster/test_scheduler.py` counts the turns |
 
 ## Garbage collection
 

@@ -11,6 +11,6 @@
 **Cost.** An owner who had registered their own name again must set up cross-signing again.
 
 **What stays.** Account data, key backups and the profile. Whoever is locked may be the owner, whose key backup can be the only copy of their room keys, so erasing it at the lock would lose data.
-A fix needs the admin's word on who it was. By reading, other servers keep the old keys until the owner uploads new ones, and an upload that is under way at the lock can still land.
+The admin [now says who it was](a-restore-freed-members-names.md), with `keep_data`. Synapse keeps the old keys until the owner uploads new ones. By reading, an upload that is under way at the lock can still land.
 
-**Tests.** `tests/backup/test_names_that_a_restore_lost.py`, seen to fail without the fix. The expected failure for the rest is `tests/known_bugs/backup/test_locked_name_keeps_account_data.py`.
+**Tests.** `tests/backup/test_names_that_a_restore_lost.py`, seen to fail without the fix. The expected failure for the keys that other servers keep is `tests/known_bugs/backup/test_peer_keeps_a_strangers_identity.py`.

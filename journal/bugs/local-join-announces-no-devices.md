@@ -10,6 +10,6 @@
 
 **Cost.** One EDU to each new server, and a read of the user's rooms, for a join to a room with other servers.
 
-**Not covered.** A server whose own join has yet to reach us misses changes made meanwhile.
+**Twin.** A server whose own join had yet to reach us [missed changes made meanwhile](new-server-misses-device.md).
 
 **Test.** `tests/accounts/test_joins_that_overlap_changes.py`.

@@ -33,5 +33,5 @@ Valid state cannot be refused by a server that stays in the room. The remedy is 
 
 **Test.** `tests/budget/test_allowances.py`. Its first two cases fail without the fix.
 
-A later tester, a model, found that a large `/createRoom` was charged for its body and then refused by its own second charge. That charge is now left for the next request to pay,
+A later tester, a model, found that a large `/createRoom` was charged for its body and then refused by its own second charge. That charge now [refuses only later requests](forgotten-charge.md),
 as `test_a_new_room_is_not_refused_by_its_own_charge` shows. It failed without that.

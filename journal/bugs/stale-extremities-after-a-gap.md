@@ -19,4 +19,5 @@ Of 60 generated rooms that the last release stored, 54 had a wrong state or extr
 In versions 1 and 2 a descendant can take a missing parent's ID, which removed every extremity behind it. The head now follows one heir of each gap, so that such a cycle is told from an ancestor even after a cut.
 
 **Tests.** `tests/rooms/test_closing_gaps.py`, and the seeded `test_gaps_end_as_the_whole_graph.py`, which compares with Synapse's code.
+At 1d82e6c, with the imports of two newer modules left out, all eight cases of its first test fail: the honest four on a false extremity, three lying ones on a wrong state, and version 1's on a refused auth event.
 Two older tests asserted the bug, and are now stricter: `test_room_twin.py` expects the true extremities, and `test_room_timeline.py` lets scrollback remove extremities but checks the state against the oracle.
