@@ -13,7 +13,7 @@ import msgspec
 import uvloop
 
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.home import Home
+from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.settings import Settings
 from cairn.node.modules import import_everything
 from cairn.node.process_logs import start_logging
@@ -76,8 +76,12 @@ def run_worker(serve: Callable[[Assignment], Coroutine[Any, Any, None]]) -> None
         tasks.repeat(spare_memory.fit_classes, spare_memory.INTERVAL_S)
         await serve(assignment)
 
-    uvloop.new_event_loop().run_until_complete(run())
     # Native threads may still call into the interpreter, so it is not taken apart.
+    try:
+        uvloop.new_event_loop().run_until_complete(run())
+    except SetupError as error:
+        print(error, file=sys.stderr, flush=True)
+        os._exit(1)
     os._exit(0)
 
 

@@ -210,5 +210,7 @@ def _own_name(home: Home, directory: Path, given: str | None) -> str:
         found = [n.name for n in nodes if host in (n.name, n.host) or len(nodes) == 1]
     if len(found) != 1:
         names = ", ".join(node.name for node in nodes)
+        if given:
+            raise SetupError(f"{given} was removed, or never added. The cluster has: {names}.")
         raise SetupError(f"Say which node this is with --name. The cluster has: {names}.")
     return found[0]

@@ -17,7 +17,7 @@ from cairn.cli.progress import show_progress
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.health import examine
-from cairn.cluster.deployment.home import Home, SetupError, write_whole
+from cairn.cluster.deployment.home import Home, SetupError, explaining_a_full_disk, write_whole
 from cairn.node.directories import RunDirectory
 from cairn.node.founding import MAX_STORAGE_NODES, Founding, found, local_nodes, parse_budget
 from cairn.node.launcher import run_with_storage
@@ -72,12 +72,13 @@ def command(
         summary = f"Backup {point.name} of {point.server_name} is whole."
         if not dry_run:
             if not home.charter_file.exists():
-                _create(home, point, nodes or 1, engine or options.DEFAULT_ENGINE, budget_bytes)
+                with explaining_a_full_disk(home.path):
+                    _create(home, point, nodes or 1, engine or options.DEFAULT_ENGINE, budget_bytes)
             charter = home.read_charter()
             charter = replace(charter, budget_bytes=budget_bytes or charter.budget_bytes)
             remedy = "Run this again with a larger --budget"
             confirm_side_effect(yes, lambda: loss_on_restore(point, charter), remedy)
-            with show_progress() as tell:
+            with show_progress() as tell, explaining_a_full_disk(home.path):
                 next_step = uvloop.run(_fill(home, point, files, budget_bytes, tell))
             summary = f"Restored backup {point.name}. {next_step}"
         kept = store.point_names()

@@ -78,13 +78,25 @@ async def _status(access: Access) -> dict[str, Any]:
         "can_lose": health.spare_nodes(),
         "disk_bytes": sum(node["disk_bytes"] for node in nodes),
         "budget_bytes": budget_bytes,
-        "problems": health.problems(),
+        "problems": _problems(health, nodes),
         "warnings": warnings + disk_room_warnings(charter, health.reports, budget_bytes),
         "history": _history(outlook),
         "federation": _federation(outlook) if outlook else None,
         "nodes": nodes,
         "placement": _placement(health.view or View()),
     }
+
+
+def _problems(health: Health, nodes: list[dict[str, Any]]) -> list[str]:
+    silent = [
+        node["name"] for node in nodes if node["pid"] and node["name"] not in health.estranged
+    ]
+    if any(health.reports.values()) or not silent:
+        return health.problems()
+    return [
+        f"No node answers, though these run on this machine: {', '.join(silent)}. "
+        "They may be starting, paused, or of another release than this command."
+    ]
 
 
 def _placement(view: View) -> list[dict[str, Any]]:

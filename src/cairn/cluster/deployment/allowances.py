@@ -62,8 +62,12 @@ def _least_reserve(charter: Charter) -> int:
     return ETCD_RESERVE_BYTES if charter.has_etcd else EMBEDDED_RESERVE_BYTES
 
 
+def least_node_budget(has_etcd: bool) -> int:
+    return MIN_ETCD_NODE_BUDGET_BYTES if has_etcd else MIN_EMBEDDED_BUDGET_BYTES
+
+
 def check_budget(budget_bytes: int, storage_nodes: int, has_etcd: bool) -> None:
-    each = MIN_ETCD_NODE_BUDGET_BYTES if has_etcd else MIN_EMBEDDED_BUDGET_BYTES
+    each = least_node_budget(has_etcd)
     if budget_bytes < each * storage_nodes:
         size = humanfriendly.format_size
         raise SetupError(

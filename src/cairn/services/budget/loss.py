@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 from cairn.cluster.budget.classes import ShareSettings
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
+from cairn.cluster.deployment.allowances import least_node_budget
 from cairn.cluster.deployment.roster import Roster
 from cairn.cluster.ownership import directory
 from cairn.cluster.ownership.viewing import POLL_INTERVAL_S
@@ -18,7 +19,7 @@ from cairn.runtime.retrying import persist
 from cairn.runtime.tasks import Tasks
 from cairn.services.budget.holdings import share_settings
 from cairn.services.budget.meter import Meter
-from cairn.services.budget.policy import Gauge
+from cairn.services.budget.policy import CLOSES_ABOVE, Gauge
 
 LOG_PATIENCE_S = 20.0
 STEP_BYTES = 10**6
@@ -74,11 +75,18 @@ async def loss_at(
         then = gauge_at(size)
         return then.lasting() - then.room() <= max(0, now.lasting() - now.room())
 
-    if is_enough(size) or not message_bytes:
-        return None
-    return (
-        f"A budget of {format_size(size)} then drops the oldest messages: about "
-        f"{format_size(min(message_bytes, gauge_at(size).excess()))} of the "
-        f"{format_size(message_bytes)} that are stored. "
-        f"Keeping them takes {least_budget(is_enough)}."
-    )
+    after, warnings = gauge_at(size), []
+    if message_bytes and not is_enough(size):
+        least = least_node_budget(present.has_etcd) * len((roster or present.roster).storage())
+        warnings.append(
+            f"A budget of {format_size(size)} then drops the oldest messages: about "
+            f"{format_size(min(message_bytes, after.excess()))} of the "
+            f"{format_size(message_bytes)} that are stored. "
+            f"Keeping them takes {least_budget(lambda each: each >= least and is_enough(each))}."
+        )
+    if budget_bytes and (held := after.reserved - after.cached) > CLOSES_ABOVE[1] * after.space:
+        warnings.append(
+            f"Uploads and queues alone take {format_size(held)}, which no cut frees. "
+            "Sends will be refused until some are deleted, or the budget is raised."
+        )
+    return " ".join(warnings) or None
