@@ -30,3 +30,5 @@ Seed 301 then passed, once. The copy took about 100 s, and writes stood still fo
 
 **The fault tests on four cores.** `tests/move/test_move_faults.py` passed two at a time, in up to 76 s each. Four at a time, which is 24 nodes, two failed and two were stopped after 210 s.
 The two old clusters of the failed tests never became ready, so no move had begun. In one, workers took over a minute to start and were then declared dead. No stall was seen, but none was ruled out. An earlier timeout there left no logs.
+
+**A regression,** found by a tester of the fix, a model. The hold took preflights for writes, so browsers could not read either. They now pass (`test_a_browser_can_read_while_writes_are_held`). Sliding sync still waits with the writes, which the manual says.

@@ -15,3 +15,5 @@
 **Test.** `test_a_decline_in_an_outage_arrives_after_it` in `tests/federation/test_overtaken_handshakes.py`, seen to fail without the fix.
 
 **Still open**, under `crossed-handshakes`. An identical invite that is made before the decline arrives is a repeat to the room's server, which tells us nothing. The decline then ends it too. A tester of fixes, a model, showed that with Cairn and with Synapse. From here it cannot be told from a decline that is merely slow.
+
+If another member of ours joins first, the room's state brings the invite back, and the errand stops. A local leave could then put out a member who has just accepted it, so none is made. She can decline again (`tests/known_bugs/federation/test_declined_invite_returns.py`).

@@ -6,13 +6,18 @@
 
 **Cause.** Each request had its own event. Synapse holds the one that it signed last to be the user's membership, while resolution prefers the later date, and its join cites both.
 
-**Fix.** The invite's row keeps its event, and a retry with the same sender, content and auth events sends that again (`rooms/remote/sent_invites.py`). The row outlives a failure by two minutes. Any other invite of that user gets a 429 while a request is open. All this is only for a server that is in the room.
+**Fix.** The invite's row keeps its event, and a retry with the same sender, content and auth events sends that again (`rooms/remote/sent_invites.py`). If the invitee's server is in the room, the row outlives a failure by two minutes. Any other invite of that user gets a 429 while a request is open. An invite is withdrawn only when its last request has failed. A `make_leave` for the user drops the event.
 
 **Cost.** Up to 4 KiB a row. A retried invite can be dated five minutes back. After a front's death, a different invite waits 35 s.
 
 **Option that lost.** A 429 for the retry too. It misses a first request that arrives after its timeout, which showed the same 403 on Synapse.
 
-**A wrong guess.** At first a server outside the room was sent the same event too. A tester of the fix, a model, killed a front in the handshake and had the invitee decline. The next invite got a 200 and was never shown, as that server had already ended the event. So there each request has its own event again.
+**Two wrong guesses,** each shown by a tester of the fix, a model.
+
+- At first a declined event was sent again too. After a front had died in the handshake and the invitee had declined, the next invite got a 200 and was never shown.
+- Then a server outside the room got a new event each time. A failed retry was withdrawn while the first request was open, which hid the invite. And a slow first request put a member of Synapse back from joined to invited.
+
+If the decline never reaches us, the first case remains for 35 s: `tests/known_bugs/federation/test_unheard_decline_hides_the_next_invite.py`.
 
 **Test.** `tests/federation/test_overtaken_handshakes.py`, seen to fail without the fix.
 

@@ -5,10 +5,9 @@ import json
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
-import msgspec
 import pytest
 
-from cairn.accounts.errands import WITHDRAW_INVITE, pending_errands
+from cairn.accounts.errands import pending_errands
 from cairn.federation.errors import Unreachable
 from cairn.federation.inbound import large_answers
 from cairn.protocol.errors import MatrixError
@@ -17,8 +16,8 @@ from cairn.rooms.remote.admission import (
     admit,
     complete_invite,
     end_failed_invite,
+    make_template,
     prepare_invite,
-    prepare_withdrawal,
 )
 from cairn.runtime.clock import now_ms
 from sim.matrix.events import Event
@@ -37,15 +36,6 @@ MEMBER, DAN = "m.room.member", "@dan:far.test"
 async def local(tmp_path):
     async with LocalCluster(tmp_path, shards=1) as cluster:
         yield cluster
-
-
-def room_shared_with_dans_server(shard):
-    room = new_room(shard)
-    with room.writing():
-        room.send(ADA, "m.room.join_rules", {"join_rule": "public"}, "")
-        room.receive(Branch(room).member("@fay:far.test", "join"))
-    assert "far.test" in room.joined_servers
-    return room
 
 
 def invite_dan(room, **content):
@@ -130,7 +120,7 @@ async def test_a_retried_invite_is_the_same_event(peers, alice, script, first):
 
 async def test_a_different_invite_waits_but_not_for_good(local, monkeypatch):
     def check(shard):
-        room = room_shared_with_dans_server(shard)
+        room = new_room(shard)
         first = invite_dan(room)
         assert refusal(invite_dan, room, reason="Second") == 429
         end_failed_invite(shard, room.room_id, first.event_id, True)
@@ -141,21 +131,32 @@ async def test_a_different_invite_waits_but_not_for_good(local, monkeypatch):
     await local.on_shard(0, check)
 
 
-async def test_a_server_outside_the_room_is_sent_a_new_event_each_time(local):
-    """Its user may have declined the first, whose repeat it would then not show."""
+async def test_an_invite_is_withdrawn_only_once_its_retry_has_failed_too(local):
+    def check(shard):
+        room = new_room(shard)
+        invite_id = invite_dan(room).event_id
+        invite_dan(room)
+        end_failed_invite(shard, room.room_id, invite_id, True)
+        assert not pending_errands(shard, 0, 0)
+        end_failed_invite(shard, room.room_id, invite_id, False)
+        assert len(pending_errands(shard, 0, 0)) == 1
+
+    await local.on_shard(0, check)
+
+
+@pytest.mark.parametrize("has_declined", [False, True])
+async def test_an_invite_that_its_user_has_declined_is_not_sent_again(local, has_declined):
+    """Their server has ended that event, and would not show it again."""
     room = await local.on_shard(0, new_room)
     first = await local.on_shard(0, lambda _: invite_dan(room))
     await eventually(lambda: now_ms() > first.origin_server_ts)
 
     def check(shard):
-        second = invite_dan(room)
-        assert second.event_id != first.event_id
-        end_failed_invite(shard, room.room_id, first.event_id, True)
-        complete_invite(shard, room.room_id, second)
-        assert room.membership(DAN) == "invite"
-        (errand,) = [each for each in pending_errands(shard, 0, 0) if each.kind == WITHDRAW_INVITE]
-        failed = msgspec.msgpack.decode(errand.details, type=sent_invites.FailedInvite)
-        assert prepare_withdrawal(shard, room.room_id, ADA, failed) is None
+        if not has_declined:
+            assert invite_dan(room).event_id == first.event_id
+            return
+        assert refusal(make_template, shard, room.room_id, "far.test", DAN, "leave", False) == 403
+        assert invite_dan(room).event_id != first.event_id
 
     await local.on_shard(0, check)
 

@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from cairn.api.gate import Gate, Stage
 from cairn.move import driver
 from cairn.move.cutover import Phase
 from cairn.move.target import CopyProgress
@@ -84,3 +85,9 @@ async def test_writes_are_held_only_while_it_helps(monkeypatch, phase, waited_s,
     assert driving.holds_writes() is is_held
     now[0] += driver.HOLD_LEASE_S
     assert not driving.holds_writes()
+
+
+@pytest.mark.parametrize(("method", "is_served"), [("GET", 1), ("OPTIONS", 1), ("PUT", 0)])
+def test_a_browser_can_read_while_writes_are_held(method, is_served):
+    gate = SimpleNamespace(_holds_writes=lambda: True, _usher=SimpleNamespace(stage=Stage.SERVING))
+    assert Gate._may_serve(gate, SimpleNamespace(method=method)) == is_served

@@ -121,7 +121,7 @@ class Gate:
         return _come_back()
 
     def _may_serve(self, request: Request) -> bool:
-        is_held = self._holds_writes() and request.method not in _READS
+        is_held = self._holds_writes() and request.method not in (*_READS, "OPTIONS")
         return self._usher.stage is Stage.SERVING and not is_held
 
     async def _serve(self, request: Request) -> Answer | None:

@@ -26,7 +26,13 @@ from cairn.rooms.remote import outsiders
 from cairn.rooms.remote.expected_invites import expect, is_judged
 from cairn.rooms.remote.intents import intend
 from cairn.rooms.remote.publishing import publish
-from cairn.rooms.remote.sent_invites import SENT, FailedInvite, begin_request, end_request
+from cairn.rooms.remote.sent_invites import (
+    SENT,
+    FailedInvite,
+    begin_request,
+    end_request,
+    note_declined,
+)
 from cairn.rooms.remote.servers import check_acl
 from cairn.rooms.room import Room
 
@@ -88,6 +94,8 @@ def make_template(
     shard: Shard, room_id: str, origin: str, user_id: str, membership: str, authorise: bool
 ) -> Event:
     room = _resident_room(shard, room_id, origin)
+    if membership == "leave":
+        note_declined(room, user_id)
     with room.writing():
         content: JsonObject = {"membership": membership}
         if authorise:

@@ -4,8 +4,7 @@ The row is committed before the invite is signed, so one whose front has died is
 
 Synapse holds the invite that it signed last to be its user's membership, and cannot join them if
 the room prefers another. So a retry sends the same event, whichever request arrives first, and a
-different invite of that user waits. But a server outside the room gets a new event each time, as
-its user may have declined the first without the room's knowing.
+different invite of that user waits.
 """
 
 import msgspec
@@ -58,19 +57,36 @@ SENT = Records(
 def begin_request(room: Room, invite: Event) -> Event:
     """Gives the event to send: this one, or the earlier one that it repeats."""
     shard, room_id, invitee = room.shard, room.room_id, invite.key[1]
-    earlier = SENT.under(shard, room_id) if server_of(invitee) in room.joined_servers else ()
-    rows = [row for _, row in earlier if row.invitee == invitee]
+    rows = _rows_of(room, invitee)
+    if server_of(invitee) not in room.joined_servers:  # Its user may since have declined, unheard.
+        rows = list(filter(_is_open, rows))
     for row in rows:
         if row.event and _stands_for(row.event, invite) and not is_judged(room, row.event):
             row.sent_ms, row.open_requests, row.is_resent = now_ms(), row.open_requests + 1, True
             SENT.put(shard, room_id, row.event_id, value=row)
             return row.event
-    if any(row.open_requests and abs(now_ms() - row.sent_ms) < REQUEST_MS for row in rows):
+    if any(map(_is_open, rows)):
         raise retry_later("Another invite of that user is under way", 1000)
     row = FailedInvite(room_id, invite.event_id, invitee, invite.depth, now_ms(), invite.sender)
     row.event, row.open_requests = invite if len(invite.json) <= MAX_KEPT_BYTES else None, 1
     SENT.put(shard, room_id, invite.event_id, value=row)
     return invite
+
+
+def note_declined(room: Room, invitee: str) -> None:
+    """Their server ends the event whatever we answer, and would not show it again."""
+    for row in _rows_of(room, invitee):
+        if row.event or row.open_requests:
+            row.event, row.open_requests = None, 0
+            SENT.put(room.shard, room.room_id, row.event_id, value=row)
+
+
+def _rows_of(room: Room, invitee: str) -> list[FailedInvite]:
+    return [row for _, row in SENT.under(room.shard, room.room_id) if row.invitee == invitee]
+
+
+def _is_open(row: FailedInvite) -> bool:
+    return row.open_requests > 0 and abs(now_ms() - row.sent_ms) < REQUEST_MS
 
 
 def _stands_for(earlier: Event, invite: Event) -> bool:
