@@ -168,6 +168,27 @@ async def test_also_if_their_server_fails_to_give_it_at_first(cairn, peers, new_
     ] == [redaction.id]
 
 
+async def test_or_hangs_while_another_has_it(cairn, peers, new_user):
+    story, other = await expired_story(cairn, peers, new_user), await peers.add_server()
+    dan, listener = other.user("dan"), peers._listeners[story.host.name]
+    join = story.room.add(other.signer, dan, "m.room.member", {"membership": "join"}, dan)
+    assert await peers.link(other).send([join]) == {}
+    redaction, usual, over = await plain_members_redaction(story), listener.handler, asyncio.Event()
+
+    async def hang(request):
+        if "/v1/event/" in request.path:
+            await over.wait()
+        return await usual(request)
+
+    listener.handler = hang
+    try:
+        assert await story.link.send([redaction]) == {}
+    finally:
+        over.set()
+    told = timeline_of(await story.alice.sync(0, EVERYTHING), story.room.id)
+    assert [event["event_id"] for event in told] == [redaction.id]
+
+
 async def test_its_ancestors_are_not_shown_again(cairn, peers, new_user):
     story = await expired_story(cairn, peers, new_user)
     alice, room, late = story.alice, story.room, story.late

@@ -87,3 +87,29 @@ def test_its_server_is_refused_for_a_minute_in_an_hour(on_shard, monkeypatch):  
         assert statuses == [429, 429, 200, 200, 429]
 
     on_shard(check)
+
+
+def statuses_at(monkeypatch, room, *hours):
+    statuses = []
+    for hour in hours:
+        clock = SimpleNamespace(monotonic_s=lambda hour=hour: hour * 3600)
+        monkeypatch.setattr(brief_refusals, "clock", clock)
+        statuses.append(status_of_receipt(room))
+    return statuses
+
+
+def test_a_server_that_retries_less_than_hourly_gets_through(on_shard, monkeypatch):  # noqa: F811
+    def check(shard):
+        assert statuses_at(monkeypatch, overdrawn_room(shard), 0, 2, 6, 9) == [429, 200, 200, 429]
+
+    on_shard(check)
+
+
+def test_one_that_got_through_meanwhile_is_refused_anew(on_shard, monkeypatch):  # noqa: F811
+    def check(shard):
+        room = overdrawn_room(shard)
+        assert statuses_at(monkeypatch, room, 0) == [429]
+        receive_events(shard, 0, "b.test", [], {})
+        assert statuses_at(monkeypatch, room, 2) == [429]
+
+    on_shard(check)

@@ -38,23 +38,42 @@ async def recover_targets(front: Front, events: Sequence[Event], origin: str = "
         room_id, sender, call = redaction.room_id, redaction.sender, front.cluster.call
         if (survey := await call(plan_sender_search, room_id, sender, target_id)) is None:
             return
-        copy, own, answered = None, server_of(sender), set()
-        with suppress(TimeoutError):
-            async with asyncio.timeout(PATIENCE_S):
-                for server in dict.fromkeys([own, *survey.sources]):
-                    with suppress(RemoteError):
-                        found = await Source(front, server, room_id, survey).events([target_id])
-                        answered.add(server)
-                        if copy := next(iter(found), None):
-                            break
+        own = server_of(sender)
+        copy, has_answered = await _ask(Source(front, own, room_id, survey), target_id)
+        if copy is None:
+            others = [
+                Source(front, name, room_id, survey) for name in survey.sources if name != own
+            ]
+            copy = await _first_copy(front, others, target_id)
         if copy and server_of(copy.sender) == own:
             await call(note_sender, room_id, copy)
-        elif not copy and own == origin and own not in answered:
+        elif not copy and own == origin and not has_answered:
             await call(wait_for_origin, room_id, origin)
 
     if redactions := [(event, event.redacts) for event in events if event.redacts]:
         given = {event.event_id for event in events}
         await asyncio.gather(*(recover(*each) for each in redactions if each[1] not in given))
+
+
+async def _ask(source: Source, event_id: str) -> tuple[Event | None, bool]:
+    """Its copy, and whether it has answered."""
+    with suppress(TimeoutError, RemoteError):
+        async with asyncio.timeout(PATIENCE_S):
+            return next(iter(await source.events([event_id])), None), True
+    return None, False
+
+
+async def _first_copy(front: Front, sources: list[Source], event_id: str) -> Event | None:
+    """All are asked at once, so that one which hangs hides no other's copy."""
+    asking = [front.tasks.spawn(_ask(source, event_id)) for source in sources]
+    try:
+        for answer in asyncio.as_completed(asking):
+            if copy := (await answer)[0]:
+                return copy
+        return None
+    finally:
+        for task in asking:
+            task.cancel()
 
 
 async def copy_from(source: Source, event_id: str) -> Event | None:
@@ -84,7 +103,6 @@ def wait_for_origin(shard: Shard, room_id: str, origin: str) -> None:
 
 @operation
 def note_sender(shard: Shard, room_id: str, event: Event) -> None:
-    shard.local(BriefRefusals).forget(server_of(event.sender), UNANSWERED)
     room = require_room(shard, room_id)
     with room.writing():
         author = room.state_number((MEMBER, event.sender))
@@ -93,3 +111,5 @@ def note_sender(shard: Shard, room_id: str, event: Event) -> None:
         elif not record.author:
             record.author = author
             room.events.save(record)
+    if room.sender_of(event.event_id):
+        shard.local(BriefRefusals).forget(server_of(event.sender), UNANSWERED)

@@ -66,6 +66,7 @@ def receive_events(
     errors = _receive_all(shard, origin, events, is_acknowledged=False, assumed=assumed)
     if receipts:
         _take_receipts(shard, origin, receipts)
+    shard.local(BriefRefusals).note_taken(origin)
     return errors
 
 
@@ -135,6 +136,7 @@ def set_aside(
     if receipts:
         shard.pause()
         _take_receipts(shard, escort.origin, receipts)
+    shard.local(BriefRefusals).note_taken(escort.origin)
     return True
 
 
