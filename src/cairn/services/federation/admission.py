@@ -44,12 +44,24 @@ async def make_template(
     door = await front.cluster.call(admission.door, room_id, origin, user_id)
     if versions is not None and door.version not in versions:
         raise incompatible(door.version)
-    authorise = membership == "join" and door.is_restricted
-    if authorise:
-        await _require_allowed(front, door, user_id)
-    event = await front.cluster.call(
-        admission.make_template, room_id, origin, user_id, membership, authorise
-    )
+
+    async def build(door: Door) -> Event:
+        authorise = membership == "join" and door.is_restricted
+        if authorise:
+            await _require_allowed(front, door, user_id)
+        return await front.cluster.call(
+            admission.make_template, room_id, origin, user_id, membership, authorise
+        )
+
+    try:
+        event = await build(door)
+    except MatrixError as refusal:
+        if refusal.status != 403 or membership != "join":
+            raise
+        # A leave, an invite or new join rules may have come since the first look.
+        if (changed := await front.cluster.call(admission.door, room_id, origin, user_id)) == door:
+            raise
+        event = await build(changed)
     template = {
         k: v for k, v in event.pdu().items() if k not in ("hashes", "signatures", "event_id")
     }
