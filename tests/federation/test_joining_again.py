@@ -10,7 +10,7 @@ from sim.wire.client import Response
 from tests.federation.scenes import bodies, text
 from tests.rigs.waiting import eventually
 
-MEMBER = "m.room.member"
+MEMBER, JOIN_RULES, POWER_LEVELS = "m.room.member", "m.room.join_rules", "m.room.power_levels"
 
 
 async def remote_room(peers, *clients):
@@ -45,6 +45,40 @@ async def test_a_join_waits_for_our_last_events_to_arrive(cairn, peers, new_user
     reply.ok()
     assert room.state[MEMBER, alice.user_id].pdu["content"]["membership"] == "leave"
     assert await carol.state(room.id) == {key: event.id for key, event in room.state.items()}
+
+
+async def leave_unjudged(peers, monkeypatch, members, join_rule):
+    """The first of them leaves. The host acknowledges that, and still sees a member."""
+    host, room = await remote_room(peers, *members)
+    await eventually(lambda: all((MEMBER, each.user_id) in room.state for each in members))
+    bob, space_id = host.user("bob"), await members[0].create_room()
+    levels = room.add(host.signer, bob, POWER_LEVELS, {"users": {bob: 100}, "invite": 50}, "")
+    allow = [{"type": "m.room_membership", "room_id": space_id}]
+    rules = room.add(host.signer, bob, JOIN_RULES, {"join_rule": join_rule, "allow": allow}, "")
+    assert await peers.link(host).send([levels, rules]) == {}
+
+    async def has_the_rules():
+        return rules.id in (await members[0].state(room.id)).values()
+
+    async def acknowledge(*_):
+        return Response(200, b'{"pdus": {}}')
+
+    await eventually(has_the_rules)
+    monkeypatch.setattr(host, "_receive", acknowledge)
+    await members[0].call("POST", "rooms", room.id, "leave", body={})
+    members[0].patience_seconds = 0
+    return host, room
+
+
+@pytest.mark.parametrize("count", [1, 2])
+async def test_a_rejoin_of_a_restricted_room_is_put_off_until_the_leave_is_judged(
+    cairn, peers, new_user, monkeypatch, count
+):
+    members = [await new_user(cairn) for _ in range(count)]
+    host, room = await leave_unjudged(peers, monkeypatch, members, "restricted")
+    sent = peers.commons.requests["send_join"]
+    assert (await join(members[0], host, room)).status == 429
+    assert peers.commons.requests["send_join"] == sent
 
 
 @pytest.mark.parametrize("missed", ["a message", "new power levels"])

@@ -12,13 +12,18 @@ from cairn.federation.inbound.unfinished_joins import UNFINISHED, could_lose_to_
 from cairn.federation.inbound.unverified_report import REFUSED_JOINS
 from cairn.protocol.errors import forbidden, retry_later
 from cairn.protocol.events import Event
+from cairn.protocol.membership import is_restricted, join_rule_of
+from cairn.protocol.names import JOIN_AUTHORISER
 from cairn.protocol.versions import room_version
-from cairn.rooms.model import Missing, Verdict
+from cairn.rooms.model import Found, Missing, Verdict
 from cairn.rooms.registry import open_room, room_for_import
 from cairn.rooms.remote.debts import DEBTS
 from cairn.rooms.remote.intents import end_join, intend_join, join_under_way
 from cairn.rooms.remote.outbound_log import OutboundLog
 from cairn.rooms.room import Room
+from cairn.runtime.clock import now_ms
+
+JUDGING_PATIENCE_MS = 60_000
 
 
 @operation
@@ -50,6 +55,30 @@ def would_overtake(shard: Shard, room_id: str, resident: str, join: Event) -> bo
     room = open_room(shard, room_id)
     if room is None or room.is_joined or set(room.extremities) <= set(join.auth_events):
         return False
+    return _is_owed(shard, room_id, resident)
+
+
+@operation
+def needs_leave_first(shard: Shard, room_id: str, resident: str, join: Event, left_ms: int) -> bool:
+    """Whether a join would fail for a leave that the resident has yet to take or to judge.
+
+    It takes the user for a member, and so names no authoriser. A leave that it has acknowledged may
+    never be judged, so that is not awaited for long.
+    """
+    room = open_room(shard, room_id)
+    if room is None or JOIN_AUTHORISER in join.content:
+        return False
+    found = (room.lookup(event_id) for event_id in join.auth_events)
+    cited = {each.entry.event.key: each.entry.event for each in found if isinstance(each, Found)}
+    member = cited.get(join.key)
+    if member is None or member.membership != "join":
+        return False
+    if not is_restricted(join_rule_of(cited.get), room.version):
+        return False
+    return abs(now_ms() - left_ms) < JUDGING_PATIENCE_MS or _is_owed(shard, room_id, resident)
+
+
+def _is_owed(shard: Shard, room_id: str, resident: str) -> bool:
     is_in_debt = DEBTS.get(shard, room_id, resident) is not None
     return is_in_debt or shard.local(OutboundLog).is_owed(room_id, resident)
 

@@ -136,6 +136,12 @@ def _weight(failure: MatrixError) -> tuple[bool, bool]:
     return isinstance(failure, _Unverifiable), is_passing(failure)
 
 
+def _is_behind(server: str) -> RemoteError:
+    reason = f"{server} has yet to take this room's last events from us. Try again soon"
+    retry = {"retry_after_ms": int(DELIVERY_PATIENCE_S * 1000)}
+    return RemoteError(HTTPStatus.TOO_MANY_REQUESTS, "M_LIMIT_EXCEEDED", reason, retry)
+
+
 def _joins(front: Front) -> SharedWork[None]:
     return SharedWork()
 
@@ -251,7 +257,7 @@ class Handshake:
                 event, version = await self._make(server)
                 if await self._waits_for_delivery(server, event):
                     continue
-                has_turn = not await self._overtakes_leave(event) and await self._begin(
+                has_turn = not await self._overtakes_leave(server, event) and await self._begin(
                     server, event, version
                 )
                 if has_turn and await self._join_in_turn(server, event, version):
@@ -281,23 +287,29 @@ class Handshake:
                 await self._call(absences.seen, server)
             self._delivered_by_s = self._delivered_by_s or monotonic_s() + DELIVERY_PATIENCE_S
             if monotonic_s() > self._delivered_by_s:
-                reason = f"{server} has yet to take this room's last events from us. Try again soon"
-                retry = {"retry_after_ms": int(DELIVERY_PATIENCE_S * 1000)}
-                raise RemoteError(HTTPStatus.TOO_MANY_REQUESTS, "M_LIMIT_EXCEEDED", reason, retry)
+                raise _is_behind(server)
             has_waited = True
             await asyncio.sleep(TURN_POLL_S)
         return has_waited
 
-    async def _overtakes_leave(self, join: Event) -> bool:
-        """A resident may have taken a leave and not yet judged it, and so still see a member."""
+    async def _overtakes_leave(self, server: str, join: Event) -> bool:
+        """A resident may have taken a leave and not yet judged it, and so still see a member.
+
+        When the patience ends, a join that would fail for that reason gets a 429.
+        """
         known = await self._call(membership_in, self._user_id, self._room_id)
-        return (
-            known is not None
-            and known.membership == "leave"
-            and known.room_position > 0
-            and known.event_id not in join.auth_events
-            and now_ms() < known.recorded_ms + LEAVE_PATIENCE_MS
-        )
+        if known is None or known.membership != "leave" or not known.room_position:
+            return False
+        if known.event_id in join.auth_events:
+            return False
+        if now_ms() < known.recorded_ms + LEAVE_PATIENCE_MS:
+            return True
+        if await self._call(
+            joining.needs_leave_first, self._room_id, server, join, known.recorded_ms
+        ):
+            await self._call(absences.seen, server)
+            raise _is_behind(server)
+        return False
 
     async def _resends_decline(self, server: str) -> bool:
         """If so the template is out of date. A refusal of the leave lets the join go on."""
