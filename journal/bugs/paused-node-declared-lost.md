@@ -34,7 +34,7 @@ That costs one small call a second between each two storage nodes, and disk outs
 So each supervisor keeps etcd's files open as they were when it last heard from half of the nodes (`node/etcd/held_files.py`), and sets aside those that have gone since, as `etcd-replaced/`.
 That costs a few descriptors, and the room of replaced files for as long as the node hears from too few.
 A replaced file is still lost if the supervisor dies before it has heard: `tests/known_bugs/storage/test_lost_node_restarts_after_its_etcd_returned.py`.
-By reading, not by a run: if the old disk's leader has this member's term, etcd can apply its entries in place, and if it has a lower one, this member can win an election.
+It could also [win an election](a-lost-node-won-the-next-election.md). Since that fix, the membership is rebuilt after all if a largest minority is declared lost, and only a node that kept its seat is sent a database.
 
 | Option that lost | Why |
 |---|---|

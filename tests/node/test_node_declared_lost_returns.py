@@ -14,10 +14,10 @@ from cairn.node.etcd.standing import declare_lost
 from cairn.node.set_aside import Declaration
 from cairn.runtime.retrying import persist
 from cairn.storage.log import Change
-from cairn.storage.logs.etcd import is_leader
 from tests.node.notes import Notes, healthy, says, status_when
 from tests.node.test_node_damaged_database import VALUE, store_row
-from tests.node.test_node_old_disks import control_of, copy_disk, roll_back
+from tests.node.test_node_declared_lost_is_shut_out import age_disks, go_on_without
+from tests.node.test_node_old_disks import control_of
 from tests.rigs.waiting import eventually
 
 
@@ -69,44 +69,23 @@ async def test_so_does_one_whose_machine_was_only_suspended(start_cairn):
 
 
 async def wake_only_etcd(server, tmp_path):
-    """A lost node is left paused, once it has been sent a database without a row that it had."""
-    away, old, stale = server.nodes()
-    database = away.directory / "log/etcd/member/snap/db"
-    server.kill(stale)
-    await status_when(server, lambda status: status["ready"])
-    copy_disk(server, old, tmp_path / "old")
-    await store_row(server)
-    await eventually(lambda: VALUE in database.read_bytes())
-    own = control_of(server, away)
-    term = (await own.status(30)).raftTerm
-    server.pause(away)
-    await own.close()
-    server.kill(old)
-    roll_back(old, tmp_path / "old")
-    server.restart(old, stale)
+    """A lost node is left paused, once it has been sent a database without a row that it had.
 
-    access, word = Access(Home(server.data)), [Declaration(away.name, 0, "test")]
+    That takes five nodes, as one of three loses its seat when it is declared lost.
+    """
+    database = server.nodes()[0].directory / "log/etcd/member/snap/db"
 
-    async def go_on_without_it():
-        for node in (old, stale):
-            await access.dialer.call(access.supervisor_of(node.name), declare_lost, word)
-        await control.commit(Change(put=[(b"t/other", b"")]))
+    async def store(*_):
+        await store_row(server)
+        await eventually(lambda: VALUE in database.read_bytes())
 
-    async def outlast_its_term():
-        """Otherwise it could win the next election."""
-        statuses = [await each.status() for each in controls]
-        while statuses[0].raftTerm <= term + 1:
-            leader = int(is_leader(statuses[1]))
-            await controls[leader].hand_over(statuses[1 - leader].header.member_id)
-            statuses = [await each.status() for each in controls]
-
-    control, _ = controls = [control_of(server, node) for node in (stale, old)]
-    await persist(go_on_without_it, 0.1, 120)
-    await persist(outlast_its_term, 0.1, 120)
+    away, others = await age_disks(server, tmp_path, store)
+    await go_on_without(server, away)
+    control = control_of(server, others[0])
     write = partial(control.commit, Change(put=[(b"t/other", b"")]))
     for _ in range(80):  # Until the leader keeps no entry that the other could go on from.
         await gather(*[persist(write, 0.1, 60) for _ in range(100)])
-    await gather(access.close(), *[each.close() for each in controls])
+    await control.close()
 
     (etcd,) = [each for each in psutil.Process(away.pid).children() if each.name() == "etcd"]
     etcd.resume()
@@ -120,7 +99,7 @@ async def has_set_the_row_aside(server, node):
 
 
 async def test_so_does_one_whose_etcd_hears_of_the_others_first(start_cairn, tmp_path):
-    server = start_cairn(nodes=3, shards=1)
+    server = start_cairn(nodes=5, shards=1)
     server.resume(away := await wake_only_etcd(server, tmp_path))
     assert await has_set_the_row_aside(server, away)
 

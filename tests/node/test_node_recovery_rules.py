@@ -5,7 +5,17 @@ import random
 
 import pytest
 
-from cairn.node.etcd.recovery import Found, LogCopy, Reseed, Resume, Wait, decide, excuse, quorum
+from cairn.node.etcd.recovery import (
+    Found,
+    LogCopy,
+    Reseed,
+    Resume,
+    Wait,
+    decide,
+    excuse,
+    quorum,
+    term_after_leap,
+)
 from cairn.node.etcd.recovery import Testimony as Word
 from cairn.node.etcd.seats import (
     Add,
@@ -49,8 +59,20 @@ def test_lost_disks_are_spoken_of_only_once_a_second_round_has_found_the_same():
 def test_a_majority_of_suspect_disks_waits_for_the_rest():
     heard = {"b": word("b", 10), "c": word("c", 10)}
     assert decide("abc", heard) == Wait("waiting for a")
-    assert decide("abc", heard, lost=["a"]) == Resume(["b", "c"])
+    assert decide("abc", heard, lost=["a"]) == Reseed("c")
     assert decide("abc", {**heard, "a": word("a", 20)}) == Resume(["a", "c"])
+
+
+def test_a_node_that_was_declared_lost_ranks_below_those_that_went_on():
+    heard = {name: word(name, 10, 5) for name in "bcde"}
+    assert decide("abcde", heard, lost=["a"]) == Resume(list("bcde"), leaps=True)
+    del heard["b"]
+    assert decide("abcde", heard, lost=["a", "b"]) == Reseed("e")
+
+    term = term_after_leap(5, now_ms=0)
+    heard = {name: word(name, 12, 5, term=term) for name in "bcde"}
+    assert decide("abcde", {**heard, "a": word("a", 9000, 5, term=900)}) == Resume(list("bcde"))
+    assert term_after_leap(5, now_ms=61_000) > term_after_leap(5, now_ms=1000) + 900
 
 
 def test_half_of_twelve_unbroken_need_only_one_more():

@@ -18,6 +18,7 @@ import logging
 import os
 import shutil
 import time
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import msgspec
@@ -66,6 +67,7 @@ class Keeper:
         self._asked_at: tuple[float, float] | None = None
         self._asking: SharedWork[None] = SharedWork()
         self._held = HeldFiles(directory.etcd)
+        self.after_setting_aside: Callable[[], Awaitable[None]] | None = None
 
     def note(self, declarations: list[Declaration]) -> None:
         """Call before going on without these nodes."""
@@ -116,6 +118,8 @@ class Keeper:
                         f"it was declared lost, and its data cannot be set aside: {error}"
                     ) from error
                 logger.warning("This node was declared lost. Its data is kept in %s", kept)
+                if self.after_setting_aside:
+                    await self.after_setting_aside()
             self._learn(new)
         self._asked_at = began
 

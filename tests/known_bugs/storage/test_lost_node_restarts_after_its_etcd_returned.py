@@ -8,7 +8,7 @@ from tests.node.test_node_declared_lost_returns import has_set_the_row_aside, wa
 
 @known_bug("paused-node-lost", slow=True)
 async def test_lost_node_restarts_after_its_etcd_returned(start_cairn, tmp_path):
-    server = start_cairn(nodes=3, shards=1)
+    server = start_cairn(nodes=5, shards=1)
     away = await wake_only_etcd(server, tmp_path)
     if CONTROL:
         server.resume(away)

@@ -94,6 +94,7 @@ class Member:
         self._pulse = Pulse(self._control)
         self._joining = Joining(directory)
         self._keeper = Keeper(access, directory)
+        self._keeper.after_setting_aside = self._leave_old_seat
         self._wiper = wiping.Wiper(directory, self._control, self._process.kill)
         self._phase = Phase.OUTSIDE
         self._tasks = Tasks()
@@ -207,6 +208,11 @@ class Member:
 
     async def before_erasing(self) -> None:
         await self._keeper.before_erasing()
+
+    async def _leave_old_seat(self) -> None:
+        """Its log may differ from the others' in what it has committed, which Raft never mends."""
+        if self._is_seated:
+            await self._process.kill()
 
     async def _hold_log(self) -> None:
         await self._keeper.hold_log(self._process.is_running)
@@ -348,8 +354,10 @@ class Member:
             await self._process.start_empty(peers, is_founding=True)
         else:
             if isinstance(plan, Reseed):
-                logger.warning("No quorum of the log is left. Rebuilding it from this node's copy.")
+                logger.warning("The log has lost members. Rebuilding it from this node's copy.")
                 await self._process.make_seed()
+            elif plan.leaps:
+                await self._process.leap()
             await self._process.start_from_disk()
         await self._process.persist(lambda: self._control.read(ROSTER_KEY))
 

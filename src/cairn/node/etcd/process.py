@@ -26,7 +26,7 @@ from cairn.node.etcd.control import Control
 from cairn.node.etcd.program import etcd_program
 from cairn.node.etcd.recovery import LogCopy
 from cairn.node.ports import bind_address
-from cairn.runtime.clock import monotonic_s
+from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
@@ -142,9 +142,14 @@ class EtcdProcess:
         node = self._access.entry()
         await self._start({node.name: node.log_peer_address}, *flags)
 
+    async def leap(self, *, commits_all: bool = False) -> None:
+        if not self.has_files():
+            raise Unavailable("the copy of the log has gone")
+        await asyncio.to_thread(wal.leap, self.data, now_ms(), commits_all=commits_all)
+
     async def make_seed(self) -> None:
         """Make the copy a cluster of one that refuses writes, on a port that no worker uses."""
-        await asyncio.to_thread(wal.commit_whole_log, self.data)
+        await self.leap(commits_all=True)
         address = self._access.entry().log_seed_address
         control = Control(address, self._access.credentials)
         try:

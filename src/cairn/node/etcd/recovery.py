@@ -9,6 +9,11 @@ so every disk of a member that has stopped is suspect. Two things make a start s
    stopped overlap every quorum.
 2. No member with a shorter log can win an election among those that run.
 
+A node that was declared lost was not heard, so it may hold a longer log and a higher term than any
+that was, and its member may still run. So the log leaps to a term that it cannot have reached,
+and its copy ranks below every later one, in Raft and here. If a largest minority was declared
+lost, one old disk can make the two logs differ, so the log is reseeded and their seats go too.
+
 More than a minority of bad disks cannot always be seen. Where lost ones could have committed a
 write by themselves, nothing starts. `tests/node/recovery_search.py` tries every small case.
 """
@@ -21,6 +26,8 @@ from cairn.storage.vault.placement import spares
 
 _BOOTSTRAP_TERM = 1
 """The term of the entries that a founding member writes before any election."""
+_TERM_LEAP = 1_000_000
+"""More elections than an old disk can have missed. Terms further apart have a leap between."""
 
 
 class LogCopy(msgspec.Struct, frozen=True):
@@ -58,10 +65,12 @@ class Resume(msgspec.Struct, frozen=True, tag=True):
     """These nodes start from their disks. The rest join later, as learners."""
 
     nodes: list[str]
+    leaps: bool = False
+    """Each first raises its term with `term_after_leap`, as a seed always does."""
 
 
 class Reseed(msgspec.Struct, frozen=True, tag=True):
-    """No quorum can be formed. Everyone stops, and this node's log starts a new membership."""
+    """Everyone stops, and this node's log starts a new membership."""
 
     node: str
 
@@ -90,13 +99,27 @@ def decide(
         return _wait_for(silent) if silent else Found()
     voters = [name for name, copy in copies.items() if copy.member_id in copy.electorates[-1]]
     best = max(voters, key=lambda name: (copies[name].position, name), default=None)
+    if silent and best and (topped_up := _top_up(copies, unbroken, copies[best])):
+        return topped_up
     if missing:
-        return (best and _top_up(copies, unbroken, copies[best])) or _wait_for(missing)
+        return _wait_for(missing)
     if best is None or _has_lost_too_many(len(nodes), copies.values(), copies[best]):
         empty = ", ".join(name for name in nodes if name not in copies)
         reason = f"more than a minority of the disks is gone, so restore one of: {empty}"
         return Wait(_troubles(heard) or reason, is_alarming=True)
-    return _resume(copies, unbroken, copies[best]) or Reseed(best)
+    # Not while another disk may still fail, as the seed's is for a moment the only copy.
+    if silent and len(silent) >= spares(len(nodes)):
+        return Reseed(best)
+    resumed = _resume(copies, unbroken, copies[best])
+    return Resume(resumed.nodes, leaps=bool(silent)) if resumed else Reseed(best)
+
+
+def term_after_leap(last_term: int, now_ms: int) -> int:
+    """A term above that of any copy which was not heard.
+
+    The clock matters only if that copy took part in a leap which every disk here has forgotten.
+    """
+    return max(last_term, now_ms) + 2 * _TERM_LEAP
 
 
 def excuse(wait: Wait, previous: Plan | Wait | None) -> str:
@@ -158,8 +181,12 @@ def _resume(
 def _candidates(
     copies: Mapping[str, LogCopy], running: Collection[str], best: LogCopy
 ) -> list[str]:
-    """The most advanced first. A seat that was given up must never acknowledge anything again."""
-    stopped = [name for name in copies if name not in running]
+    """The most advanced first. A seat that was given up must never acknowledge anything again.
+
+    Nor may a copy from before a leap, which may have committed other entries than the best one.
+    """
+    recent = [name for name in copies if best.position[0] - copies[name].position[0] < _TERM_LEAP]
+    stopped = [name for name in recent if name not in running]
     names = [name for name in stopped if copies[name].member_id not in best.placeholders]
     return sorted(names, key=lambda name: (copies[name].position, name), reverse=True)
 

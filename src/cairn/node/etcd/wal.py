@@ -18,7 +18,7 @@ from google.protobuf.unknown_fields import UnknownFieldSet
 
 from cairn.cluster.deployment.roster import NodeEntry
 from cairn.node.etcd.placeholders import Placeholders
-from cairn.node.etcd.recovery import LogCopy
+from cairn.node.etcd.recovery import LogCopy, term_after_leap
 
 FILE_BYTES = 64_000_000
 """etcd sets this much aside for each write-ahead file."""
@@ -82,14 +82,15 @@ def is_blank(data: Path) -> bool:
     return not paths[0].read_bytes()[replay.end :].strip(b"\0")
 
 
-def commit_whole_log(data: Path) -> None:
-    """Mark every entry as committed, as a new leader would. The member must be stopped.
+def leap(data: Path, now_ms: int, *, commits_all: bool) -> None:
+    """Raise the term of a stopped member beyond that of any copy which was not heard.
 
-    `--force-new-cluster` drops what the member does not know to be committed, and a follower
-    learns of a commit only after the write has been acknowledged.
+    A seed `commits_all`, as a new leader would. `--force-new-cluster` drops what the member does
+    not know to be committed, and a follower learns of a commit only after it was acknowledged.
     """
     replay = _replay(data)
-    state = _encode({1: max(replay.state.get(1, 0), replay.term), 2: 0, 3: replay.index})
+    term = term_after_leap(max(replay.state.get(1, 0), replay.term), now_ms)
+    state = _encode({1: term, 2: 0, 3: replay.index if commits_all else replay.commit})
     record = _encode({1: _STATE, 2: google_crc32c.extend(replay.crc, state), 3: state})
     padding = -len(record) % 8
     length = len(record) | ((0x80 | padding) << _PADDING_SHIFT if padding else 0)
