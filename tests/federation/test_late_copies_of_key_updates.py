@@ -80,7 +80,7 @@ async def sent_from(*queued, waited_s=0):
         return True
 
     sent, since = [], monotonic_s() - waited_s
-    sending = SimpleNamespace(server="b", deliver=deliver, refused=set(), has_retried=False)
+    sending = SimpleNamespace(server="b", deliver=deliver, refused=set())
     queue = Destination(SimpleNamespace(patience_s=0), sending)
     for arrival, name in enumerate(queued):
         if isinstance(name, bytes):

@@ -5,6 +5,7 @@ import logging
 from bisect import bisect_left
 from collections.abc import Awaitable, Callable, Iterator
 from itertools import chain
+from typing import TypeVar
 
 from msgspec import Struct
 
@@ -19,7 +20,7 @@ from cairn.federation.outbound.catch_up import (
     write_off_rows,
 )
 from cairn.federation.outbound.pacing import Pacer
-from cairn.federation.outbound.read_back import PacedBacklog
+from cairn.federation.outbound.read_back import SAFE_BURST, PacedBacklog
 from cairn.federation.outbound.sightings import Sightings
 from cairn.federation.outbound.transmitter import Transmitter, rest_after
 from cairn.federation.settings import FederationSettings
@@ -37,6 +38,8 @@ from cairn.runtime.clock import monotonic_s
 from cairn.runtime.tasks import Tasks
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 MAX_QUEUED = 10_000
 MAX_SIGNALS = 2000
@@ -244,22 +247,18 @@ class Destination:
             del self.pdus[: len(pdus)], self._edus[:durable_count]
             if not is_alone:
                 self._signals_sent = []
-            if self._backlog or self._transmitter.has_retried:
-                await self._pace(sent)
+            await self._pace(sent)
         else:
             await self._note_failure()
 
     async def _pace(self, sent: list[Parcel]) -> None:
-        if self._transmitter.has_retried:
-            self._begin_pacing()
+        """After every delivery from the queue."""
+        if self._backlog is None and len(sent) + len(self.pdus) > SAFE_BURST:
+            front = self._context.front
+            self._backlog = PacedBacklog(front, self._transmitter, lambda: len(self.pdus))
         if self._backlog and not self._must_write_off:
             rows = [parcel.row for parcel in sent if isinstance(parcel.row, Pdu)]
-            if not await self._sending(self._backlog.wait_for(rows, len(self.pdus))):
-                self._backlog = None
-
-    def _begin_pacing(self) -> None:
-        if self._backlog is None and len(self.pdus) > MAX_PDUS:
-            self._backlog = PacedBacklog(self._context.front, self._transmitter, len(self.pdus))
+            await self._sending(self._backlog.wait_for(rows))
 
     def _passing_late_updates(self) -> tuple[list[Parcel], list[Parcel]] | None:
         """Events and EDUs that need not wait for the updates of keys that have piled up."""
@@ -279,6 +278,7 @@ class Destination:
             self.pdus = [parcel for parcel in self.pdus if id(parcel) not in sent]
             self._edus = [parcel for parcel in self._edus if id(parcel) not in sent]
             self._have_others_passed = True
+            await self._pace(pdus)
         else:
             await self._note_failure()
 
@@ -296,16 +296,16 @@ class Destination:
         others = chain(self.pdus[:1], self._signals_sent, self._signals.values())
         return any(parcel.arrival < edu.arrival for parcel in others)
 
-    async def _sending(self, delivery: Awaitable[bool]) -> bool:
+    async def _sending(self, delivery: Awaitable[T]) -> T:
         self._is_sending = True
         try:
-            is_delivered = await delivery
+            outcome = await delivery
         finally:
             self._is_sending = False
         if self._is_stopped:
             # The cancellation was lost in a race with a failure, which is then not the server's.
             raise asyncio.CancelledError
-        return is_delivered
+        return outcome
 
     def _take_signals(self, most: int) -> list[bytes]:
         waiting = [*self._signals_sent, *self._signals.values()]
@@ -352,7 +352,6 @@ class Destination:
             catch_up(front, self._transmitter, self._queued_edus, replay)
         )
         self._is_checked, self._backlog = False, None
-        self._begin_pacing()
         # New events can fill the queue behind a replay that is going well.
         if not (has_answered or (self._must_write_off and replay.left_s < left_s)):
             await self._postpone()

@@ -1,4 +1,4 @@
-"""Sending a long catch-up no faster than the server stores it.
+"""Sending a catch-up or a long queue no faster than the server stores it.
 
 Synapse answers 200 once it has queued a transaction's events. When 100 wait in one room, it drops
 every one that another cites. So a room's next page waits until the server shows the last.
@@ -7,7 +7,9 @@ every one that another cites. So a room's next page waits until the server shows
 import asyncio
 import logging
 from collections import Counter, deque
+from collections.abc import Callable
 from functools import partial
+from math import inf
 
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
@@ -33,6 +35,11 @@ BACKLOG_PATIENCE_S = 5.0
 """Shorter, since this server is present, and all that is live waits too."""
 MOST_UNSHOWN = 40
 """Of one room. With one more transaction, that is still under Synapse's 100."""
+SAFE_BURST = MOST_UNSHOWN + MAX_PDUS
+MOST_GROWTH, LONGEST_GROWTH_S = 1000, 20.0
+"""By how many events, and for how long on end, waiting may make a queue grow."""
+REST_S = 600.0
+"""How long a server is not waited for, once that has been in vain."""
 POLL = Backoff(0.1, 1.0)
 
 
@@ -69,44 +76,85 @@ class ReadBack:
 
 
 class PacedBacklog:
-    """The queue that has built up behind an outage or a catch-up, until it has drained.
+    """A queue that could overrun the server, whatever made it so long.
 
-    It is no debt, so nothing is sent again. The pacing ends for a server that does not show a page,
-    or is slower than our members.
+    It is no debt, so nothing is sent again. A server that does not show a page, or is slower than
+    our members, is not waited for in the next `REST_S`.
     """
 
-    def __init__(self, front: Front, transmitter: Transmitter, queued: int) -> None:
+    def __init__(self, front: Front, transmitter: Transmitter, queued: Callable[[], int]) -> None:
         self._front = front
         self._transmitter = transmitter
-        self._most_queued = queued + MAX_PDUS
+        self._queued = queued
         self._unshown: dict[str, list[Pdu]] = {}
+        self._sent_since_wait = 0
+        self._growth, self._growing_s = 0, 0.0
+        """Only what arrives during a wait counts. What an outage adds is not the pacing's doing."""
+        self._stalls, self._stalled_at, self._is_resting = 0, -inf, False
 
-    async def wait_for(self, sent: list[Pdu], queued: int) -> bool:
-        """False if the rest is to go without a wait."""
-        if not 0 < queued <= self._most_queued:
-            return False
+    async def wait_for(self, sent: list[Pdu]) -> None:
+        if self._is_still_resting():
+            return
         for pdu in sent:
             if server_of(pdu.event.sender) == self._front.server_name:
                 self._unshown.setdefault(pdu.event.room_id, []).append(pdu)
-        full = [room_id for room_id, pdus in self._unshown.items() if len(pdus) >= MOST_UNSHOWN]
-        waits = [
-            _is_stored(
-                self._front, self._transmitter, self._unshown.pop(room_id), BACKLOG_PATIENCE_S
-            )
-            for room_id in full
-        ]
-        return all(await asyncio.gather(*waits))
+        self._sent_since_wait += len(sent)
+        if self._fits():
+            self._forget()
+            return
+        rooms = self._unshown.keys() & {pdu.event.room_id for pdu in sent}
+        full = [room_id for room_id in rooms if len(self._unshown[room_id]) >= MOST_UNSHOWN]
+        if full and not await self._keeps_up([self._unshown.pop(room_id) for room_id in full]):
+            self._forget()
+            self._stalls, self._stalled_at, self._is_resting = self._stalls + 1, monotonic_s(), True
+
+    def _is_still_resting(self) -> bool:
+        if monotonic_s() - self._stalled_at > REST_S:
+            self._stalls, self._is_resting = 0, False
+        elif self._transmitter.was_delayed and self._stalls < MAX_STALLS:
+            self._is_resting = False  # An outage may be why it showed nothing.
+        return self._is_resting
+
+    def _fits(self) -> bool:
+        """All that is queued could go at once, even if it were of one room."""
+        spare = SAFE_BURST - (queued := self._queued())
+        return not queued or (
+            spare >= 0 and all(len(page) <= spare for page in self._unshown.values())
+        )
+
+    def _forget(self) -> None:
+        self._unshown.clear()
+        self._sent_since_wait, self._growth, self._growing_s = 0, 0, 0.0
+
+    async def _keeps_up(self, pages: list[list[Pdu]]) -> bool:
+        began_s, level = monotonic_s(), self._queued() + self._sent_since_wait
+
+        def is_outrun() -> bool:
+            return self._growth + self._queued() - level > MOST_GROWTH
+
+        is_stored = partial(_is_stored, self._front, self._transmitter)
+        shown = await asyncio.gather(
+            *(is_stored(page, BACKLOG_PATIENCE_S, is_outrun) for page in pages)
+        )
+        growth, self._sent_since_wait = self._queued() - level, 0
+        self._growth = max(0, self._growth + growth)
+        self._growing_s = self._growing_s + monotonic_s() - began_s if growth > 0 else 0.0
+        return all(shown) and self._growth <= MOST_GROWTH and self._growing_s <= LONGEST_GROWTH_S
 
 
 async def _is_stored(
-    front: Front, transmitter: Transmitter, page: list[Pdu], patience_s: float
+    front: Front,
+    transmitter: Transmitter,
+    page: list[Pdu],
+    patience_s: float,
+    must_go_on: Callable[[], bool] = lambda: False,
 ) -> bool:
     """The last event decides. The others show that a slow server is still at work."""
     newest_first = [pdu.event.event_id for pdu in page[::-STRIDE]]
     shows = partial(_shows, front, transmitter.server, patience_s)
     deadline_s, polls = monotonic_s() + patience_s, 0
     while not await shows(newest_first[0]):
-        if transmitter.is_abandoned:
+        if transmitter.is_abandoned or must_go_on():
             return False
         if len(newest_first) > 1 and await shows(newest_first[-1]):
             newest_first.pop()

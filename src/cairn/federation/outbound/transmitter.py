@@ -29,6 +29,7 @@ MALFORMED = (400, 413)
 """Any other status may be a passing fault, so it is blamed on the content only in a catch-up,
 when the server has had all of our patience."""
 REFUSALS_TO_BLAME = 2
+HANG_S = 1.0
 PROBE_BYTES = 4096
 """A server that refuses a transaction of this size takes no ordinary event, so it is at fault."""
 
@@ -63,8 +64,8 @@ class Transmitter:
         self.conduct = Conduct(server, equipment.faults)
         self.refused: set[bytes] = set()
         """The parts of the last delivery that the server will not take. The caller keeps them."""
-        self.has_retried = False
-        """The last delivery did not succeed at once."""
+        self.was_delayed = False
+        """The last delivery met a failure or a hang."""
         self._equipment = equipment
         self._make = equipment.transactions.make
         self._connection: Connection | None = None
@@ -83,12 +84,14 @@ class Transmitter:
         self, edus: Sequence[bytes], pdus: Sequence[bytes], patience_s: float
     ) -> bool:
         """Send what fits in one transaction. False if the server fails for longer than that."""
-        self._is_abandoned, self.has_retried, self.refused = False, False, set()
+        self._is_abandoned, self.was_delayed, self.refused = False, False, set()
         self.conduct.begin(is_present=patience_s > 0)
+        began_s = monotonic_s()
         try:
             return await self._deliver(edus, pdus, patience_s)
         finally:
             self.conduct.end()
+            self.was_delayed |= monotonic_s() - began_s > HANG_S
 
     def abandon(self) -> None:
         """Make the delivery under way fail soon, and close the connection."""
@@ -109,7 +112,7 @@ class Transmitter:
                 self.conduct.note_unreached()
             if status == 200:
                 return True
-            self.has_retried = True
+            self.was_delayed = True
             is_suspect = status in MALFORMED or not (patience_s or status in PASSING)
             if is_suspect and await self._attempt(self._make((), (), PROBE_BYTES)) == 200:
                 if (refusals := refusals + 1) >= REFUSALS_TO_BLAME:
