@@ -19,6 +19,11 @@
 
 If the decline never reaches us, the first case remains for 35 s: `tests/known_bugs/federation/test_unheard_decline_hides_the_next_invite.py`.
 
+**Two more hidden invites,** found by a third tester of the fix, a model, on Synapse.
+
+- A user declined while the invite's answer was slow. The room then took the invite, and the next was taken for its repeat and not sent. A declined invite's row now outlasts the handshake, and such an invite has no repeat.
+- An invite straight after a failed one went out together with our withdrawal, which Synapse stored on top of it. The withdrawal now waits 3 s, and then for any open request. An invite that begins within about 0.1 s after it can still meet it.
+
 **Test.** `tests/federation/test_overtaken_handshakes.py`, seen to fail without the fix.
 
 **Still open**, as `late-invites`: a request that has timed out can arrive after a different invite (`tests/known_bugs/federation/test_late_invite_bars_a_join.py`). No wait would be long enough to rule that out. A server outside the room is sent a withdrawal at once, so there a retry is a new event, and the late one shows as an invite again (`test_late_invite_shows_again.py` beside that test). That bars no join.

@@ -5,6 +5,7 @@ import json
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from cairn.accounts.errands import pending_errands
@@ -18,6 +19,7 @@ from cairn.rooms.remote.admission import (
     end_failed_invite,
     make_template,
     prepare_invite,
+    prepare_withdrawal,
 )
 from cairn.runtime.clock import now_ms
 from sim.matrix.events import Event
@@ -157,6 +159,35 @@ async def test_an_invite_that_its_user_has_declined_is_not_sent_again(local, has
             return
         assert refusal(make_template, shard, room.room_id, "far.test", DAN, "leave", False) == 403
         assert invite_dan(room).event_id != first.event_id
+
+    await local.on_shard(0, check)
+
+
+async def test_an_invite_that_was_declined_in_its_handshake_has_no_repeat(local):
+    def check(shard):
+        room = new_room(shard)
+        first = invite_dan(room)
+        assert refusal(make_template, shard, room.room_id, "far.test", DAN, "leave", False) == 403
+        complete_invite(shard, room.room_id, first)
+        end_failed_invite(shard, room.room_id, first.event_id, True)  # An overlapping request.
+        second = invite_dan(room)
+        assert second.event_id != first.event_id
+        complete_invite(shard, room.room_id, second)
+        assert invite_dan(room).event_id == second.event_id
+
+    await local.on_shard(0, check)
+
+
+async def test_a_withdrawal_gives_way_to_the_next_invite(local):
+    def check(shard):
+        room = new_room(shard)
+        end_failed_invite(shard, room.room_id, invite_dan(room).event_id, True)
+        (errand,) = pending_errands(shard, 0, 0)
+        failed = msgspec.msgpack.decode(errand.details, type=sent_invites.FailedInvite)
+        second = invite_dan(room, reason="Second")
+        assert refusal(prepare_withdrawal, shard, room.room_id, ADA, failed) == 429
+        complete_invite(shard, room.room_id, second)
+        assert prepare_withdrawal(shard, room.room_id, ADA, failed) is None
 
     await local.on_shard(0, check)
 

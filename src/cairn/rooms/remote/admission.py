@@ -32,6 +32,7 @@ from cairn.rooms.remote.sent_invites import (
     begin_request,
     end_request,
     note_declined,
+    wait_for_open_requests,
 )
 from cairn.rooms.remote.servers import check_acl
 from cairn.rooms.room import Room
@@ -145,7 +146,7 @@ def prepare_invite(
     with room.writing():
         event = room.build(sender, names.MEMBER, content, invitee)
         last = room.state_event(event.key)
-    if last and _repeats(event, last):
+    if last and _repeats(event, last) and SENT.get(shard, room_id, last.event_id) is None:
         return Invitation(room.version.identifier, last, [], is_done=True)
     preview = _preview(room, [(names.MEMBER, sender)])
     return Invitation(room.version.identifier, begin_request(room, event), preview)
@@ -162,7 +163,8 @@ def complete_invite(shard: Shard, room_id: str, invite: Event) -> None:
         outcome = room.receive(invite)
     if isinstance(outcome, Missing) or outcome.verdict is not Verdict.ACCEPTED:
         raise forbidden("The room changed, and no longer allows the invite")
-    SENT.delete(shard, room_id, invite.event_id)
+    if (row := SENT.get(shard, room_id, invite.event_id)) and not row.is_declined:
+        SENT.delete(shard, room_id, invite.event_id)
     if outcome.is_duplicate:
         shard.await_effects()
 
@@ -183,6 +185,7 @@ def prepare_withdrawal(
         return None
     if room.membership(failed.invitee) == "invite":
         return None
+    wait_for_open_requests(room, failed.invitee)
 
     def state_id(wanted: names.StateKey) -> str | None:
         if wanted == key:

@@ -43,6 +43,8 @@ class FailedInvite(msgspec.Struct, array_like=True):
     """For a retry, unless it is large."""
     open_requests: int = 0
     is_resent: bool = False
+    is_declined: bool = False
+    """Then the row outlasts its handshake, so that the next invite is not taken for a repeat."""
 
 
 SENT = Records(
@@ -65,8 +67,7 @@ def begin_request(room: Room, invite: Event) -> Event:
             row.sent_ms, row.open_requests, row.is_resent = now_ms(), row.open_requests + 1, True
             SENT.put(shard, room_id, row.event_id, value=row)
             return row.event
-    if any(map(_is_open, rows)):
-        raise retry_later("Another invite of that user is under way", 1000)
+    wait_for_open_requests(room, invitee)
     row = FailedInvite(room_id, invite.event_id, invitee, invite.depth, now_ms(), invite.sender)
     row.event, row.open_requests = invite if len(invite.json) <= MAX_KEPT_BYTES else None, 1
     SENT.put(shard, room_id, invite.event_id, value=row)
@@ -76,9 +77,14 @@ def begin_request(room: Room, invite: Event) -> Event:
 def note_declined(room: Room, invitee: str) -> None:
     """Their server ends the event whatever we answer, and would not show it again."""
     for row in _rows_of(room, invitee):
-        if row.event or row.open_requests:
-            row.event, row.open_requests = None, 0
+        if not row.is_declined:
+            row.event, row.open_requests, row.is_declined = None, 0, True
             SENT.put(room.shard, room.room_id, row.event_id, value=row)
+
+
+def wait_for_open_requests(room: Room, invitee: str) -> None:
+    if any(map(_is_open, _rows_of(room, invitee))):
+        raise retry_later("Another invite of that user is under way", 1000)
 
 
 def _rows_of(room: Room, invitee: str) -> list[FailedInvite]:
@@ -101,7 +107,7 @@ def _stands_for(earlier: Event, invite: Event) -> bool:
 def end_request(room: Room, event_id: str, may_be_taken: bool) -> None:
     """For one that failed. A server in the room gets no withdrawal, so its row awaits a retry."""
     shard, room_id = room.shard, room.room_id
-    if (row := SENT.get(shard, room_id, event_id)) is None:
+    if (row := SENT.get(shard, room_id, event_id)) is None or row.is_declined:
         return
     row.open_requests = max(0, row.open_requests - 1)
     if not (may_be_taken or row.is_resent):
@@ -115,8 +121,9 @@ def end_request(room: Room, event_id: str, may_be_taken: bool) -> None:
 def withdraw(shard: Shard, room_id: str, event_id: str) -> None:
     if failed := SENT.get(shard, room_id, event_id):
         SENT.delete(shard, room_id, event_id)
-        details = msgspec.msgpack.encode(msgspec.structs.replace(failed, event=None))
-        offer_errand(shard, room_id, WITHDRAW_INVITE, details)
+        if not failed.is_declined:
+            details = msgspec.msgpack.encode(msgspec.structs.replace(failed, event=None))
+            offer_errand(shard, room_id, WITHDRAW_INVITE, details)
 
 
 @job(15.0)

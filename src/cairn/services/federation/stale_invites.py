@@ -1,5 +1,6 @@
 """Ending invites that the invitee's server shows, though their room has no such invite."""
 
+import asyncio
 from hashlib import sha256
 
 import msgspec
@@ -22,6 +23,8 @@ from cairn.services.accounts.errands import errand
 
 PATIENCE_MS = 10 * 60_000
 MAX_ANSWER_BYTES = 1 << 20
+RETRY_GRACE_S = 3.0
+"""Synapse can put a withdrawal on top of an invite that arrives with it, so retries go first."""
 
 
 class _Template(msgspec.Struct):
@@ -60,6 +63,7 @@ async def withdraw_invite(front: Front, errand: Errand) -> None:
     failed = msgspec.msgpack.decode(errand.details, type=FailedInvite)
     if now_ms() > failed.sent_ms + PATIENCE_MS:
         return
+    await asyncio.sleep(RETRY_GRACE_S)
     sender = failed.sender or errand.user_id
     prepared = await front.cluster.call(prepare_withdrawal, failed.room_id, sender, failed)
     if prepared is None:
