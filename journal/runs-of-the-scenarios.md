@@ -79,3 +79,27 @@ Each ran once at `--size full` at 6435578, on 32 cores that other work shared. N
 | `late`, replayed | Drained in 32 s. The p99 in other rooms was 18 ms, and the owner grew by 248 MB |
 | `late`, pulled | Drained in 37 s. The p99 in other rooms was 28 ms, and the owner grew by 294 MB, of a limit of 300 |
 | `stampede` | The p99 of ingest went from 56 to 70 ms. All 6,400 reads were answered, the slowest in 16 s |
+
+### The margins of the small `abuse`
+
+Two runs from about the time of [a leak's fix](bugs/refusals-kept-their-bodies.md), and probably without it, had failed: one with a node at 1,507 of 1,500 MB, and one with 89.6% of the control's messages.
+A developer, a model, then made these runs at 1b6e3c6, with the test's settings, on four cores of a machine whose load was 100 to 250. In part of runs 1 and 2, and all of 3 and 4, workers also printed their memory and the governor its gauge.
+
+| Run | Control kept | Abused kept | Highest node | Outcome |
+|---|---|---|---|---|
+| 1 | 1,815 | | 950 MB by then | Ended by our own limit of 600 s. Setting up had taken most of that |
+| 2 | 1,860 | 1,846, or 99% | 1,094 MB | Passed |
+| 3, the hostile trial alone | | 1,831 | 1,037 MB | Nothing wrong |
+| 4 | 1,763 | 1,778, or 101% | 1,083 MB | Passed |
+| 5 | 1,848 | | | Stopped after the control, for lack of time |
+
+Neither failure recurred, and nothing was changed. The abusers were short of CPU too, so a quieter machine may see higher peaks.
+
+**History.** What a trial keeps depends on the gauge at its last cut. Rows that are not sealed yet swell the engines and the snapshots, which raises both the floor and what is set aside for an outage.
+At the cuts, the room was between 146 and 158 MB. The floor without logs ended between 20 and 27 MB, and was no larger under abuse. So controls alone have kept from 1,763 to 1,944, a spread as wide as the bar of 90%.
+**A high control beside a low hostile trial can still fail the check.** Sealing every row before each cut might narrow the spread. It was not tried: it would raise the control too, and takes seconds.
+
+**Memory.** Under the abusers alone, a single node's shard worker grew from 100 to 330 MB in six and a half minutes, and by about 10 in the last 80 s. Its front stayed between 390 and 445 MB after the first minute, rising slowly.
+In two traced minutes of another such run, the worker's Python objects grew by 28 MB. Of those, 6 were cycles, and 15 were in the cache of current state, filled by the keys that sliding syncs ask for. The rest of its growth was not traced, and we did not show that it ends.
+
+**A lead, not run.** That cache counts 1,200 bytes an entry, and also keeps keys that were never set. We saw no limit on the length of a key in `required_state`.
