@@ -90,6 +90,8 @@ _recent_changes: "FixedCache[int, list[int]]" = fixed_cache(
 _newest: "FixedCache[tuple[int, StateKey], Newest]" = fixed_cache(
     MemoryClass("current state", 60 * MIB), 1200
 )
+_LONGEST_KEY = 2 * 255
+"""A client can ask for a longer one than any event has, which would outweigh its entry."""
 
 
 class StateHistory:
@@ -130,6 +132,8 @@ class StateHistory:
                 number, since = _VALUE.unpack_from(data)
                 membership, event_id = _MEMBERSHIPS[data[_VALUE.size]], data[_VALUE.size + 1 :]
                 newest = Newest(number, since, membership, event_id.decode())
+            elif len(key[0]) + len(key[1]) > _LONGEST_KEY:
+                return newest
             _newest[self.owner, key] = newest
         return newest
 
