@@ -27,10 +27,16 @@ def free_port() -> int:
 
 def free_ports(count: int) -> int:
     """The first of `count` such ports in a row."""
-    while True:
+    for _ in _RANGE:
         first = free_port()
-        if all(port in _RANGE and _claim(port) for port in range(first + 1, first + count)):
+        end = first + 1
+        while end < first + count and end in _RANGE and _claim(end):
+            end += 1
+        if end == first + count:
             return first
+        for port in range(first, end):
+            release_port(port)
+    raise OSError(f"no {count} ports in a row are free")
 
 
 def release_port(port: int) -> None:
