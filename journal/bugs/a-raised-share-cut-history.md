@@ -16,6 +16,9 @@ A server that compacts gets no larger share without a larger budget or a yes. On
 **Options that lost.** Setting nothing aside again until there is room. That counts the classes for what they hold plus 8% of the space, which can itself be more than the old shares,
 and a raised queue could then fill at history's cost. Refusing to start, which only a running cluster could judge.
 
+**A hole in the first fix,** found by an independent tester of fixes, a model. The yes deleted the record, and only the governor's next survey wrote it again, up to 40 minutes later.
+A share that was raised at a restart in between left 663 of 850 messages. Now the yes writes the answering front's shares, and lowers none.
+
 **What remains.** `share-raised-at-upgrade`. 0.4 recorded no shares, so the first start of this release takes the settings as they are. Guessing the defaults instead would lower the share of
 a server that has long run with a larger one, and refuse its uploads.
 

@@ -2,7 +2,7 @@
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
-from cairn.cluster.ownership.directory import VIEW_SPAN
+from cairn.cluster.ownership.directory import VIEW_SPAN, parse_view
 from tests.budget.test_governor import MB, NO_MINIMUM, chatter, fetch, member_of, until
 from tests.budget.test_shares import SMALL
 from tests.rigs.waiting import eventually
@@ -40,3 +40,20 @@ async def test_a_raised_share_cuts_history_only_when_the_operator_accepts(start_
     await until(lambda: report()["history_since_ms"] is not None)
     assert capacity(report()) > 50 * capacity(before)
     assert "raised share" not in str(report()["warnings"])
+
+
+async def granted_in(server):
+    access = Access(Home(server.data))
+    try:
+        return parse_view((await access.log.read([VIEW_SPAN]))[0]).granted_shares
+    finally:
+        await access.close()
+
+
+async def test_a_yes_leaves_the_shares_on_record(start_cairn):
+    """Without a record, the next start would put any raise in force."""
+    server = start_cairn(budget="60MB", shards=2, settings=SMALL)
+    await eventually(lambda: granted_in(server))
+    before = await granted_in(server)
+    server.run("budget", "set", "60MB", "--yes")
+    assert await granted_in(server) == before

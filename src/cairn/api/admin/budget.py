@@ -19,6 +19,7 @@ from cairn.runtime.clock import now_ms
 from cairn.services.budget.by_hand import ByHand
 from cairn.services.budget.freeing import time_ago
 from cairn.services.budget.holdings import class_reports, free_owner
+from cairn.services.budget.meter import Meter
 from cairn.services.budget.report import budget_report
 from cairn.services.budget.verifying import check_fragments, check_room
 
@@ -57,8 +58,9 @@ async def get_budget(request: Request) -> Reply:
 async def put_budget(request: Request) -> Reply:
     await require_admin(request)
     wish = await request.json(_Budget)
+    shares = Meter.of(request.front).accepted_shares() if wish.set_aside else None
     try:
-        await set_budget(request.front.service(Site).access, wish.budget_bytes, wish.set_aside)
+        await set_budget(request.front.service(Site).access, wish.budget_bytes, shares)
     except SetupError as error:
         raise invalid_param(str(error)) from None
     return wish

@@ -110,6 +110,14 @@ class Meter:
             if each.share and each not in (SCRATCH, MEDIA_CACHE)
         }
 
+    def accepted_shares(self) -> dict[str, float]:
+        """With every raise granted. None is lowered, as other machines' settings may differ."""
+        granted = self._cluster.view.granted_shares
+        return {
+            name: max(share, granted.get(name, 0))
+            for name, share in self.configured_shares().items()
+        }
+
     def shares(self) -> dict[str, float]:
         """Those in force. A raise counts once the governor has granted it."""
         granted = self._cluster.view.granted_shares
