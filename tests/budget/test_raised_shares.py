@@ -1,10 +1,13 @@
 """A share that is raised in the settings comes into force only if history has room, or on a yes."""
 
+import pytest
+
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
 from cairn.cluster.ownership.directory import VIEW_SPAN, parse_view
 from tests.budget.test_governor import MB, NO_MINIMUM, chatter, fetch, member_of, until
 from tests.budget.test_shares import SMALL
+from tests.move.moving_rig import move, start_pair
 from tests.rigs.waiting import eventually
 
 
@@ -57,3 +60,17 @@ async def test_a_yes_leaves_the_shares_on_record(start_cairn):
     before = await granted_in(server)
     server.run("budget", "set", "60MB", "--yes")
     assert await granted_in(server) == before
+
+
+@pytest.mark.parametrize(("budget", "uploads"), [("60MB", 0.01), ("30MB", 0.02)])
+async def test_a_move_brings_the_shares_in_force(start_cairn, budget, uploads):
+    """Looked at after a rehearsal, as the new governor would soon grant a raise that fits."""
+    old, new = await start_pair(
+        start_cairn,
+        {"budget": "60MB", "shards": 2, "settings": {"shares.uploads": "0.01"}},
+        {"budget": budget, "settings": {"shares.uploads": "0.05"}},
+    )
+    await eventually(lambda: granted_in(old))
+    await move(old, "start", "--to", new.data)
+    await move(old, "cutover", "--rehearse")
+    assert (await granted_in(new)).get("uploads") == uploads

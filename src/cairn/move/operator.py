@@ -252,6 +252,8 @@ class Operator:
             if (await read_standing(self._log)).phase is not Phase.COPYING:
                 return None
             await pairing.adopt_terms(self._access)
+            peer = self._peer(await pairing.stored_invitation(self._log))
+            await peer.call(target.adopt_shares, *await space.granted_shares(self._access))
             return await self._shortage(await self._measure())
 
         try:

@@ -5,8 +5,10 @@ import sys
 from humanfriendly import format_size
 from msgspec.structs import replace
 
+from cairn.cluster.budget.total import present_budget
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.front import Front
+from cairn.cluster.ownership.directory import SHARES_KEY, decode, encode
 from cairn.cluster.shard.blobs import folder_of
 from cairn.cluster.site import Site
 from cairn.move.pairing import Size
@@ -15,6 +17,7 @@ from cairn.net.rpc.peers import remote
 from cairn.services.budget.holdings import Survey
 from cairn.services.budget.loss import least_budget, measured
 from cairn.services.budget.meter import Meter
+from cairn.storage.log import Change, read_key
 
 TOLERANCE = 1.1
 """Two clusters store the same data in slightly different sizes."""
@@ -33,9 +36,27 @@ async def capacity(access: Access) -> int:
         return int(meter.gauge().room() / access.vault.parity_cost()) if meter else sys.maxsize
 
 
+async def granted_shares(access: Access) -> tuple[dict[str, float], int]:
+    """The shares on record, and the budget of which they are parts."""
+    stored = await read_key(access.log, SHARES_KEY)
+    shares = decode(stored, type=dict[str, float]) if stored else {}
+    return shares, await present_budget(access)
+
+
+async def adopt_shares(access: Access, shares: dict[str, float], old_budget_bytes: int) -> None:
+    """So that a raise which waits on the old cluster goes on waiting. In a smaller budget the
+    settings may give a class as many bytes as it had, as it may be holding them."""
+    scale = max(1.0, old_budget_bytes / await present_budget(access))
+    scaled = {name: share * scale for name, share in shares.items()}
+    if scaled:
+        await access.log.commit([Change(put=[(SHARES_KEY, encode(scaled))])])
+
+
 async def shortage(front: Front, size: Size, old_capacity: int) -> str | None:
     """In words, if the new cluster would cut history that the old one has room for."""
     meter = Meter.of(front)
+    # The shares that an earlier attempt brought may have been raised since.
+    meter = meter.with_shares(meter.configured_shares())
     stored = size.archived_bytes + size.blob_bytes
     meter.surveys = [Survey(0, stored, size.archived_bytes // 2, 0, size.reserved)]
     gauge, parity = await meter.read(), front.service(Site).access.vault.parity_cost()

@@ -87,6 +87,12 @@ async def space_shortage(target: Target, size: pairing.Size, old_capacity: int) 
 
 
 @remote
+async def adopt_shares(target: Target, shares: dict[str, float], old_budget_bytes: int) -> None:
+    if (await read_standing(target.access.log)).is_arriving:
+        await space.adopt_shares(target.access, shares, old_budget_bytes)
+
+
+@remote
 async def copy_progress(target: Target) -> CopyProgress:
     cluster = target.workers()
     # From the log, since a front's own view lags, and each call may reach another front.
@@ -206,6 +212,7 @@ def _profile_key(access: Access, name: str) -> bytes:
 OFFERED = (
     offer,
     space_shortage,
+    adopt_shares,
     node_profiles,
     copy_progress,
     unread_shards,
