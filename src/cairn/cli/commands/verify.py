@@ -33,7 +33,7 @@ def command(room: str | None, against: str | None, directory: Path, as_json: boo
     compared = sum(check["was_compared"] for check in checks)
     if against and not compared:
         problems.append(
-            f"Nothing was compared, as {against} is in none of these rooms, or lacks their events."
+            f"Nothing was compared, as {against} shares none of these rooms, or lacks their events."
         )
     counts = {
         "rooms": len(rooms),

@@ -108,7 +108,7 @@ def _waiting_shares(meter: Meter) -> list[str]:
         return []
     waiting = f"A raised share is not in force yet: {', '.join(raised)}."
     if wanted.has_room_to_divide():
-        return [f"{waiting} It will be, once every node has been up for a while."]
+        return [f"{waiting} It will be, once every node has that setting and has been up a while."]
 
     def is_enough(size: int) -> bool:
         return wanted.supposing(replace(meter.charter(), budget_bytes=size)).has_room_to_divide()
