@@ -10,7 +10,7 @@ When the link was mended, the third led within 2 s. Either nothing committed any
 **Fix.**
 
 - A log that starts without a declared node, and every seed, first leaps two million terms past its own term and past the clock's milliseconds. Raft then ignores the lost node, and `decide` ranks it last.
-  The clock matters only if every disk that was heard has forgotten an earlier leap.
+  The clock matters only if every disk that was heard has forgotten an earlier leap. The witnesses [remember each leap](a-failed-seed-outranked-the-next.md) too.
 - `decide` starts no copy from before the best copy's leap. It joins as a learner.
 - If a largest minority was declared lost, as one of three is, the log is reseeded, so their seats are gone before anything is acknowledged.
 - A node that hears of its own declaration sets its data aside, ends its etcd and rejoins. Raft never mends committed entries that differ.

@@ -80,6 +80,7 @@ class NodeDirectory:
         self.vault = self.path / "vault"
         self.process_logs = self.path / "process-logs"
         self.declared_lost = self.path / "declared-lost"
+        self.last_leap = self.path / "last-leap"
         self.set_aside = self.path / SET_ASIDE
 
     def check_belonging(self, cluster_id: str) -> None:
@@ -104,7 +105,8 @@ class NodeDirectory:
         """
         with contextlib.suppress(OSError):  # It is on another machine, or its disk is dead.
             self.check_belonging(cluster_id)
-        self.clear_all_but({self.vault, self.log, self.ledger, self.declared_lost, self.set_aside})
+        records = {self.declared_lost, self.last_leap}
+        self.clear_all_but({self.vault, self.log, self.ledger, self.set_aside, *records})
 
     def clear_all_but(self, kept: set[Path]) -> None:
         for folder in (self.path, self.log):

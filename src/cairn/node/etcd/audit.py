@@ -48,6 +48,8 @@ class Auditor:
         self._last_other: Reading[_Rows] | None = None
         self._has_changed_by_itself = False
         self._turn = asyncio.Lock()
+        self.is_only_copy = True
+        """As of the last plan. Otherwise a node that joins a seed erases a copy of its own."""
 
     def forget(self) -> None:
         """The member has a new database."""
@@ -91,6 +93,10 @@ class Auditor:
                 "decide. Leave the others running, stop the node whose disk is at fault, move its "
                 "log/etcd away, and start it"
             )
+        if len(voters) == 1 and self._has_changed_by_itself and not self.is_only_copy:
+            reason = "its copy of the log has changed by itself, so its disk may be failing"
+            self._on_damage(reason)
+            raise Unavailable(reason)
         if len(voters) > 1:
             raise Unavailable("no other member has confirmed the leader's copy of the log")
 

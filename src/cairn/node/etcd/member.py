@@ -24,6 +24,7 @@ from cairn.node.etcd import standing as calls
 from cairn.node.etcd.control import Control
 from cairn.node.etcd.joining import Joining
 from cairn.node.etcd.leading import LOOK_INTERVAL_S
+from cairn.node.etcd.leaps import Leaps, note_leap
 from cairn.node.etcd.process import EtcdProcess, UnusableCopy
 from cairn.node.etcd.pulse import Pulse
 from cairn.node.etcd.record_check import RecordCheck
@@ -95,6 +96,7 @@ class Member:
         self._joining = Joining(directory)
         self._keeper = Keeper(access, directory)
         self._keeper.after_setting_aside = self._leave_old_seat
+        self._leaps = Leaps(access, directory.last_leap)
         self._wiper = wiping.Wiper(directory, self._control, self._process.kill)
         self._phase = Phase.OUTSIDE
         self._tasks = Tasks()
@@ -124,6 +126,7 @@ class Member:
         server.provide(self, calls.note_idle_seats)
         server.provide(self._warden, calls.admit, calls.promote)
         server.provide(self._keeper, known_declarations)
+        server.provide(self._leaps, note_leap)
         serve_as_commit_proxy(server, self._access.log)
         crowded_bytes = min(allowances(self._access.charter).log // 4, MOST_LEDGER_BYTES)
         ledger = Ledger(self._directory.ledger, crowded_bytes)
@@ -325,6 +328,7 @@ class Member:
         if isinstance(plan, Wait):
             self._process.allow_retrial()
             raise Unavailable(excuse(plan, previous))
+        self._auditor.is_only_copy = sum(each.copy is not None for each in heard.values()) < 2
         return plan, [node for node in nodes if node.name in heard]
 
     async def _recover(self, standings: dict[str, Standing]) -> None:
@@ -355,11 +359,17 @@ class Member:
         else:
             if isinstance(plan, Reseed):
                 logger.warning("The log has lost members. Rebuilding it from this node's copy.")
+                await self._leap(nodes, commits_all=True)
                 await self._process.make_seed()
             elif plan.leaps:
-                await self._process.leap()
+                await self._leap(nodes, commits_all=False)
             await self._process.start_from_disk()
         await self._process.persist(lambda: self._control.read(ROSTER_KEY))
+
+    async def _leap(self, witnesses: list[NodeEntry], *, commits_all: bool) -> None:
+        known = await self._leaps.exchange(witnesses)
+        term = await self._process.leap(known, commits_all=commits_all)
+        await self._leaps.exchange(witnesses, term)
 
     async def _feel_pulse(self) -> None:
         if self._is_seated and not self._process.is_paused:

@@ -142,14 +142,18 @@ class EtcdProcess:
         node = self._access.entry()
         await self._start({node.name: node.log_peer_address}, *flags)
 
-    async def leap(self, *, commits_all: bool = False) -> None:
+    async def leap(self, known_term: int, *, commits_all: bool) -> int:
         if not self.has_files():
             raise Unavailable("the copy of the log has gone")
-        await asyncio.to_thread(wal.leap, self.data, now_ms(), commits_all=commits_all)
+        return await asyncio.to_thread(
+            wal.leap, self.data, known_term, now_ms(), commits_all=commits_all
+        )
 
     async def make_seed(self) -> None:
-        """Make the copy a cluster of one that refuses writes, on a port that no worker uses."""
-        await self.leap(commits_all=True)
+        """Make the copy a cluster of one that refuses writes, on a port that no worker uses.
+
+        It must first `leap`, and commit all.
+        """
         address = self._access.entry().log_seed_address
         control = Control(address, self._access.credentials)
         try:

@@ -118,6 +118,7 @@ def term_after_leap(last_term: int, now_ms: int) -> int:
     """A term above that of any copy which was not heard.
 
     The clock matters only if that copy took part in a leap which every disk here has forgotten.
+    `last_term` includes the leaps that the witnesses were told of.
     """
     return max(last_term, now_ms) + 2 * _TERM_LEAP
 

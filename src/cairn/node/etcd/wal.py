@@ -82,14 +82,14 @@ def is_blank(data: Path) -> bool:
     return not paths[0].read_bytes()[replay.end :].strip(b"\0")
 
 
-def leap(data: Path, now_ms: int, *, commits_all: bool) -> None:
-    """Raise the term of a stopped member beyond that of any copy which was not heard.
+def leap(data: Path, known_term: int, now_ms: int, *, commits_all: bool) -> int:
+    """Raise a stopped member's term beyond that of any copy which was not heard. Return it.
 
     A seed `commits_all`, as a new leader would. `--force-new-cluster` drops what the member does
     not know to be committed, and a follower learns of a commit only after it was acknowledged.
     """
     replay = _replay(data)
-    term = term_after_leap(max(replay.state.get(1, 0), replay.term), now_ms)
+    term = term_after_leap(max(replay.state.get(1, 0), replay.term, known_term), now_ms)
     state = _encode({1: term, 2: 0, 3: replay.index if commits_all else replay.commit})
     record = _encode({1: _STATE, 2: google_crc32c.extend(replay.crc, state), 3: state})
     padding = -len(record) % 8
@@ -100,6 +100,7 @@ def leap(data: Path, now_ms: int, *, commits_all: bool) -> None:
         file.write(_LENGTH.pack(length) + record + bytes(padding))
         file.flush()
         os.fsync(file.fileno())
+    return term
 
 
 def files(data: Path) -> list[Path]:
