@@ -22,7 +22,7 @@ If the decline never reaches us, the first case remains for 35 s: `tests/known_b
 **Two more hidden invites,** found by a third tester of the fix, a model, on Synapse.
 
 - A user declined while the invite's answer was slow. The room then took the invite, and the next was taken for its repeat and not sent. A declined invite's row now outlasts the handshake, and such an invite has no repeat.
-- An invite straight after a failed one went out together with our withdrawal, which Synapse stored on top of it. The withdrawal now waits 3 s, and then for any open request. An invite that begins within about 0.1 s after it can still meet it.
+- An invite straight after a failed one went out together with our withdrawal, which Synapse stored on top of it. The withdrawal now waits 2 to 6 s, and then for any open request. A fixed 3 s only moved the race: a fourth tester's client paused as long, and lost 10 of 12. An invite that begins within about 0.1 s of it can still meet it (`tests/known_bugs/federation/test_withdrawal_meets_an_invite.py`). A 429 just after a withdrawal should close that, and was not tried.
 
 **Test.** `tests/federation/test_overtaken_handshakes.py`, seen to fail without the fix.
 

@@ -123,3 +123,12 @@ async def test_members_who_outpace_it_are_not_held_back_for_long(peer, said_per_
     peer.say(300)
     await peer.drain()
     assert 0 < peer.now <= longest_s
+
+
+async def test_nor_are_they_where_each_delivery_only_keeps_level(peer):
+    """A distant server: as many arrive during a delivery as during the wait for it."""
+    peer.stores_per_s = 100
+    peer.when_sent = peer.each_second = lambda: peer.say(40 if peer.pages < 200 else 0)
+    peer.say(300)
+    await peer.drain()
+    assert 0 < peer.now <= read_back.LONGEST_GROWTH_S + 3

@@ -87,7 +87,7 @@ class PacedBacklog:
         self._transmitter = transmitter
         self._queued = queued
         self._unshown: dict[str, list[Pdu]] = {}
-        self._sent_since_wait = 0
+        self._sent_since_wait = self._queued_after_wait = 0
         self._growth, self._growing_s = 0, 0.0
         """Only what arrives during a wait counts. What an outage adds is not the pacing's doing."""
         self._stalls, self._stalled_at, self._is_resting = 0, -inf, False
@@ -127,7 +127,10 @@ class PacedBacklog:
         self._sent_since_wait, self._growth, self._growing_s = 0, 0, 0.0
 
     async def _keeps_up(self, pages: list[list[Pdu]]) -> bool:
-        began_s, level = monotonic_s(), self._queued() + self._sent_since_wait
+        began_s = monotonic_s()
+        # What the deliveries since the last wait have gained on the queue, if anything.
+        gained = min(max(0, self._queued_after_wait - self._queued()), self._sent_since_wait)
+        level = self._queued() + gained
 
         def is_outrun() -> bool:
             return self._growth + self._queued() - level > MOST_GROWTH
@@ -137,6 +140,7 @@ class PacedBacklog:
             *(is_stored(page, BACKLOG_PATIENCE_S, is_outrun) for page in pages)
         )
         growth, self._sent_since_wait = self._queued() - level, 0
+        self._queued_after_wait = self._queued()
         self._growth = max(0, self._growth + growth)
         self._growing_s = self._growing_s + monotonic_s() - began_s if growth > 0 else 0.0
         return all(shown) and self._growth <= MOST_GROWTH and self._growing_s <= LONGEST_GROWTH_S

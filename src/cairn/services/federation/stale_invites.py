@@ -19,12 +19,14 @@ from cairn.rooms.remote.admission import prepare_withdrawal
 from cairn.rooms.remote.sent_invites import FailedInvite
 from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.randomness import chance
 from cairn.services.accounts.errands import errand
 
 PATIENCE_MS = 10 * 60_000
 MAX_ANSWER_BYTES = 1 << 20
-RETRY_GRACE_S = 3.0
-"""Synapse can put a withdrawal on top of an invite that arrives with it, so retries go first."""
+RETRY_GRACE_S = 2.0, 6.0
+"""Synapse can put a withdrawal on top of an invite that arrives with it, so retries go first.
+It is drawn from this range, or a client with the same pause would meet it every time."""
 
 
 class _Template(msgspec.Struct):
@@ -63,7 +65,7 @@ async def withdraw_invite(front: Front, errand: Errand) -> None:
     failed = msgspec.msgpack.decode(errand.details, type=FailedInvite)
     if now_ms() > failed.sent_ms + PATIENCE_MS:
         return
-    await asyncio.sleep(RETRY_GRACE_S)
+    await asyncio.sleep(chance.uniform(*RETRY_GRACE_S))
     sender = failed.sender or errand.user_id
     prepared = await front.cluster.call(prepare_withdrawal, failed.room_id, sender, failed)
     if prepared is None:
