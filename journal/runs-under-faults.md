@@ -6,6 +6,48 @@
 
 An independent checker, a model, ran these on one shared machine of 32 cores. The seeds were fixed beforehand.
 
+### At 9d28b31: four runs passed, and one was stopped
+
+An independent checker, a model, ran these side by side on 22 cores, at a load average of up to 355. No seed was repeated on this commit, and no check was changed.
+Each `local` run had `--everyday 50` and compaction by hand, and five nodes on four cores unless it says otherwise.
+
+| Run | Faults | Verdict |
+|---|---|---|
+| Seed 420, `--nodes 12 --hosts`, on ten cores, with 649 s of load | Five killed, partitioned, erased, without power and paused; `kill-leader`; `move+kill-minority`; `power-all`. Time ended before the other twelve that were named | All 14 promises held |
+| Seed 301, `--hosts` | `partition-leader`, `move+pause-leader`, `corrupt-engine` | All 14 held, **one by 0.2 s** |
+| Seed 426, `--hosts --press`. The governor cut 29 times | `corrupt-engine`, `roll-back`, `flip` | All 14 held |
+| Seed 423 of an earlier tester's load and checker, with 17,209 requests of 58 kinds | Seven pairs of cuts, lossy links, pauses, a stop and a killed etcd | Passed |
+| Seed 422, `--press` | `stutter`, `erase-twice` | **Not judged.** Stopped for lack of time, before its move. Some sends had waited 138 s, for a cause that was not found |
+
+Seeds 421, 424, 425 and 427 to 431 were planned, and not run.
+
+**Seed 420.** All 32,359 events of `everyday` reached their members and servers, and the longest reply took 32 s. The outage was 3.8 to 5.8 s after the loss of five, 31 s in the cutover, and 20 s after the power loss of all.
+During the move, the p99 of the checker's own requests was 144 s.
+
+**Seed 301.** Its cutover and the healing after it took over five minutes, with an outage of 59.8 s of the 60 allowed. That limit is applied only to the checker's own sends and pushes.
+Replies to `everyday` had a median of 37 s over the run, and the longest took 224 s. So this pass does not show that a move which is short of CPU keeps every send under 60 s.
+
+**Before, at 2fb14ce.** Other work shared these runs' four cores, at a load average of 110 to 190. No move ended.
+
+| Run | Faults | Verdict |
+|---|---|---|
+| Seed 401, `--hosts` | `move+deaf`, the first of three | **Failed `answers`.** `cairn move start` had not ended after 300 s |
+| Seed 405, `--hosts --engine sqlite` | `storm`, `move+pause-leader`, of three | **Failed `answers`.** `cairn move cutover` had not ended after 300 s |
+| Seed 403, `--press` | None was reached | **Timed out** after 1,100 s. For nine minutes the median send took 5 to 60 s |
+| Seed 406, `--hosts --expire` | `kill-minority`, `storm`, and the copy of `move+corrupt-engine` | **Not judged.** Stopped when the final commit was ready |
+| Seed 402 of the tester's load | Seven pairs, with two erasures | Passed |
+| Seed 404 of a tester's load for two Cairns that federate | Four rounds of up to three, one with their link down for 45 s | Passed |
+
+Seed 407 was not run. Both failures came before the audit, and look like the open [`slow-move`](bugs/a-starved-copy-never-catches-up.md): the old cluster served slowly, and the copy stayed 10 to 69 s behind. Neither was repeated with CPU to spare.
+Most lines of their progress blamed a read that no second member of etcd had confirmed. Such a read hides the advice to free CPU, and by itself keeps a copy from counting as within reach.
+
+**What no run checked.**
+
+- At 9d28b31: `--expire`, a cluster that starts on SQLite, clock jumps, full or slow disks, a move under `--press`, and federation with another Cairn.
+- The brief's sizes: 600 GB, rooms of 2 million events, the 50,000 late events, 800 servers asking at once, and 2,000 events/s. Nor any target for speed.
+- Backups and restores, upgrades, key rotation, adding or removing nodes, `cairn node lost`, a rehearsed or aborted move, rate limits, isolation of memory and time, and stock servers and clients.
+- The rest of [the manual's list](../docs/developers/faults.md#limits), but for what the testers' loads add, such as `cairn verify`, device lists and room upgrades.
+
 ### Up to 1e75615: the checker's own load failed
 
 | Run | Verdict |
